@@ -1,0 +1,39 @@
+package com.sonmar.common.batch;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Variable-length values as indexes into a dictionary, which has no nulls but may have duplicate and unused entries.
+ * A null row has a valid index too.
+ */
+public record DictionaryVector(BytesVector dictionary, int[] indexes, boolean @Nullable [] nulls, int size)
+        implements BinaryVector {
+    @Override
+    public byte[] data() {
+        return dictionary.data();
+    }
+
+    @Override
+    public int getStart(int row) {
+        return dictionary.getStart(indexes[row]);
+    }
+
+    @Override
+    public int getEnd(int row) {
+        return dictionary.getEnd(indexes[row]);
+    }
+
+    @Override
+    public DictionaryVector select(int[] rows, int count) {
+        int[] selected = new int[count];
+        for (int i = 0; i < count; i++) {
+            selected[i] = indexes[rows[i]];
+        }
+        return new DictionaryVector(dictionary, selected, selectNulls(rows, count), count);
+    }
+
+    @Override
+    public long getSizeInBytes() {
+        return (long) Integer.BYTES * size + dictionary.getSizeInBytes();
+    }
+}

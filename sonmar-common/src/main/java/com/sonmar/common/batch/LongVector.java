@@ -1,0 +1,29 @@
+package com.sonmar.common.batch;
+
+import org.jspecify.annotations.Nullable;
+
+/** Values held as 64-bit integers. */
+public record LongVector(long[] values, boolean @Nullable [] nulls, int size) implements Vector {
+    public static LongVector of(long... values) {
+        return new LongVector(values, null, values.length);
+    }
+
+    @Override
+    public @Nullable Object getObject(int row) {
+        return isNull(row) ? null : values[row];
+    }
+
+    @Override
+    public LongVector select(int[] rows, int count) {
+        long[] selected = new long[count];
+        for (int i = 0; i < count; i++) {
+            selected[i] = values[rows[i]];
+        }
+        return new LongVector(selected, selectNulls(rows, count), count);
+    }
+
+    @Override
+    public long getSizeInBytes() {
+        return (long) Long.BYTES * size;
+    }
+}

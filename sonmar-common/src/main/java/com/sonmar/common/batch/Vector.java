@@ -1,0 +1,41 @@
+package com.sonmar.common.batch;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An immutable column of values. Arrays may be longer than {@link #size}, and are shared without copying, so nobody
+ * changes them. The slot of a null row holds an arbitrary value.
+ */
+public sealed interface Vector permits LongVector, DoubleVector, BinaryVector, ObjectVector {
+    int size();
+
+    /** Returns the null flag of each row, or null if no row is null. */
+    boolean @Nullable [] nulls();
+
+    default boolean isNull(int row) {
+        boolean[] nulls = nulls();
+        return nulls != null && nulls[row];
+    }
+
+    /** Returns the boxed value of a row. Not for per-row use in scans. */
+    @Nullable
+    Object getObject(int row);
+
+    /** Returns the rows at the first {@code count} indexes of {@code rows}, in that order. */
+    Vector select(int[] rows, int count);
+
+    long getSizeInBytes();
+
+    /** Returns the null flags of the rows that {@link #select} returns. */
+    default boolean @Nullable [] selectNulls(int[] rows, int count) {
+        boolean[] nulls = nulls();
+        if (nulls == null) {
+            return null;
+        }
+        boolean[] selected = new boolean[count];
+        for (int i = 0; i < count; i++) {
+            selected[i] = nulls[rows[i]];
+        }
+        return selected;
+    }
+}

@@ -1,0 +1,46 @@
+package com.sonmar.common.type;
+
+/** A SQL type without its modifiers. */
+public enum TypeKind {
+    /** 0 or 1. */
+    BOOLEAN("boolean"),
+    SMALLINT("smallint"),
+    INTEGER("integer"),
+    BIGINT("bigint"),
+    /** A float, widened to a double. */
+    REAL("real"),
+    DOUBLE("double precision"),
+    /** The unscaled value if the precision is 1 to 18; otherwise a BigDecimal whose scale is the display scale. */
+    NUMERIC("numeric"),
+    /** UTF-8. */
+    TEXT("text"),
+    VARCHAR("character varying"),
+    /** Days since 1970-01-01. */
+    DATE("date"),
+    /** Microseconds since midnight. */
+    TIME("time without time zone"),
+    /** Microseconds since 1970-01-01 00:00. */
+    TIMESTAMP("timestamp without time zone"),
+    /** Microseconds since 1970-01-01 00:00 UTC. */
+    TIMESTAMPTZ("timestamp with time zone"),
+    INTERVAL("interval"),
+    /** 16 bytes, most significant first. */
+    UUID("uuid"),
+    BYTEA("bytea"),
+    /** PostgreSQL's normalized output text, in UTF-8. */
+    JSONB("jsonb"),
+    /** A one-dimensional list of boxed elements, which may be null. */
+    ARRAY("array"),
+    /** The text of a literal or parameter whose type is not resolved yet. */
+    UNKNOWN("unknown");
+
+    private final String sqlName;
+
+    TypeKind(String sqlName) {
+        this.sqlName = sqlName;
+    }
+
+    public String getSqlName() {
+        return sqlName;
+    }
+}

@@ -1,0 +1,4 @@
+package com.sonmar.execution.plan;
+
+/** An input column to order by. */
+public record SortKey(int column, boolean descending, boolean nullsFirst) {}
