@@ -1,0 +1,43 @@
+package com.sonmar.log;
+
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The replicated log. Payloads are opaque. Each shard has dense positions from 0, and every end is exclusive.
+ *
+ * <p>Methods are thread-safe and do not block. They find the shard's leader and retry until a timeout. Futures may
+ * complete on the client's own thread, so callbacks must not block.
+ */
+public interface LogClient {
+    /** The largest payload of one entry. */
+    int MAX_PAYLOAD_BYTES = 16 << 20;
+
+    int getShardCount();
+
+    /**
+     * Appends one entry at most once. The future never fails: the result tells the three outcomes apart. Concurrent
+     * appends may commit in any order, so a caller that needs an order waits for each result.
+     */
+    CompletableFuture<AppendResult> append(AppendRequest request);
+
+    /**
+     * Commits {@code registration} under {@code idempotencyKey} unless the key has one already, and returns the first
+     * registration. It is remembered for at least an hour.
+     */
+    CompletableFuture<RequestRegistration> registerRequest(String idempotencyKey, RequestRegistration registration);
+
+    /**
+     * Returns committed ends that include every append acknowledged, and every round completed, before this call.
+     * Callers that wait share the next round; none joins a round in flight.
+     */
+    CompletableFuture<CutRound> runCutRound();
+
+    /** Completes when every shard has committed a barrier of {@code catalogVersion} or higher. It is idempotent. */
+    CompletableFuture<Void> writeBarrier(long catalogVersion);
+
+    /** Reads committed data entries. It fails with SQLSTATE 72000 if {@code fromPosition} has been trimmed. */
+    CompletableFuture<ReadResult> read(ReadRequest request);
+
+    /** Discards the entries of {@code shard} before {@code position}, which is at most the shard's committed end. */
+    CompletableFuture<Void> trim(int shard, long position);
+}

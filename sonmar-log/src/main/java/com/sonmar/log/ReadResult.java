@@ -1,0 +1,9 @@
+package com.sonmar.log;
+
+import java.util.List;
+
+/**
+ * All matching data entries from the requested position up to {@code nextPosition}, in order. Barriers and other
+ * control entries occupy positions too, so {@code entries} can be empty although {@code nextPosition} advanced.
+ */
+public record ReadResult(List<DataEntry> entries, long nextPosition) {}

@@ -1,0 +1,9 @@
+package com.sonmar.log;
+
+/**
+ * What the first attempt of an idempotent request fixes for all later attempts.
+ *
+ * @param digest the digest of the request's body
+ * @param context small opaque state, such as the cut on which the request is evaluated
+ */
+public record RequestRegistration(byte[] digest, byte[] context) {}
