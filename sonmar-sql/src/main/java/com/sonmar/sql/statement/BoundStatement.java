@@ -1,0 +1,74 @@
+package com.sonmar.sql.statement;
+
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.common.type.DataType;
+import com.sonmar.execution.plan.PlanNode;
+import com.sonmar.functions.expression.Expression;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A statement with resolved names and types. Its expressions are not folded, and depend on no session or cut. */
+public sealed interface BoundStatement
+        permits Command,
+                BoundStatement.Query,
+                BoundStatement.Insert,
+                BoundStatement.Update,
+                BoundStatement.Delete,
+                BoundStatement.CreateTable,
+                BoundStatement.CopyFrom,
+                BoundStatement.CopyTo,
+                BoundStatement.Call {
+    default Parameters parameters() {
+        return Parameters.NONE;
+    }
+
+    record Query(
+            PlanNode plan,
+            List<OutputColumn> columns,
+            Parameters parameters,
+            @Nullable String cutHint) implements BoundStatement {}
+
+    /** {@code source} outputs whole rows in the table's types. NOT NULL is left for the writer to check. */
+    record Insert(
+            TableDefinition table,
+            PlanNode source,
+            @Nullable OnConflict onConflict,
+            Parameters parameters) implements BoundStatement {}
+
+    /** {@code source} outputs the whole new rows. */
+    record Update(TableDefinition table, PlanNode source, Parameters parameters) implements BoundStatement {}
+
+    /** {@code source} outputs the primary key columns, in key order. */
+    record Delete(TableDefinition table, PlanNode source, Parameters parameters) implements BoundStatement {}
+
+    /** The ID of {@code table} is 0; the catalog assigns the real one. */
+    record CreateTable(TableDefinition table, boolean ifNotExists) implements BoundStatement {}
+
+    /** {@code columns} are the table's column indexes, in the order of the input's fields. */
+    record CopyFrom(TableDefinition table, List<Integer> columns, CopyOptions options) implements BoundStatement {}
+
+    record CopyTo(Query query, CopyOptions options) implements BoundStatement {
+        @Override
+        public Parameters parameters() {
+            return query.parameters();
+        }
+    }
+
+    /**
+     * A procedure call. The caller resolves the name.
+     *
+     * @param procedure the name as written, such as {@code sonmar.tier}
+     * @param arguments expressions without column references; untyped literals and parameters are text
+     */
+    record Call(String procedure, List<Expression> arguments, Parameters parameters) implements BoundStatement {}
+
+    record OutputColumn(String name, DataType type) {}
+
+    /** The action for an inserted row whose primary key exists. It is present for keyed tables only. */
+    sealed interface OnConflict {
+        record DoNothing() implements OnConflict {}
+
+        /** The expressions read the existing row's columns and then the excluded row's. */
+        record DoUpdate(Expression condition, List<Expression> newRow) implements OnConflict {}
+    }
+}

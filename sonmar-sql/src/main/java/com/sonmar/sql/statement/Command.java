@@ -1,0 +1,56 @@
+package com.sonmar.sql.statement;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A statement that needs no planning. Setting names are in lower case; {@code TIME ZONE} is {@code timezone}. */
+public sealed interface Command extends Statement, BoundStatement {
+    /** {@code value} is null for DEFAULT; the items of a list are joined with a comma and a space. */
+    record SetSetting(String name, @Nullable String value, boolean local) implements Command {}
+
+    record ResetSetting(String name) implements Command {}
+
+    record ResetAll() implements Command {}
+
+    /** {@code SHOW TRANSACTION ISOLATION LEVEL} has the name {@code transaction_isolation}. */
+    record ShowSetting(String name) implements Command {}
+
+    record ShowAll() implements Command {}
+
+    /** {@code tag} is the command tag: BEGIN or START TRANSACTION. */
+    record Begin(TransactionModes modes, String tag) implements Command {}
+
+    record Commit() implements Command {}
+
+    record Rollback() implements Command {}
+
+    record SetTransaction(TransactionModes modes) implements Command {}
+
+    record SetSessionCharacteristics(TransactionModes modes) implements Command {}
+
+    /** {@code name} is null for DEALLOCATE ALL. */
+    record Deallocate(@Nullable String name) implements Command {}
+
+    record Discard(DiscardTarget target) implements Command {}
+
+    record DropTable(List<String> names, boolean ifExists) implements Command {}
+
+    /** A mode that the statement does not mention is null. */
+    record TransactionModes(
+            @Nullable IsolationLevel isolationLevel,
+            @Nullable Boolean readOnly) {}
+
+    enum IsolationLevel {
+        READ_UNCOMMITTED,
+        READ_COMMITTED,
+        REPEATABLE_READ,
+        SERIALIZABLE
+    }
+
+    enum DiscardTarget {
+        ALL,
+        PLANS,
+        SEQUENCES,
+        TEMP
+    }
+}

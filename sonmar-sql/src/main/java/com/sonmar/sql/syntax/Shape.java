@@ -1,0 +1,12 @@
+package com.sonmar.sql.syntax;
+
+import com.sonmar.common.type.Value;
+import java.util.List;
+
+/**
+ * A statement's text without the literal values that cannot change its plan.
+ *
+ * @param key equal for two statements only if their syntax trees differ in nothing but the values of {@code literals}
+ * @param literals the distinct values, by slot
+ */
+public record Shape(String key, List<Value> literals) {}

@@ -1,0 +1,4 @@
+package com.sonmar.sql.syntax;
+
+/** The syntax tree of a statement that needs planning. */
+public interface StatementNode {}
