@@ -1,0 +1,17 @@
+package com.sonmar.ingest;
+
+import com.sonmar.functions.expression.Expression;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What {@code INSERT ... ON CONFLICT} does with a row whose primary key exists. */
+public sealed interface ConflictAction {
+    record DoNothing() implements ConflictAction {}
+
+    /**
+     * Both components read the existing row's columns and then the proposed ({@code excluded}) row's.
+     *
+     * @param newRow one expression for each table column
+     */
+    record DoUpdate(@Nullable Expression condition, List<Expression> newRow) implements ConflictAction {}
+}

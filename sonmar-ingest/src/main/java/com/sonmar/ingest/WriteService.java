@@ -1,0 +1,21 @@
+package com.sonmar.ingest;
+
+/**
+ * The write path of one gateway. Calls block, and interrupting the thread cancels them. SQLSTATE 40003 means that the
+ * outcome is unknown; after any other error nothing was written.
+ */
+public interface WriteService extends AutoCloseable {
+    /** Starts an empty buffer of writes, for a transaction or for the statements of one pipelined batch. */
+    WriteTransaction beginTransaction();
+
+    /** Validates and appends one write, and returns its row count once every row is acknowledged. */
+    default long execute(WriteCommand command, WriteOptions options) {
+        try (WriteTransaction transaction = beginTransaction()) {
+            transaction.add(command, options);
+            return transaction.commit().getFirst();
+        }
+    }
+
+    @Override
+    void close();
+}
