@@ -1,0 +1,41 @@
+package com.sonmar.common.codec;
+
+import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.Vector;
+import com.sonmar.common.error.SqlState;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Encodes a batch: a format version, the row and column counts, then each column. Equal rows give equal bytes. */
+public final class BatchCodec {
+    private static final int FORMAT_VERSION = 1;
+
+    private BatchCodec() {}
+
+    public static byte[] encode(Batch batch) {
+        ByteSink sink = new ByteSink(Math.toIntExact(64 + batch.columns().size() * (32 + 2L * batch.rowCount())));
+        sink.putByte(FORMAT_VERSION);
+        sink.putInt(batch.rowCount());
+        sink.putInt(batch.columns().size());
+        for (Vector column : batch.columns()) {
+            VectorCodec.write(column, sink);
+        }
+        return sink.toBytes();
+    }
+
+    public static Batch decode(byte[] bytes) {
+        ByteBuffer buffer = ByteSink.wrap(bytes);
+        int version = buffer.get();
+        if (version != FORMAT_VERSION) {
+            throw SqlState.DATA_CORRUPTED.toException(
+                    "batch format version %d is not supported; expected %d", version, FORMAT_VERSION);
+        }
+        int rowCount = buffer.getInt();
+        List<Vector> columns = new ArrayList<>();
+        for (int count = buffer.getInt(); count > 0; count--) {
+            columns.add(VectorCodec.read(buffer, rowCount));
+        }
+        return new Batch(columns, rowCount);
+    }
+}

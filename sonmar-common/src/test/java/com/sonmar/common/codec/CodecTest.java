@@ -1,0 +1,111 @@
+package com.sonmar.common.codec;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.Vector;
+import com.sonmar.common.batch.VectorBuilder;
+import com.sonmar.common.type.ByteString;
+import com.sonmar.common.type.DataType;
+import com.sonmar.common.type.Interval;
+import com.sonmar.common.type.Value;
+import java.math.BigDecimal;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+class CodecTest {
+    sealed interface Shape {
+        record Leaf(Value value, Duration timeout) implements Shape {
+            public boolean isDerived() {
+                return true;
+            }
+        }
+
+        record Branch(
+                List<Shape> children,
+                Map<Integer, DataType> types,
+                @Nullable Integer optional) implements Shape {}
+
+        record Empty() implements Shape {}
+    }
+
+    @Test
+    void sealedRecordsRoundTrip() {
+        Shape leaf = new Shape.Leaf(
+                new Value(DataType.ofArray(DataType.NUMERIC), Arrays.asList(new BigDecimal("1.50"), null)),
+                Duration.ofMillis(5));
+        Shape branch = new Shape.Branch(List.of(leaf, new Shape.Empty()), Map.of(3, DataType.ofNumeric(12, 2)), null);
+        assertThat(MessageCodec.decode(MessageCodec.encode(branch), Shape.class))
+                .isEqualTo(branch);
+        assertThat(MessageCodec.decode(MessageCodec.encode(leaf), Shape.Leaf.class))
+                .isEqualTo(leaf);
+    }
+
+    @Test
+    void randomBatchesRoundTrip() {
+        Random random = new Random(1);
+        for (int width = 0; width <= 64; width++) {
+            int rowCount = width % 8 == 1 ? random.nextInt(3) : random.nextInt(3000);
+            long mask = width == 0 ? 0 : -1L >>> (64 - width);
+            long base = random.nextLong();
+            double nullFraction = random.nextInt(3) * 0.5;
+            Batch batch = new Batch(
+                    List.of(
+                            createVector(
+                                    DataType.BIGINT,
+                                    rowCount,
+                                    random,
+                                    nullFraction,
+                                    () -> base + (random.nextLong() & mask)),
+                            createVector(DataType.BIGINT, rowCount, random, 0, () -> random.nextLong() & mask),
+                            createVector(
+                                    DataType.DOUBLE,
+                                    rowCount,
+                                    random,
+                                    nullFraction,
+                                    () -> Double.longBitsToDouble(random.nextLong())),
+                            createVector(
+                                    DataType.TEXT,
+                                    rowCount,
+                                    random,
+                                    nullFraction,
+                                    () -> ByteString.ofUtf8("é" + (random.nextLong() & mask))),
+                            createVector(
+                                    DataType.INTERVAL,
+                                    rowCount,
+                                    random,
+                                    nullFraction,
+                                    () -> new Interval(random.nextInt(), 1, base))),
+                    rowCount);
+
+            Batch decoded = MessageCodec.decode(MessageCodec.encode(batch), Batch.class);
+
+            assertThat(getColumnValues(decoded)).isEqualTo(getColumnValues(batch));
+            assertThat(BatchCodec.encode(decoded)).isEqualTo(BatchCodec.encode(batch));
+        }
+    }
+
+    private static Vector createVector(
+            DataType type, int rowCount, Random random, double nullFraction, Supplier<Object> values) {
+        VectorBuilder builder = new VectorBuilder(type, 0);
+        for (int row = 0; row < rowCount; row++) {
+            builder.appendObject(random.nextDouble() < nullFraction ? null : values.get());
+        }
+        return builder.build();
+    }
+
+    private static List<List<Object>> getColumnValues(Batch batch) {
+        return batch.columns().stream()
+                .map(column -> IntStream.range(0, batch.rowCount())
+                        .mapToObj(column::getObject)
+                        .toList())
+                .toList();
+    }
+}

@@ -1,0 +1,84 @@
+package com.sonmar.union;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.sonmar.common.error.SqlState;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.List;
+import java.util.zip.CRC32C;
+
+/**
+ * What a query reads: the schemas and snapshots of one catalog version, and the log beyond them up to a position.
+ *
+ * @param positions the exclusive end of each shard, which fixes the end offset of every bucket
+ * @param timestampMicros the value of {@code now()}
+ */
+public record Cut(long catalogVersion, List<Long> positions, long timestampMicros) {
+    private static final String TOKEN_PREFIX = "c1_";
+    private static final int MAX_QUOTED_LENGTH = 64;
+
+    /** Parses what {@link #toToken} returned. Anything else is SQLSTATE 22023. */
+    public static Cut parseToken(String token) {
+        try {
+            checkArgument(token.startsWith(TOKEN_PREFIX));
+            byte[] bytes = Base64.getUrlDecoder().decode(token.substring(TOKEN_PREFIX.length()));
+            int length = bytes.length - Integer.BYTES;
+            checkArgument(length > 0 && ByteBuffer.wrap(bytes).getInt(length) == getChecksum(bytes, length));
+            ByteBuffer buffer = ByteBuffer.wrap(bytes, 0, length);
+            long catalogVersion = readVarint(buffer);
+            long timestampMicros = readVarint(buffer);
+            List<Long> positions = new ArrayList<>();
+            while (buffer.hasRemaining()) {
+                positions.add(readVarint(buffer));
+            }
+            return new Cut(catalogVersion, List.copyOf(positions), timestampMicros);
+        } catch (IllegalArgumentException e) {
+            throw SqlState.INVALID_PARAMETER_VALUE.toException(
+                    "malformed cut token \"%." + MAX_QUOTED_LENGTH + "s\"", token);
+        }
+    }
+
+    /** Returns the format version, then in URL-safe Base64 the fields as unsigned LEB128 and their CRC-32C. */
+    public String toToken() {
+        ByteBuffer buffer = ByteBuffer.allocate(10 * (positions.size() + 2) + Integer.BYTES);
+        writeVarint(buffer, catalogVersion);
+        writeVarint(buffer, timestampMicros);
+        for (long position : positions) {
+            writeVarint(buffer, position);
+        }
+        buffer.putInt(getChecksum(buffer.array(), buffer.position()));
+        return TOKEN_PREFIX
+                + Base64.getUrlEncoder()
+                        .withoutPadding()
+                        .encodeToString(Arrays.copyOf(buffer.array(), buffer.position()));
+    }
+
+    private static int getChecksum(byte[] bytes, int length) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(bytes, 0, length);
+        return (int) checksum.getValue();
+    }
+
+    private static void writeVarint(ByteBuffer buffer, long value) {
+        long remaining = value;
+        for (; remaining >>> 7 != 0; remaining >>>= 7) {
+            buffer.put((byte) (remaining | 0x80));
+        }
+        buffer.put((byte) remaining);
+    }
+
+    private static long readVarint(ByteBuffer buffer) {
+        long value = 0;
+        for (int shift = 0; ; shift += 7) {
+            checkArgument(buffer.hasRemaining() && shift < Long.SIZE - 1);
+            byte next = buffer.get();
+            value |= (next & 0x7fL) << shift;
+            if (next >= 0) {
+                return value;
+            }
+        }
+    }
+}
