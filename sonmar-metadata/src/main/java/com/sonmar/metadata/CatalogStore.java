@@ -1,0 +1,65 @@
+package com.sonmar.metadata;
+
+import com.sonmar.common.schema.TableDefinition;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The versioned catalog. Each change creates the next version.
+ *
+ * <p>Methods block unless they say otherwise. Without a metadata quorum they fail with SQLSTATE 58000 after {@code
+ * metadata.request-timeout}; a change whose outcome is unknown fails with 40003.
+ */
+public interface CatalogStore {
+    /** Returns the latest version, with a linearizable read. */
+    Catalog readLatest();
+
+    /** Returns the latest version that this process knows. Only the first call in a process blocks. */
+    Catalog getCached();
+
+    /**
+     * Returns a version, from memory if this process has seen it. Throws SQLSTATE 72000 if it is known to be behind
+     * the horizon, and 22023 if it does not exist.
+     */
+    Catalog getVersion(long version);
+
+    /**
+     * Calls {@code listener} with the current version and then with newer ones, in order, on a thread of its own that
+     * may block. Versions may be skipped.
+     */
+    Subscription addListener(Consumer<Catalog> listener);
+
+    /**
+     * Adds a table and returns the new catalog, or throws SQLSTATE 42P07. The table's ID is the new version; {@code
+     * definition.id()} is ignored. The caller holds a pin from before it takes {@code startPositions}, so that the log
+     * is not trimmed past them.
+     */
+    Catalog createTable(TableDefinition definition, List<Long> startPositions);
+
+    /** Removes a table and returns the new catalog, or throws SQLSTATE 42P01. */
+    Catalog dropTable(long tableId);
+
+    /** Sets a table's flag, which is not a content change, and returns the new catalog. */
+    Catalog setTieringPaused(long tableId, boolean paused);
+
+    /** Creates a content version that changes no table, for a barrier that makes all earlier snapshots visible. */
+    Catalog addContentVersion();
+
+    /** Atomically replaces a table's pointer if it equals {@code expectedPointer} and {@code lease} is still held. */
+    CommitOutcome commitArchive(
+            long tableId,
+            @Nullable ArchivePointer expectedPointer,
+            ArchivePointer newPointer,
+            TaskLease lease,
+            boolean isContentChange);
+
+    /** Returns the history of each table that has a stored entry, dropped tables too, with a linearizable read. */
+    List<TableHistory> readHistory();
+
+    /**
+     * Removes the expired entries of {@code history}. Call it after deleting the files that only they refer to: until
+     * then {@link #readHistory} returns them again, so that a crash leaks no file.
+     */
+    void removeExpired(TableHistory history);
+}

@@ -1,0 +1,22 @@
+package com.sonmar.metadata;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * One linearizable register per shard, of at most 512 KiB. No method blocks. Every future completes, without a quorum
+ * exceptionally, and callbacks must not block.
+ */
+public interface EpochStore {
+    /** Reads a shard's value, linearizably. */
+    CompletableFuture<VersionedBytes> read(int shard);
+
+    /**
+     * Writes {@code data} as version {@code expectedVersion + 1}, in one attempt. The result is false if the version
+     * was another. If the future fails, the outcome is unknown and the write may still happen: reread.
+     */
+    CompletableFuture<Boolean> compareAndSet(int shard, int expectedVersion, byte[] data);
+
+    /** Calls {@code listener} with the shard's current value and then with newer ones. Versions may be skipped. */
+    Subscription watch(int shard, Consumer<VersionedBytes> listener);
+}

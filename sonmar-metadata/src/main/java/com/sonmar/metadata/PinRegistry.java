@@ -1,0 +1,16 @@
+package com.sonmar.metadata;
+
+/**
+ * Pins and the horizon, which is the oldest readable catalog version. A process stores one leased pin, at the oldest
+ * version that it has an open {@link Pin} on. A version stays until {@code cut.retention} after the last pin on it ended.
+ */
+public interface PinRegistry {
+    /**
+     * Pins a version, or throws SQLSTATE 72000 if it is behind the horizon. It makes no remote call while this process
+     * has an open pin at or below {@code version}, and blocks otherwise.
+     */
+    Pin acquire(long version);
+
+    /** Advances the horizon as far as pins and retention allow, and returns it. Any node may call it at any time. */
+    long advanceHorizon();
+}
