@@ -1,0 +1,38 @@
+package com.sonmar.execution.aggregate;
+
+import com.sonmar.execution.plan.AggregateCall;
+import java.util.Locale;
+
+/** The aggregate functions. The ID in {@link AggregateCall#function} is the name in lower case. */
+public enum AggregateFunction {
+    COUNT,
+    SUM,
+    AVG,
+    MIN,
+    MAX,
+    BOOL_AND,
+    BOOL_OR,
+    VAR_SAMP,
+    VAR_POP,
+    STDDEV_SAMP,
+    STDDEV_POP,
+    APPROX_COUNT_DISTINCT,
+    APPROX_PERCENTILE,
+    PERCENTILE_CONT,
+    PERCENTILE_DISC;
+
+    private final String id = name().toLowerCase(Locale.ROOT);
+
+    public static AggregateFunction forCall(AggregateCall call) {
+        return valueOf(call.function().toUpperCase(Locale.ROOT));
+    }
+
+    public String getId() {
+        return id;
+    }
+
+    /** Returns whether SQL writes the first argument in a WITHIN GROUP clause. */
+    public boolean isOrderedSet() {
+        return this == PERCENTILE_CONT || this == PERCENTILE_DISC;
+    }
+}

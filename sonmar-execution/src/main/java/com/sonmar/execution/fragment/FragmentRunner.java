@@ -1,0 +1,14 @@
+package com.sonmar.execution.fragment;
+
+import com.sonmar.common.batch.BatchStream;
+import com.sonmar.common.schema.ScanBounds;
+import com.sonmar.common.schema.TableDefinition;
+
+/** Runs fragments at one cut. Several threads call it concurrently; interrupting a caller cancels its fragment. */
+public interface FragmentRunner {
+    /** Returns the outputs of all workers, in any order. Together they cover each row within the bounds exactly once. */
+    BatchStream run(Fragment fragment);
+
+    /** Estimates the number of rows within {@code bounds}. The estimate affects the speed of a query, never its result. */
+    long estimateRowCount(TableDefinition table, ScanBounds bounds);
+}
