@@ -1,0 +1,104 @@
+package com.sonmar.keyed;
+
+import com.sonmar.common.batch.VectorHashes;
+import com.sonmar.common.memory.SpillableMemory;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+
+/** An off-heap hash table from primary key to row number, with linear probing. Not thread-safe. */
+public final class KeyIndex {
+    public static final long ABSENT = -1;
+
+    private static final long MIN_CAPACITY = 64;
+    /** Slots must not follow the bucket hash, which is nearly constant in its high bits within a small table's shard. */
+    private static final long SEED = 0x2545f4914f6cdd1dL;
+
+    private final SpillableMemory memory;
+    /** The longs of a slot: the row number plus one (0 if empty), then the digest. */
+    private int slotWidth;
+
+    private MemorySegment slots = MemorySegment.NULL;
+    private long capacity;
+    private long entryCount;
+    private long firstRetainedRow;
+
+    public KeyIndex(SpillableMemory memory) {
+        this.memory = memory;
+    }
+
+    /** Makes room for {@code count} more keys that are as wide as {@code keys}. */
+    public void reserve(KeyDigests keys, long count) {
+        slotWidth = keys.second() == null ? 2 : 3;
+        if ((entryCount + count) * 4 > capacity * 3) {
+            rebuild(count);
+        }
+    }
+
+    /** Maps the key at {@code index} to {@code row}, after {@link #reserve}. Returns its previous row or {@link #ABSENT}. */
+    public long put(KeyDigests keys, int index, long row) {
+        return put(keys.first()[index], keys.getSecond(index), row);
+    }
+
+    /** Returns the row of the key at {@code index}, or {@link #ABSENT}. */
+    public long get(KeyDigests keys, int index) {
+        return capacity == 0
+                ? ABSENT
+                : slots.getAtIndex(ValueLayout.JAVA_LONG, findSlot(keys.first()[index], keys.getSecond(index))) - 1;
+    }
+
+    /** Lets the index drop the keys of rows before {@code row} when it next grows. */
+    public void releaseRowsBefore(long row) {
+        firstRetainedRow = row;
+    }
+
+    private long put(long first, long second, long row) {
+        long slot = findSlot(first, second);
+        long previous = slots.getAtIndex(ValueLayout.JAVA_LONG, slot) - 1;
+        slots.setAtIndex(ValueLayout.JAVA_LONG, slot, row + 1);
+        if (previous == ABSENT) {
+            entryCount++;
+            slots.setAtIndex(ValueLayout.JAVA_LONG, slot + 1, first);
+            if (slotWidth == 3) {
+                slots.setAtIndex(ValueLayout.JAVA_LONG, slot + 2, second);
+            }
+        }
+        return previous;
+    }
+
+    /** Returns the index of the first long of the key's slot, or of the empty slot where it belongs. */
+    private long findSlot(long first, long second) {
+        long hash = VectorHashes.hashLong(first * SEED + Long.rotateLeft(second, Integer.SIZE) + SEED);
+        for (long index = Math.unsignedMultiplyHigh(hash, capacity); ; index = index + 1 == capacity ? 0 : index + 1) {
+            long slot = index * slotWidth;
+            if (slots.getAtIndex(ValueLayout.JAVA_LONG, slot) == 0
+                    || (slots.getAtIndex(ValueLayout.JAVA_LONG, slot + 1) == first
+                            && (slotWidth == 2 || slots.getAtIndex(ValueLayout.JAVA_LONG, slot + 2) == second))) {
+                return slot;
+            }
+        }
+    }
+
+    private void rebuild(long additionalCount) {
+        MemorySegment oldSlots = slots;
+        long oldEnd = capacity * slotWidth;
+        long retainedCount = 0;
+        for (long slot = 0; slot < oldEnd; slot += slotWidth) {
+            if (oldSlots.getAtIndex(ValueLayout.JAVA_LONG, slot) > firstRetainedRow) {
+                retainedCount++;
+            }
+        }
+        long newCapacity = Math.max(MIN_CAPACITY, retainedCount * 3 + additionalCount * 3 / 2 + 1);
+        slots = memory.allocate(newCapacity * slotWidth * Long.BYTES);
+        capacity = newCapacity;
+        entryCount = 0;
+        for (long slot = 0; slot < oldEnd; slot += slotWidth) {
+            long row = oldSlots.getAtIndex(ValueLayout.JAVA_LONG, slot) - 1;
+            if (row >= firstRetainedRow) {
+                put(
+                        oldSlots.getAtIndex(ValueLayout.JAVA_LONG, slot + 1),
+                        slotWidth == 2 ? 0 : oldSlots.getAtIndex(ValueLayout.JAVA_LONG, slot + 2),
+                        row);
+            }
+        }
+    }
+}

@@ -1,0 +1,68 @@
+package com.sonmar.keyed;
+
+import com.sonmar.common.memory.SpillableMemory;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * For each row of a tail chunk or an archive file, the log position of the first change that replaced or deleted it. A
+ * row is visible at a cut unless its mark is before the cut's end position, so one set of marks serves every cut.
+ *
+ * <p>One thread writes at a time. A reader sees the marks of every position that was published to it.
+ */
+public final class SupersessionMarks {
+    /** Holds {@code Long.MAX_VALUE - position}, so that zeroed memory means not superseded. */
+    private final MemorySegment marks;
+
+    private long firstPosition = Long.MAX_VALUE;
+    private long lastPosition = -1;
+
+    public SupersessionMarks(long rowCount, SpillableMemory memory) {
+        marks = memory.allocate(rowCount * Long.BYTES);
+    }
+
+    /** Records that the change at {@code position} superseded {@code row}, unless an earlier one did. */
+    public void mark(long row, long position) {
+        if (position < getPosition(row)) {
+            marks.setAtIndex(ValueLayout.JAVA_LONG, row, Long.MAX_VALUE - position);
+            firstPosition = Math.min(firstPosition, position);
+            lastPosition = Math.max(lastPosition, position);
+        }
+    }
+
+    /**
+     * Keeps those of the first {@code count} of {@code rows} that are not superseded before {@code endPosition}, and
+     * returns how many they are. The rows are relative to {@code firstRow}.
+     */
+    public int retainVisible(long firstRow, int[] rows, int count, long endPosition) {
+        if (firstPosition >= endPosition) {
+            return count;
+        }
+        int visibleCount = 0;
+        for (int i = 0; i < count; i++) {
+            int row = rows[i];
+            rows[visibleCount] = row;
+            visibleCount += getPosition(firstRow + row) >= endPosition ? 1 : 0;
+        }
+        return visibleCount;
+    }
+
+    /** Returns the rows whose mark is from {@code startPosition} to {@code endPosition}, exclusive. */
+    public RoaringBitmap findRows(long startPosition, long endPosition) {
+        RoaringBitmap rows = new RoaringBitmap();
+        long rowCount =
+                firstPosition < endPosition && lastPosition >= startPosition ? marks.byteSize() / Long.BYTES : 0;
+        for (int row = 0; row < rowCount; row++) {
+            long position = getPosition(row);
+            if (position >= startPosition && position < endPosition) {
+                rows.add(row);
+            }
+        }
+        return rows;
+    }
+
+    private long getPosition(long row) {
+        return Long.MAX_VALUE - marks.getAtIndex(ValueLayout.JAVA_LONG, row);
+    }
+}

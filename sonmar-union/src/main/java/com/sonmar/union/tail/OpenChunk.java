@@ -1,0 +1,40 @@
+package com.sonmar.union.tail;
+
+import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.Vector;
+import com.sonmar.common.schema.ScanBounds;
+import com.sonmar.keyed.SupersessionMarks;
+import org.jspecify.annotations.Nullable;
+
+/** The newest rows of a tail, on the heap until they fill a chunk. It has at least one row. */
+record OpenChunk(Batch storedColumns, @Nullable SupersessionMarks marks) implements TailChunk {
+    @Override
+    public int getRowCount() {
+        return storedColumns.rowCount();
+    }
+
+    @Override
+    public long getFirstPosition() {
+        return readLongs(POSITION_COLUMN)[0];
+    }
+
+    @Override
+    public long getLastPosition() {
+        return readLongs(POSITION_COLUMN)[getRowCount() - 1];
+    }
+
+    @Override
+    public Vector readColumn(int storedColumn) {
+        return storedColumns.getColumn(storedColumn);
+    }
+
+    @Override
+    public long getMax(int tableColumn) {
+        return Long.MAX_VALUE;
+    }
+
+    @Override
+    public boolean overlaps(ScanBounds bounds) {
+        return true;
+    }
+}

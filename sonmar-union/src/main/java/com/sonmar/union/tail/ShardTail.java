@@ -1,0 +1,146 @@
+package com.sonmar.union.tail;
+
+import com.sonmar.common.concurrent.Futures;
+import com.sonmar.common.error.SqlState;
+import com.sonmar.common.memory.SpillableMemory;
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.log.DataEntry;
+import com.sonmar.log.LogClient;
+import com.sonmar.log.ReadRequest;
+import com.sonmar.log.ReadResult;
+import com.sonmar.log.entry.RowChanges;
+import com.sonmar.union.LogRange;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** One table's changes in one shard, from an archive snapshot's position on. It reads the log on demand. Thread-safe. */
+public final class ShardTail {
+    private static final int MAX_READ_BYTES = 8 << 20;
+    /** A cut's positions are committed, so a reader waits only for a replica to learn that. */
+    private static final Duration COMMIT_WAIT = Duration.ofSeconds(10);
+
+    private final TableDefinition table;
+    private final int shard;
+    private final LogClient log;
+    private final ReentrantLock writerLock = new ReentrantLock();
+    /** Null after a failure in the middle of an entry. */
+    private volatile @Nullable TailWriter writer;
+
+    private volatile TailView published;
+
+    /** @param startOffsets the offset of each of the table's buckets at {@code startPosition} */
+    public ShardTail(
+            TableDefinition table,
+            int shard,
+            long startPosition,
+            long[] startOffsets,
+            LogClient log,
+            SpillableMemory memory) {
+        this.table = table;
+        this.shard = shard;
+        this.log = log;
+        int shardCount = log.getShardCount();
+        long[] shardOffsets = IntStream.iterate(
+                        shard, bucket -> bucket < table.bucketCount(), bucket -> bucket + shardCount)
+                .mapToLong(bucket -> startOffsets[bucket])
+                .toArray();
+        writer = new TailWriter(table, shardCount, shardOffsets, memory);
+        published = new TailView(table, new LogRange(shard, startPosition, startPosition), List.of(), null);
+    }
+
+    /** Returns all that has been read and not trimmed. */
+    public TailView getView() {
+        return published;
+    }
+
+    /** Returns whether the tail can still grow. */
+    public boolean isUsable() {
+        return writer != null;
+    }
+
+    /** Reads up to the committed position {@code endPosition}, and possibly further. */
+    public void readUpTo(long endPosition) {
+        readUpTo(endPosition, Long.MAX_VALUE);
+    }
+
+    /**
+     * Reads up to the committed position {@code endPosition}, but stops after the read that brings the number of changes
+     * since the tail was created to {@code maxRowCount}. Returns the position reached, at most {@code endPosition}.
+     */
+    public long readUpTo(long endPosition, long maxRowCount) {
+        if (published.getEndPosition() < endPosition) {
+            runLocked(lockedWriter -> {
+                while (published.getEndPosition() < endPosition && lockedWriter.getRowCount() < maxRowCount) {
+                    if (!readOnce(lockedWriter, COMMIT_WAIT)) {
+                        throw SqlState.SYSTEM_ERROR.toException(
+                                "shard %d has no committed entry at position %d, before the required end %d",
+                                shard, published.getEndPosition(), endPosition);
+                    }
+                }
+            });
+        }
+        return Math.min(endPosition, published.getEndPosition());
+    }
+
+    /** Reads what is committed now, up to one reply's size. */
+    public void readCommitted() {
+        runLocked(lockedWriter -> readOnce(lockedWriter, Duration.ZERO));
+    }
+
+    /** Frees the changes before {@code position}. */
+    public void trim(long position) {
+        runLocked(lockedWriter -> {
+            long start = Math.min(position, published.getEndPosition());
+            if (start > published.getStartPosition()) {
+                lockedWriter.dropChunksBefore(start);
+                publish(lockedWriter, start, published.getEndPosition());
+            }
+        });
+    }
+
+    private boolean readOnce(TailWriter lockedWriter, Duration maxWait) {
+        long position = published.getEndPosition();
+        ReadResult result =
+                Futures.getResult(log.read(new ReadRequest(shard, position, table.id(), MAX_READ_BYTES, maxWait)));
+        boolean isApplied = false;
+        try {
+            for (DataEntry entry : result.entries()) {
+                lockedWriter.append(entry.position(), RowChanges.decode(entry.payload()));
+            }
+            isApplied = true;
+        } finally {
+            if (!isApplied) {
+                writer = null;
+            }
+        }
+        publish(lockedWriter, published.getStartPosition(), result.nextPosition());
+        return result.nextPosition() > position;
+    }
+
+    private void publish(TailWriter lockedWriter, long start, long end) {
+        published = new TailView(
+                table, new LogRange(shard, start, end), lockedWriter.getSealedChunks(), lockedWriter.getOpenChunk());
+    }
+
+    private void runLocked(Consumer<TailWriter> action) {
+        try {
+            writerLock.lockInterruptibly();
+        } catch (InterruptedException e) {
+            throw Futures.toCancellation(e);
+        }
+        try {
+            TailWriter lockedWriter = writer;
+            if (lockedWriter == null) {
+                throw SqlState.SYSTEM_ERROR.toException(
+                        "the tail of table %s in shard %d failed to apply an entry", table.name(), shard);
+            }
+            action.accept(lockedWriter);
+        } finally {
+            writerLock.unlock();
+        }
+    }
+}

@@ -1,0 +1,42 @@
+package com.sonmar.union.tail;
+
+import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.LongVector;
+import com.sonmar.common.batch.Vector;
+import com.sonmar.common.schema.ScanBounds;
+import com.sonmar.keyed.SupersessionMarks;
+import org.jspecify.annotations.Nullable;
+
+/** Consecutive changes of one table in one shard, as columns. */
+sealed interface TailChunk permits OpenChunk, SealedChunk {
+    int CAPACITY = Batch.TARGET_ROW_COUNT;
+
+    /** The stored columns are these three, followed by the table's. */
+    int POSITION_COLUMN = 0;
+
+    int BUCKET_COLUMN = 1;
+    int OFFSET_COLUMN = 2;
+    int FIRST_TABLE_COLUMN = 3;
+
+    int getRowCount();
+
+    long getFirstPosition();
+
+    long getLastPosition();
+
+    Vector readColumn(int storedColumn);
+
+    /** Returns null for an append-only table. */
+    @Nullable
+    SupersessionMarks marks();
+
+    /** Returns a value that no row exceeds in a table column of integers or times. */
+    long getMax(int tableColumn);
+
+    /** Returns false only if no row is within {@code bounds}. */
+    boolean overlaps(ScanBounds bounds);
+
+    default long[] readLongs(int storedColumn) {
+        return ((LongVector) readColumn(storedColumn)).values();
+    }
+}

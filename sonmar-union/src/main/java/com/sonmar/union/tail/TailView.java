@@ -1,0 +1,122 @@
+package com.sonmar.union.tail;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.LongVector;
+import com.sonmar.common.batch.Vector;
+import com.sonmar.common.schema.ScanBounds;
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.keyed.KeyChangeLog;
+import com.sonmar.keyed.KeyChanges;
+import com.sonmar.keyed.KeyDigests;
+import com.sonmar.keyed.KeyRanges;
+import com.sonmar.union.LogRange;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The changes of one table in one log range. It stays readable, with the same result, while its tail grows or is trimmed. */
+public final class TailView implements KeyChangeLog {
+    private final TableDefinition table;
+    private final LogRange range;
+    private final List<TailChunk> sealedChunks;
+    private final @Nullable TailChunk openChunk;
+
+    TailView(TableDefinition table, LogRange range, List<TailChunk> sealedChunks, @Nullable TailChunk openChunk) {
+        this.table = table;
+        this.range = range;
+        this.sealedChunks = sealedChunks;
+        this.openChunk = openChunk;
+    }
+
+    public LogRange getRange() {
+        return range;
+    }
+
+    /** Returns whether {@link #narrow} accepts {@code other}. */
+    public boolean contains(LogRange other) {
+        return other.shard() == range.shard() && other.start() >= range.start() && other.end() <= range.end();
+    }
+
+    public TailView narrow(LogRange subrange) {
+        checkArgument(contains(subrange), "%s is not within %s", subrange, range);
+        return new TailView(table, subrange, sealedChunks, openChunk);
+    }
+
+    @Override
+    public long getStartPosition() {
+        return range.start();
+    }
+
+    @Override
+    public long getEndPosition() {
+        return range.end();
+    }
+
+    /** Returns, in log order, the pieces that may have rows within {@code bounds}. */
+    public List<TailPiece> getPieces(ScanBounds bounds) {
+        return getPieces(range.start(), range.end(), bounds);
+    }
+
+    /** Adds the number of changes of each bucket to {@code offsets}, which turns start offsets into end offsets. */
+    public void advanceOffsets(long[] offsets) {
+        for (TailPiece piece : getPieces(ScanBounds.ALL)) {
+            LongVector buckets = (LongVector) piece.readChanges(TailChunk.BUCKET_COLUMN);
+            for (int row = 0; row < buckets.size(); row++) {
+                offsets[(int) buckets.values()[row]]++;
+            }
+        }
+    }
+
+    /** Returns bounds that admit every changed key of a keyed table, to find the files that may hold them. */
+    public ScanBounds getKeyBounds() {
+        int column = table.primaryKey().getFirst();
+        List<Vector> keys = getPieces(ScanBounds.ALL).stream()
+                .map(piece -> piece.readChanges(TailChunk.FIRST_TABLE_COLUMN + column))
+                .toList();
+        return new ScanBounds(Map.of(column, KeyRanges.findCoveringRanges(table.getColumnType(column), keys)));
+    }
+
+    @Override
+    public void forEachKeyChange(long startPosition, long endPosition, Consumer<KeyChanges> consumer) {
+        for (TailPiece piece : getPieces(startPosition, endPosition, ScanBounds.ALL)) {
+            LongVector positions = (LongVector) piece.readChanges(TailChunk.POSITION_COLUMN);
+            List<Vector> keys = table.primaryKey().stream()
+                    .map(column -> piece.readChanges(TailChunk.FIRST_TABLE_COLUMN + column))
+                    .toList();
+            consumer.accept(new KeyChanges(KeyDigests.of(new Batch(keys, positions.size())), positions.values()));
+        }
+    }
+
+    private List<TailPiece> getPieces(long start, long end, ScanBounds bounds) {
+        List<TailPiece> pieces = new ArrayList<>();
+        for (int index = findFirstChunk(start); index <= sealedChunks.size(); index++) {
+            TailChunk chunk = index < sealedChunks.size() ? sealedChunks.get(index) : openChunk;
+            if (chunk == null || chunk.getFirstPosition() >= end) {
+                break;
+            }
+            if (chunk.getLastPosition() >= start && chunk.overlaps(bounds)) {
+                pieces.add(new TailPiece(chunk, start, end));
+            }
+        }
+        return pieces;
+    }
+
+    /** Returns the index of the first sealed chunk that reaches {@code position}, or their count. */
+    private int findFirstChunk(long position) {
+        int first = 0;
+        int end = sealedChunks.size();
+        while (first < end) {
+            int middle = (first + end) >>> 1;
+            if (sealedChunks.get(middle).getLastPosition() < position) {
+                first = middle + 1;
+            } else {
+                end = middle;
+            }
+        }
+        return first;
+    }
+}

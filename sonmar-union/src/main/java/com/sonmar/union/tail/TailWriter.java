@@ -1,0 +1,156 @@
+package com.sonmar.union.tail;
+
+import static java.util.Objects.requireNonNull;
+
+import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.VectorBuilder;
+import com.sonmar.common.memory.SpillableMemory;
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.common.type.DataType;
+import com.sonmar.keyed.KeyDigests;
+import com.sonmar.keyed.KeyIndex;
+import com.sonmar.keyed.SupersessionMarks;
+import com.sonmar.log.entry.RowChanges;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns the entries of one table and shard into chunks. It gives each row its bucket's next offset and, on a keyed
+ * table, marks the tail row that it supersedes: the merge happens here, once, and not in each query. Not thread-safe.
+ */
+final class TailWriter {
+    private final TableDefinition table;
+    private final int shardCount;
+    private final SpillableMemory memory;
+    /** By {@code bucket / shardCount}. */
+    private final long[] nextOffsets;
+    /** The newest row of each key. Rows are numbered from the writer's first. */
+    private final KeyIndex rowsByKey;
+
+    private List<TailChunk> sealedChunks = List.of();
+    private long droppedChunkCount;
+    private List<VectorBuilder> openColumns = List.of();
+    private @Nullable SupersessionMarks openMarks;
+    private long rowCount;
+
+    TailWriter(TableDefinition table, int shardCount, long[] startOffsets, SpillableMemory memory) {
+        this.table = table;
+        this.shardCount = shardCount;
+        this.memory = memory;
+        nextOffsets = startOffsets;
+        rowsByKey = new KeyIndex(memory);
+    }
+
+    long getRowCount() {
+        return rowCount;
+    }
+
+    /** Returns an immutable list of the full chunks. */
+    List<TailChunk> getSealedChunks() {
+        return sealedChunks;
+    }
+
+    /** Returns the rows after the full chunks as of now, or null if there is none. */
+    @Nullable
+    OpenChunk getOpenChunk() {
+        if (openColumns.isEmpty()) {
+            return null;
+        }
+        return new OpenChunk(
+                new Batch(
+                        openColumns.stream().map(VectorBuilder::build).toList(),
+                        openColumns.getFirst().size()),
+                openMarks);
+    }
+
+    void append(long position, RowChanges changes) {
+        KeyDigests keys = table.isKeyed() ? KeyDigests.of(changes.rows().selectColumns(table.primaryKey())) : null;
+        for (int start = 0; start < changes.getRowCount(); ) {
+            if (openColumns.isEmpty()) {
+                openChunk();
+            }
+            int end = Math.min(
+                    changes.getRowCount(),
+                    start + TailChunk.CAPACITY - openColumns.getFirst().size());
+            appendColumns(position, changes, start, end);
+            if (keys != null) {
+                markSupersededRows(position, changes, keys, start, end);
+            }
+            rowCount += end - start;
+            if (rowCount % TailChunk.CAPACITY == 0) {
+                sealChunk();
+            }
+            start = end;
+        }
+    }
+
+    /** Drops the full chunks that end before {@code position}. */
+    void dropChunksBefore(long position) {
+        int count = 0;
+        while (count < sealedChunks.size() && sealedChunks.get(count).getLastPosition() < position) {
+            count++;
+        }
+        sealedChunks = List.copyOf(sealedChunks.subList(count, sealedChunks.size()));
+        droppedChunkCount += count;
+        rowsByKey.releaseRowsBefore(droppedChunkCount * TailChunk.CAPACITY);
+    }
+
+    private void openChunk() {
+        int expectedSize = sealedChunks.isEmpty() ? 0 : TailChunk.CAPACITY;
+        openColumns = Stream.concat(
+                        Collections.nCopies(TailChunk.FIRST_TABLE_COLUMN, DataType.BIGINT).stream(),
+                        table.getColumnTypes().stream())
+                .map(type -> new VectorBuilder(type, expectedSize))
+                .toList();
+        openMarks = table.isKeyed() ? new SupersessionMarks(TailChunk.CAPACITY, memory) : null;
+    }
+
+    private void appendColumns(long position, RowChanges changes, int start, int end) {
+        VectorBuilder positions = openColumns.get(TailChunk.POSITION_COLUMN);
+        VectorBuilder buckets = openColumns.get(TailChunk.BUCKET_COLUMN);
+        VectorBuilder offsets = openColumns.get(TailChunk.OFFSET_COLUMN);
+        for (int row = start; row < end; row++) {
+            int bucket = changes.buckets()[row];
+            positions.appendLong(position);
+            buckets.appendLong(bucket);
+            offsets.appendLong(nextOffsets[bucket / shardCount]++);
+        }
+        Batch rows = changes.rows().slice(start, end);
+        for (int column = 0; column < rows.columns().size(); column++) {
+            openColumns.get(TailChunk.FIRST_TABLE_COLUMN + column).appendAll(rows.getColumn(column));
+        }
+    }
+
+    /** A delete supersedes itself, so it is never visible. */
+    private void markSupersededRows(long position, RowChanges changes, KeyDigests keys, int start, int end) {
+        rowsByKey.reserve(keys, end - start);
+        for (int index = start; index < end; index++) {
+            long row = rowCount + index - start;
+            markRow(rowsByKey.put(keys, index, row), position);
+            if (changes.isDelete(index)) {
+                markRow(row, position);
+            }
+        }
+    }
+
+    private void markRow(long row, long position) {
+        long chunkIndex = Math.floorDiv(row, TailChunk.CAPACITY) - droppedChunkCount;
+        if (chunkIndex >= 0) {
+            SupersessionMarks marks = chunkIndex == sealedChunks.size()
+                    ? openMarks
+                    : sealedChunks.get((int) chunkIndex).marks();
+            requireNonNull(marks).mark(row % TailChunk.CAPACITY, position);
+        }
+    }
+
+    private void sealChunk() {
+        List<TailChunk> chunks = new ArrayList<>(sealedChunks.size() + 1);
+        chunks.addAll(sealedChunks);
+        chunks.add(new SealedChunk(requireNonNull(getOpenChunk()), memory));
+        sealedChunks = Collections.unmodifiableList(chunks);
+        openColumns = List.of();
+    }
+}
