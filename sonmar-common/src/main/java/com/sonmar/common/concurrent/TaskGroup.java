@@ -1,0 +1,87 @@
+package com.sonmar.common.concurrent;
+
+import com.sonmar.common.error.SonmarException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs tasks on a bounded number of virtual threads, in order of submission. The first failure cancels the rest, and
+ * so does closing the group.
+ */
+public final class TaskGroup implements AutoCloseable {
+    private final int maxThreadCount;
+    private final Deque<Runnable> queue = new ArrayDeque<>();
+    private final Set<Thread> threads = new HashSet<>();
+    private @Nullable Throwable failure;
+    private boolean isClosed;
+
+    public TaskGroup(int maxThreadCount) {
+        this.maxThreadCount = maxThreadCount;
+    }
+
+    public synchronized void submit(Runnable task) {
+        queue.addLast(task);
+        startThreadIfAllowed();
+    }
+
+    /** Submits a task ahead of the queued ones; for the parts of a task that is already running. */
+    public synchronized void submitFirst(Runnable task) {
+        queue.addFirst(task);
+        startThreadIfAllowed();
+    }
+
+    /** Waits for every task, also those that tasks submit, and throws the first failure. */
+    public synchronized void awaitCompletion() {
+        try {
+            while (!threads.isEmpty() && failure == null) {
+                wait();
+            }
+        } catch (InterruptedException e) {
+            throw Futures.toCancellation(e);
+        }
+        if (failure != null) {
+            throw SonmarException.from(failure);
+        }
+    }
+
+    @Override
+    public synchronized void close() {
+        isClosed = true;
+        threads.forEach(Thread::interrupt);
+    }
+
+    private void startThreadIfAllowed() {
+        if (!isClosed && threads.size() < maxThreadCount) {
+            threads.add(Thread.startVirtualThread(this::runTasks));
+        }
+    }
+
+    private void runTasks() {
+        for (Runnable task = takeTaskOrExit(); task != null; task = takeTaskOrExit()) {
+            try {
+                task.run();
+            } catch (RuntimeException | Error e) {
+                recordFailure(e);
+            }
+        }
+    }
+
+    private synchronized @Nullable Runnable takeTaskOrExit() {
+        Runnable task = isClosed ? null : queue.pollFirst();
+        if (task == null && threads.remove(Thread.currentThread()) && threads.isEmpty()) {
+            notifyAll();
+        }
+        return task;
+    }
+
+    private synchronized void recordFailure(Throwable cause) {
+        if (failure == null) {
+            failure = cause;
+            close();
+            notifyAll();
+        }
+    }
+}

@@ -1,0 +1,196 @@
+package com.sonmar.coordinator;
+
+import static java.util.Objects.requireNonNull;
+
+import com.sonmar.common.concurrent.Futures;
+import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.error.SqlState;
+import com.sonmar.log.CutRound;
+import com.sonmar.log.LogClient;
+import com.sonmar.metadata.Catalog;
+import com.sonmar.metadata.CatalogStore;
+import com.sonmar.metadata.Pin;
+import com.sonmar.metadata.PinRegistry;
+import com.sonmar.union.Cut;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.time.temporal.ChronoUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Resolves cuts from the catalog and the log. It takes the catalog version first and the positions second, so no
+ * position precedes a snapshot's coverage, and it accepts the pair only if every shard's last barrier is that version's.
+ */
+final class LogCutResolver implements CutResolver, AutoCloseable {
+    private static final int MAX_ATTEMPT_COUNT = 100;
+
+    private final CatalogStore catalogStore;
+    private final PinRegistry pins;
+    private final LogClient log;
+    private final InstantSource clock;
+    private final Duration retention;
+    private final AtomicLong lastTimestampMicros = new AtomicLong();
+
+    /** The version of fresh cuts, with a pin that lets queries pin it without a remote call. */
+    private @Nullable PinnedCatalog adopted;
+
+    private volatile @Nullable CutRound lastRound;
+
+    LogCutResolver(
+            CatalogStore catalogStore, PinRegistry pins, LogClient log, InstantSource clock, Duration retention) {
+        this.catalogStore = catalogStore;
+        this.pins = pins;
+        this.log = log;
+        this.clock = clock;
+        this.retention = retention;
+    }
+
+    private record PinnedCatalog(Catalog catalog, Pin pin) {}
+
+    private record OpenCut(Cut getCut, Catalog getCatalog, Pin pin) implements PinnedCut {
+        @Override
+        public void close() {
+            pin.close();
+        }
+    }
+
+    @Override
+    public PinnedCut resolveFreshCut() {
+        for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
+            PinnedCatalog pinned = pinAdoptedCatalog();
+            PinnedCut cut = null;
+            try {
+                cut = tryResolveCut(pinned);
+            } finally {
+                if (cut == null) {
+                    pinned.pin().close();
+                }
+            }
+            if (cut != null) {
+                return cut;
+            }
+        }
+        throw SqlState.SERIALIZATION_FAILURE.toException(
+                "the catalog changed during each of %d attempts to take a cut", MAX_ATTEMPT_COUNT);
+    }
+
+    @Override
+    public PinnedCut resolveCut(Cut cut) {
+        Instant takenAt = Instant.EPOCH.plus(cut.timestampMicros(), ChronoUnit.MICROS);
+        if (takenAt.plus(retention).isBefore(clock.instant())) {
+            throw SqlState.SNAPSHOT_TOO_OLD.toException(
+                    "the cut taken at %s has expired: cut.retention is %d ms", takenAt, retention.toMillis());
+        }
+        if (!isCommitted(cut, lastRound) && !isCommitted(cut, runCutRound())) {
+            throw SqlState.INVALID_PARAMETER_VALUE.toException(
+                    "the cut's log positions %s do not exist in this cluster", cut.positions());
+        }
+        Catalog catalog = catalogStore.getVersion(cut.catalogVersion());
+        return new OpenCut(cut, catalog, pins.acquire(cut.catalogVersion()));
+    }
+
+    @Override
+    public Catalog getCatalog() {
+        synchronized (this) {
+            if (adopted != null) {
+                return adopted.catalog();
+            }
+        }
+        adoptLatest();
+        return getCatalog();
+    }
+
+    @Override
+    public void publish(long catalogVersion) {
+        if (getCatalog().getVersion() < catalogVersion) {
+            adoptLatest();
+        }
+        Futures.getResult(log.writeBarrier(getCatalog().getContentVersion()));
+    }
+
+    /** Uses {@code catalog} for fresh cuts from now on, unless a later version is in use. */
+    void adopt(Catalog catalog) {
+        synchronized (this) {
+            if (adopted != null && adopted.catalog().getVersion() >= catalog.getVersion()) {
+                return;
+            }
+        }
+        PinnedCatalog candidate = new PinnedCatalog(catalog, pins.acquire(catalog.getVersion()));
+        synchronized (this) {
+            PinnedCatalog unused = candidate;
+            if (adopted == null || adopted.catalog().getVersion() < catalog.getVersion()) {
+                unused = adopted;
+                adopted = candidate;
+            }
+            if (unused != null) {
+                unused.pin().close();
+            }
+        }
+    }
+
+    @Override
+    public synchronized void close() {
+        if (adopted != null) {
+            adopted.pin().close();
+        }
+    }
+
+    private void adoptLatest() {
+        adopt(catalogStore.readLatest());
+    }
+
+    private PinnedCatalog pinAdoptedCatalog() {
+        getCatalog();
+        try {
+            synchronized (this) {
+                Catalog catalog = requireNonNull(adopted).catalog();
+                return new PinnedCatalog(catalog, pins.acquire(catalog.getVersion()));
+            }
+        } catch (SonmarException e) {
+            if (e.getState() != SqlState.SNAPSHOT_TOO_OLD) {
+                throw e;
+            }
+            // This process lost its lease, and the adopted version expired meanwhile.
+            Catalog latest = catalogStore.readLatest();
+            adopt(latest);
+            return new PinnedCatalog(latest, pins.acquire(latest.getVersion()));
+        }
+    }
+
+    /** Returns null after repairing a difference between the catalog and the barriers; the caller starts over. */
+    private @Nullable PinnedCut tryResolveCut(PinnedCatalog pinned) {
+        Catalog catalog = pinned.catalog();
+        CutRound round = runCutRound();
+        if (round.getMaxBarrierVersion() > catalog.getContentVersion()) {
+            publish(round.getMaxBarrierVersion());
+            return null;
+        }
+        if (round.getMinBarrierVersion() < catalog.getContentVersion()) {
+            publish(catalog.getVersion());
+            return null;
+        }
+        long timestampMicros = lastTimestampMicros.accumulateAndGet(toEpochMicros(clock.instant()), Math::max);
+        return new OpenCut(new Cut(catalog.getVersion(), round.positions(), timestampMicros), catalog, pinned.pin());
+    }
+
+    private CutRound runCutRound() {
+        CutRound round = Futures.getResult(log.runCutRound());
+        lastRound = round;
+        return round;
+    }
+
+    private static long toEpochMicros(Instant instant) {
+        return ChronoUnit.MICROS.between(Instant.EPOCH, instant);
+    }
+
+    private static boolean isCommitted(Cut cut, @Nullable CutRound round) {
+        return round != null
+                && cut.positions().size() == round.positions().size()
+                && IntStream.range(0, cut.positions().size())
+                        .allMatch(shard ->
+                                cut.positions().get(shard) <= round.positions().get(shard));
+    }
+}
