@@ -5,15 +5,15 @@ import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /** A growing little-endian buffer. */
-final class ByteSink {
+public final class ByteSink {
     private ByteBuffer buffer;
 
-    ByteSink(int capacity) {
+    public ByteSink(int capacity) {
         buffer = ByteBuffer.allocate(capacity).order(ByteOrder.LITTLE_ENDIAN);
     }
 
     /** Returns the buffer with at least {@code byteCount} bytes remaining. It is valid until the next call. */
-    ByteBuffer reserve(int byteCount) {
+    public ByteBuffer reserve(int byteCount) {
         if (buffer.remaining() < byteCount) {
             int capacity = Math.max(Math.addExact(buffer.position(), byteCount), buffer.capacity() * 2);
             buffer =
@@ -22,28 +22,28 @@ final class ByteSink {
         return buffer;
     }
 
-    void putByte(int value) {
+    public void putByte(int value) {
         reserve(1).put((byte) value);
     }
 
-    void putInt(int value) {
+    public void putInt(int value) {
         reserve(Integer.BYTES).putInt(value);
     }
 
     /** Writes the length and then the bytes. */
-    void putBytes(byte[] bytes) {
+    public void putBytes(byte[] bytes) {
         reserve(Integer.BYTES + bytes.length).putInt(bytes.length).put(bytes);
     }
 
-    int size() {
+    public int size() {
         return buffer.position();
     }
 
-    byte[] toBytes() {
+    public byte[] toBytes() {
         return Arrays.copyOf(buffer.array(), buffer.position());
     }
 
-    static ByteBuffer wrap(byte[] bytes) {
+    public static ByteBuffer wrap(byte[] bytes) {
         return ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
     }
 

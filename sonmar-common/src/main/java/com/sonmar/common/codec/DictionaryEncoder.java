@@ -7,7 +7,7 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the distinct values of a column, unless they are too many to gain from a dictionary. */
-final class DictionaryEncoder {
+public final class DictionaryEncoder {
     private static final int MAX_ENTRY_COUNT = 4096;
     private static final int ABSENT = -1;
 
@@ -18,18 +18,23 @@ final class DictionaryEncoder {
 
     private int entryCount;
 
-    private DictionaryEncoder(BinaryVector vector) {
+    private DictionaryEncoder(BinaryVector vector, int maxEntryCount) {
         this.vector = vector;
-        firstRows = new int[Math.min(MAX_ENTRY_COUNT, vector.size() / 2)];
+        firstRows = new int[Math.min(maxEntryCount, vector.size() / 2)];
         slots = new int[Integer.highestOneBit(firstRows.length + 1) * 4];
     }
 
     /** The distinct values in order of first use, and each row's index into them. */
-    record Encoding(BinaryVector dictionary, long[] indexes) {}
+    public record Encoding(BinaryVector dictionary, long[] indexes) {}
 
     /** Returns null if over half of the rows, or over 4,096, are distinct. The result depends only on the values. */
     static @Nullable Encoding encode(BinaryVector vector) {
-        return new DictionaryEncoder(vector).encodeRows();
+        return encode(vector, MAX_ENTRY_COUNT);
+    }
+
+    /** Returns null if over half of the rows, or over {@code maxEntryCount}, are distinct. */
+    public static @Nullable Encoding encode(BinaryVector vector, int maxEntryCount) {
+        return new DictionaryEncoder(vector, maxEntryCount).encodeRows();
     }
 
     private @Nullable Encoding encodeRows() {

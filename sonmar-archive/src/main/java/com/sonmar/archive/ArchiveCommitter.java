@@ -1,0 +1,139 @@
+package com.sonmar.archive;
+
+import com.sonmar.common.concurrent.Futures;
+import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.ScanBounds;
+import com.sonmar.metadata.ArchivePointer;
+import com.sonmar.metadata.Catalog;
+import com.sonmar.metadata.CatalogStore;
+import com.sonmar.metadata.CommitOutcome;
+import com.sonmar.metadata.TableEntry;
+import com.sonmar.metadata.TaskLease;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Commits one lease's changes to one table, each with one compare-and-set of the table's pointer.
+ *
+ * <p>Every attempt rechecks the change against the head, and those checks also reject a change that is already in it.
+ * Nothing is deleted here, whatever the outcome: expiry removes the objects that no catalog version refers to.
+ */
+public final class ArchiveCommitter {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ArchiveCommitter.class);
+    private static final Duration RETRY_DELAY = Duration.ofMillis(200);
+
+    private final Archive archive;
+    private final CatalogStore catalogStore;
+    private final TaskLease lease;
+    private final ObjectLocations locations;
+
+    public ArchiveCommitter(Archive archive, CatalogStore catalogStore, TaskLease lease, ObjectLocations locations) {
+        this.archive = archive;
+        this.catalogStore = catalogStore;
+        this.lease = lease;
+        this.locations = locations;
+    }
+
+    /**
+     * Commits a change that was computed from {@code base}, and returns a catalog that has it. It throws SQLSTATE 40001
+     * if the change does not apply to the head, and 55000 if the lease has ended. Unless the thread is interrupted, no
+     * attempt is still in flight when it returns or throws.
+     */
+    public Catalog commitChange(TableEntry base, SnapshotChange change) {
+        long tableId = base.definition().id();
+        TableEntry head = base;
+        while (true) {
+            checkApplicable(base, head, change);
+            ArchivePointer pointer = new SnapshotWriter(archive, locations, head).writeSnapshot(change);
+            CommitOutcome outcome = sendUntilResolved(head, pointer, change instanceof SnapshotChange.Import);
+            if (outcome instanceof CommitOutcome.Committed committed) {
+                return committed.catalog();
+            }
+            Catalog latest = catalogStore.readLatest();
+            head = latest.getTable(tableId);
+            if (pointer.equals(head.archive())) {
+                return latest;
+            }
+            if (((CommitOutcome.Refused) outcome).reason() == CommitOutcome.Reason.LEASE_LOST) {
+                throw SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.toException(
+                        "lease %s on table \"%s\" has ended, so it cannot commit",
+                        lease.getId(), base.definition().name());
+            }
+        }
+    }
+
+    /** Resends the same compare-and-set until it is decided. A refusal then also decides every earlier attempt. */
+    private CommitOutcome sendUntilResolved(TableEntry head, ArchivePointer pointer, boolean isContentChange) {
+        while (true) {
+            CommitOutcome outcome =
+                    catalogStore.commitArchive(head.definition().id(), head.archive(), pointer, lease, isContentChange);
+            boolean isResolved = switch (outcome) {
+                case CommitOutcome.Committed _ -> true;
+                case CommitOutcome.Refused refused -> refused.reason() != CommitOutcome.Reason.METADATA_UNAVAILABLE;
+                case CommitOutcome.Unknown _ -> false;
+            };
+            if (isResolved) {
+                return outcome;
+            }
+            LOGGER.warn("Retrying the commit of {} after outcome {}", pointer.metadataLocation(), outcome);
+            Futures.sleep(RETRY_DELAY);
+        }
+    }
+
+    private void checkApplicable(TableEntry base, TableEntry head, SnapshotChange change) {
+        boolean isKeyed = head.definition().isKeyed();
+        switch (change) {
+            case SnapshotChange.Tiering tiering -> {
+                checkNoConflict(
+                        head,
+                        archive.loadCoverage(head).equals(tiering.start()),
+                        "the archive's offsets differ from the round's start offsets");
+                checkNoConflict(
+                        head,
+                        !isKeyed
+                                || archive.loadSnapshot(head)
+                                        .findLedgerLocation()
+                                        .equals(archive.loadSnapshot(base).findLedgerLocation()),
+                        "an import added keys that the round may supersede");
+                checkFilesUnchanged(base, head, tiering.deletedRows().keySet());
+            }
+            case SnapshotChange.Compaction compaction -> checkFilesUnchanged(base, head, compaction.removedFiles());
+            case SnapshotChange.Import imported -> {
+                checkNoConflict(
+                        head,
+                        !isKeyed || !archive.loadCoverage(head).hasRows(),
+                        "a keyed table takes imports only before its first logged write");
+                Set<String> digests = imported.sources().stream()
+                        .map(ImportLedger.Source::digest)
+                        .collect(Collectors.toSet());
+                checkNoConflict(
+                        head,
+                        archive.loadLedger(head).sources().stream()
+                                .noneMatch(source -> digests.contains(source.digest())),
+                        "a source file is already in the import ledger");
+            }
+        }
+    }
+
+    private void checkFilesUnchanged(TableEntry base, TableEntry head, Collection<ArchiveFile> files) {
+        if (!files.isEmpty() && !Objects.equals(base.archive(), head.archive())) {
+            Set<ArchiveFile> headFiles =
+                    new HashSet<>(archive.loadSnapshot(head).planFiles(ScanBounds.ALL));
+            checkNoConflict(head, headFiles.containsAll(files), "a file was replaced or got a new deletion vector");
+        }
+    }
+
+    private static void checkNoConflict(TableEntry head, boolean condition, String conflict) {
+        if (!condition) {
+            throw SqlState.SERIALIZATION_FAILURE.toException(
+                    "could not commit to the archive of table \"%s\": %s",
+                    head.definition().name(), conflict);
+        }
+    }
+}

@@ -1,0 +1,28 @@
+package com.sonmar.archive;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A Parquet data file in one snapshot. Locations are never reused, so a path identifies the content.
+ *
+ * @param rowCount includes deleted rows
+ * @param shard the only shard whose rows a keyed table's file holds; {@link #ANY_SHARD} for an append-only table
+ * @param day the UTC day of every row's time, in days since 1970; null if the rows do not share one
+ */
+public record ArchiveFile(
+        String path,
+        long sizeInBytes,
+        int rowCount,
+        int shard,
+        @Nullable Integer day,
+        @Nullable DeletionVector deletionVector) {
+    public static final int ANY_SHARD = -1;
+
+    public int getLiveRowCount() {
+        return rowCount - (deletionVector == null ? 0 : deletionVector.cardinality());
+    }
+
+    ArchiveFile withDeletionVector(DeletionVector newDeletionVector) {
+        return new ArchiveFile(path, sizeInBytes, rowCount, shard, day, newDeletionVector);
+    }
+}

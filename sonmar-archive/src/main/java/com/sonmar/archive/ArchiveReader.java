@@ -1,0 +1,236 @@
+package com.sonmar.archive;
+
+import static java.util.Objects.requireNonNull;
+
+import com.github.benmanes.caffeine.cache.AsyncCache;
+import com.sonmar.archive.parquet.ColumnChunkReader;
+import com.sonmar.archive.parquet.ParquetFooter;
+import com.sonmar.archive.parquet.ParquetFooter.ChunkMetadata;
+import com.sonmar.archive.parquet.ParquetFooter.RowGroupMetadata;
+import com.sonmar.archive.parquet.ParquetTypes;
+import com.sonmar.common.batch.Batch;
+import com.sonmar.common.concurrent.Futures;
+import com.sonmar.common.schema.Column;
+import com.sonmar.common.schema.HiddenColumn;
+import com.sonmar.common.schema.ScanBounds;
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.common.settings.Settings;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * Reads data files and deletion vectors, with no Iceberg metadata. Footers, compressed column chunks and deletion
+ * vectors are cached, and concurrent readers share each load. Methods block and are thread-safe.
+ */
+public final class ArchiveReader {
+    /** One request fetches this much of a file's end: its footer and, for a small file, every chunk. */
+    private static final int FOOTER_READ_BYTES = 128 << 10;
+    /** Reading over a gap of this size costs less than another request. */
+    private static final int MAX_COALESCED_GAP_BYTES = 512 << 10;
+
+    private static final int CACHE_ENTRY_BYTES = 200;
+    private static final double SMALL_CACHE_FRACTION = 0.03;
+
+    private final ObjectStore store;
+    private final AsyncCache<String, ParquetFooter> footers =
+            Caches.create(SMALL_CACHE_FRACTION, ParquetFooter::estimateSizeInBytes);
+    private final AsyncCache<DeletionVector, RoaringBitmap> deletedRows =
+            Caches.create(SMALL_CACHE_FRACTION, bitmap -> CACHE_ENTRY_BYTES + bitmap.getLongSizeInBytes());
+    private final AsyncCache<ChunkRange, byte[]> chunks;
+
+    private record ChunkRange(String path, long offset, int length) {
+        ChunkRange(String path, ChunkMetadata chunk) {
+            this(path, chunk.offset(), chunk.length());
+        }
+
+        long getEnd() {
+            return offset + length;
+        }
+
+        byte[] copyBytes(byte[] source, long sourceOffset) {
+            return source.length == length
+                    ? source
+                    : Arrays.copyOfRange(source, (int) (offset - sourceOffset), (int) (getEnd() - sourceOffset));
+        }
+    }
+
+    public ArchiveReader(ObjectStore store, Settings settings) {
+        this.store = store;
+        chunks = Caches.create(
+                settings.get(ArchiveSettings.CHUNK_CACHE_FRACTION), bytes -> (long) CACHE_ENTRY_BYTES + bytes.length);
+    }
+
+    /** Returns, in file order, the row groups that may have a row within {@code bounds}. */
+    public List<RowGroup> listRowGroups(TableDefinition table, ArchiveFile file, ScanBounds bounds) {
+        ParquetFooter footer = loadFooter(file);
+        List<RowGroup> rowGroups = new ArrayList<>();
+        for (int index = 0; index < footer.rowGroups().size(); index++) {
+            RowGroupMetadata rowGroup = footer.rowGroups().get(index);
+            if (bounds.ranges().keySet().stream()
+                    .allMatch(column -> overlapsBounds(table, footer, rowGroup, bounds, column))) {
+                rowGroups.add(describeRowGroup(table, footer, index));
+            }
+        }
+        return rowGroups;
+    }
+
+    /**
+     * Fetches a row group's columns, and returns an iterator that decodes them without further I/O. Deleted rows are
+     * included.
+     *
+     * @param columns indexes into the table's columns, or {@link HiddenColumn} indexes; may be empty
+     */
+    public Iterator<FileBatch> readRowGroup(
+            TableDefinition table, ArchiveFile file, RowGroup rowGroup, List<Integer> columns) {
+        ParquetFooter footer = loadFooter(file);
+        RowGroupMetadata metadata = footer.rowGroups().get(rowGroup.index());
+        Map<Column, Integer> fileColumns = new HashMap<>();
+        List<Column> storedColumns = RowGroupDecoder.getStoredColumns(table, columns);
+        for (Column column : storedColumns) {
+            int index = footer.findColumn(column.id());
+            if (index >= 0 && metadata.chunks().get(index).nullCount() != metadata.rowCount()) {
+                fileColumns.put(column, index);
+            }
+        }
+        List<ChunkRange> ranges = fileColumns.values().stream()
+                .map(index -> new ChunkRange(file.path(), metadata.chunks().get(index)))
+                .toList();
+        Map<ChunkRange, byte[]> bytes = Futures.getResult(chunks.getAll(ranges, this::fetchChunks));
+        Map<Column, ColumnChunkReader> readers = new HashMap<>();
+        fileColumns.forEach((column, index) -> {
+            ChunkMetadata chunk = metadata.chunks().get(index);
+            readers.put(
+                    column,
+                    new ColumnChunkReader(
+                            file.path(),
+                            footer.columns().get(index),
+                            chunk,
+                            requireNonNull(bytes.get(new ChunkRange(file.path(), chunk)))));
+        });
+        return new RowGroupDecoder(table, rowGroup, columns, readers);
+    }
+
+    /** Returns the file row numbers that the snapshot deletes. The bitmap is shared, so nobody changes it. */
+    public RoaringBitmap loadDeletedRows(ArchiveFile file) {
+        DeletionVector location = file.deletionVector();
+        if (location == null) {
+            return new RoaringBitmap();
+        }
+        return Futures.getResult(deletedRows.get(
+                location,
+                key -> DeletionVectorCodec.decode(key, store.readRange(key.path(), key.offset(), key.length()))));
+    }
+
+    /** Passes the rows that the snapshot does not delete to {@code consumer}, in file order. */
+    public void readLiveRows(TableDefinition table, ArchiveFile file, List<Integer> columns, Consumer<Batch> consumer) {
+        RoaringBitmap deleted = loadDeletedRows(file);
+        for (RowGroup rowGroup : listRowGroups(table, file, ScanBounds.ALL)) {
+            readRowGroup(table, file, rowGroup, columns).forEachRemaining(rows -> {
+                int[] liveRows = IntStream.range(0, rows.batch().rowCount())
+                        .filter(row -> !deleted.contains(rows.firstRow() + row))
+                        .toArray();
+                consumer.accept(
+                        liveRows.length == rows.batch().rowCount()
+                                ? rows.batch()
+                                : rows.batch().select(liveRows, liveRows.length));
+            });
+        }
+    }
+
+    private static boolean overlapsBounds(
+            TableDefinition table, ParquetFooter footer, RowGroupMetadata rowGroup, ScanBounds bounds, int scanColumn) {
+        if (scanColumn == HiddenColumn.ROW_IDENTITY.getIndex()) {
+            return true;
+        }
+        Column column = StoredColumns.getColumn(table, scanColumn);
+        int index = footer.findColumn(column.id());
+        if (index < 0 || rowGroup.chunks().get(index).nullCount() == rowGroup.rowCount()) {
+            return false;
+        }
+        ChunkMetadata chunk = rowGroup.chunks().get(index);
+        return chunk.min() == null
+                || chunk.max() == null
+                || bounds.overlaps(
+                        scanColumn,
+                        ParquetTypes.decodeBound(column.type(), chunk.min()),
+                        ParquetTypes.decodeBound(column.type(), chunk.max()));
+    }
+
+    private static RowGroup describeRowGroup(TableDefinition table, ParquetFooter footer, int index) {
+        RowGroupMetadata rowGroup = footer.rowGroups().get(index);
+        long minTime = Long.MIN_VALUE;
+        long maxTime = Long.MAX_VALUE;
+        if (table.timeColumn() != null) {
+            Column column = table.columns().get(table.timeColumn());
+            ChunkMetadata chunk = rowGroup.chunks().get(footer.findColumn(column.id()));
+            if (chunk.min() != null && chunk.max() != null) {
+                minTime = (Long) ParquetTypes.decodeBound(column.type(), chunk.min());
+                maxTime =
+                        chunk.nullCount() == 0 ? (Long) ParquetTypes.decodeBound(column.type(), chunk.max()) : maxTime;
+            }
+        }
+        return new RowGroup(
+                index, Math.toIntExact(rowGroup.firstRow()), Math.toIntExact(rowGroup.rowCount()), minTime, maxTime);
+    }
+
+    private ParquetFooter loadFooter(ArchiveFile file) {
+        return Futures.getResult(footers.get(file.path(), path -> fetchFooter(path, file.sizeInBytes())));
+    }
+
+    private ParquetFooter fetchFooter(String path, long fileSize) {
+        long suffixOffset = Math.max(0, fileSize - FOOTER_READ_BYTES);
+        byte[] suffix = store.readRange(path, suffixOffset, (int) (fileSize - suffixOffset));
+        ParquetFooter footer = ParquetFooter.read(
+                path,
+                fileSize,
+                (offset, length) -> offset >= suffixOffset
+                        ? new ChunkRange(path, offset, length).copyBytes(suffix, suffixOffset)
+                        : store.readRange(path, offset, length));
+        if (suffixOffset == 0) {
+            footer.rowGroups().stream()
+                    .flatMap(rowGroup -> rowGroup.chunks().stream())
+                    .map(chunk -> new ChunkRange(path, chunk))
+                    .forEach(range -> chunks.put(range, CompletableFuture.completedFuture(range.copyBytes(suffix, 0))));
+        }
+        return footer;
+    }
+
+    /** Fetches chunks of one file, with one parallel request for each run of neighboring chunks. */
+    private Map<ChunkRange, byte[]> fetchChunks(Set<? extends ChunkRange> ranges) {
+        List<List<ChunkRange>> runs = new ArrayList<>();
+        for (ChunkRange range : ranges.stream()
+                .sorted(Comparator.comparingLong(ChunkRange::offset))
+                .toList()) {
+            if (runs.isEmpty() || range.offset() - runs.getLast().getLast().getEnd() > MAX_COALESCED_GAP_BYTES) {
+                runs.add(new ArrayList<>());
+            }
+            runs.getLast().add(range);
+        }
+        Map<ChunkRange, byte[]> bytes = new ConcurrentHashMap<>();
+        List<Future<?>> requests = new ArrayList<>();
+        for (List<ChunkRange> run : runs) {
+            requests.add(Caches.IO_EXECUTOR.submit(() -> {
+                ChunkRange first = run.getFirst();
+                byte[] response = store.readRange(
+                        first.path(),
+                        first.offset(),
+                        Math.toIntExact(run.getLast().getEnd() - first.offset()));
+                run.forEach(range -> bytes.put(range, range.copyBytes(response, first.offset())));
+            }));
+        }
+        requests.forEach(Futures::getResult);
+        return bytes;
+    }
+}

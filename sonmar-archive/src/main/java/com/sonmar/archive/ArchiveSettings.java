@@ -1,0 +1,52 @@
+package com.sonmar.archive;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.base.Splitter;
+import com.sonmar.common.settings.Setting;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+
+/** Settings of the object-store client and of the archive's caches. */
+public final class ArchiveSettings {
+    public static final Setting<List<URI>> ENDPOINTS = new Setting<>(
+            "object-store.endpoints",
+            "",
+            "Comma-separated URLs of the S3 endpoints, in the same order on every node. A key's hash selects its endpoint.",
+            ArchiveSettings::parseEndpoints);
+    public static final Setting<String> BUCKET =
+            Setting.ofText("object-store.bucket", "sonmar", "S3 bucket that holds the archive.");
+    public static final Setting<String> REGION =
+            Setting.ofText("object-store.region", "us-east-1", "Region for S3 request signatures.");
+    public static final Setting<String> ACCESS_KEY =
+            Setting.ofText("object-store.access-key", "sonmar", "S3 access key ID.");
+    public static final Setting<String> SECRET_KEY =
+            Setting.ofText("object-store.secret-key", "sonmar", "S3 secret access key.");
+    public static final Setting<Duration> REQUEST_TIMEOUT = Setting.ofDuration(
+            "object-store.request-timeout",
+            "30s",
+            "Time after which a failing object-store request is no longer retried.");
+    public static final Setting<Double> CHUNK_CACHE_FRACTION = Setting.ofFraction(
+            "archive.chunk-cache-fraction",
+            0.25,
+            "Fraction of the heap that may hold compressed Parquet column chunks.");
+    public static final List<Setting<?>> ALL =
+            List.of(ENDPOINTS, BUCKET, REGION, ACCESS_KEY, SECRET_KEY, REQUEST_TIMEOUT, CHUNK_CACHE_FRACTION);
+
+    private ArchiveSettings() {}
+
+    private static List<URI> parseEndpoints(String text) {
+        List<URI> endpoints = Splitter.on(',')
+                .trimResults()
+                .omitEmptyStrings()
+                .splitToStream(text)
+                .map(URI::create)
+                .toList();
+        for (URI endpoint : endpoints) {
+            checkArgument(
+                    endpoint.getHost() != null, "expected a URL such as http://HOST:PORT in place of %s", endpoint);
+        }
+        return endpoints;
+    }
+}

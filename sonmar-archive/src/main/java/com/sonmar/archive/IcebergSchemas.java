@@ -1,0 +1,104 @@
+package com.sonmar.archive;
+
+import com.sonmar.archive.parquet.ParquetTypes;
+import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.Column;
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.common.type.DataType;
+import com.sonmar.common.type.Representation;
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.UUID;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.SortOrder;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.Types;
+
+/** Maps table definitions and statistics to Iceberg's. */
+final class IcebergSchemas {
+    /** The spec of files whose rows do not share a day. */
+    static final int UNPARTITIONED_SPEC_ID = 0;
+
+    static final int DAY_SPEC_ID = 1;
+    private static final int FORMAT_VERSION = 3;
+    /** Small manifests keep a commit cheap: it rewrites each one from which it removes a file. */
+    private static final Map<String, String> PROPERTIES = Map.of(
+            TableProperties.MANIFEST_TARGET_SIZE_BYTES, Integer.toString(512 << 10),
+            TableProperties.MANIFEST_MIN_MERGE_COUNT, "16",
+            TableProperties.METADATA_PREVIOUS_VERSIONS_MAX, "1",
+            TableProperties.COMMIT_NUM_RETRIES, "0");
+
+    private IcebergSchemas() {}
+
+    /** Returns the metadata of a table with no snapshot. */
+    static TableMetadata createMetadata(TableDefinition table, String location) {
+        Schema schema = new Schema(StoredColumns.getColumns(table).stream()
+                .map(column -> Types.NestedField.builder()
+                        .withId(column.id())
+                        .withName(column.name())
+                        .isOptional(column.nullable())
+                        .ofType(toIcebergType(column.type()))
+                        .build())
+                .toList());
+        TableMetadata.Builder builder = TableMetadata.buildFromEmpty(FORMAT_VERSION)
+                .assignUUID()
+                .setLocation(location)
+                .setProperties(PROPERTIES)
+                .setProperties(Map.of("sonmar.table-name", table.name()))
+                .setCurrentSchema(schema, schema.highestFieldId())
+                .setDefaultPartitionSpec(PartitionSpec.unpartitioned())
+                .setDefaultSortOrder(SortOrder.unsorted());
+        if (table.timeColumn() != null) {
+            String timeColumn = table.columns().get(table.timeColumn()).name();
+            builder.setDefaultPartitionSpec(PartitionSpec.builderFor(schema)
+                    .withSpecId(DAY_SPEC_ID)
+                    .day(timeColumn, "_sonmar_day")
+                    .build());
+        }
+        return builder.build();
+    }
+
+    private static Type toIcebergType(DataType type) {
+        return switch (type.kind()) {
+            case BOOLEAN -> Types.BooleanType.get();
+            case SMALLINT, INTEGER -> Types.IntegerType.get();
+            case BIGINT -> Types.LongType.get();
+            case REAL -> Types.FloatType.get();
+            case DOUBLE -> Types.DoubleType.get();
+            case NUMERIC -> {
+                if (ParquetTypes.isDecimal(type)) {
+                    yield Types.DecimalType.of(type.precision(), type.scale());
+                }
+                yield type.getRepresentation() == Representation.LONG ? Types.LongType.get() : Types.StringType.get();
+            }
+            case TEXT, VARCHAR, JSONB -> Types.StringType.get();
+            case BYTEA -> Types.BinaryType.get();
+            case UUID -> Types.UUIDType.get();
+            case DATE -> Types.DateType.get();
+            case TIME -> Types.TimeType.get();
+            case TIMESTAMP -> Types.TimestampType.withoutZone();
+            case TIMESTAMPTZ -> Types.TimestampType.withZone();
+            case INTERVAL, ARRAY, UNKNOWN ->
+                throw SqlState.FEATURE_NOT_SUPPORTED.toException("type %s cannot be archived", type);
+        };
+    }
+
+    /** Iceberg encodes a bound as Parquet does, except that a decimal is big-endian and of minimal length. */
+    static ByteBuffer encodeBound(Column column, Object bound) {
+        return ByteBuffer.wrap(
+                ParquetTypes.isDecimal(column.type())
+                        ? BigInteger.valueOf((Long) bound).toByteArray()
+                        : ParquetTypes.encodeBound(column, bound));
+    }
+
+    static Object decodeBound(DataType type, ByteBuffer bound) {
+        byte[] bytes = org.apache.iceberg.util.ByteBuffers.toByteArray(bound);
+        return ParquetTypes.isDecimal(type)
+                ? new BigInteger(bytes).longValueExact()
+                : ParquetTypes.decodeBound(type, bytes);
+    }
+}

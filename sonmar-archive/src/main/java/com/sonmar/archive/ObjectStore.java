@@ -1,0 +1,202 @@
+package com.sonmar.archive;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.hash.Hashing;
+import com.sonmar.common.concurrent.Futures;
+import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.error.SqlState;
+import com.sonmar.common.settings.Settings;
+import java.io.ByteArrayInputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
+import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
+import software.amazon.awssdk.core.ResponseInputStream;
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
+import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.exception.SdkServiceException;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.http.apache5.Apache5HttpClient;
+import software.amazon.awssdk.profiles.ProfileFile;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
+
+/**
+ * Immutable objects in S3, named by locations of the form {@code s3://bucket/key}. Methods block and are thread-safe.
+ * Every request is idempotent and is retried; a missing object gives SQLSTATE 58P01, and any other failure 58030.
+ */
+public final class ObjectStore implements AutoCloseable {
+    private static final int MAX_ATTEMPT_COUNT = 20;
+    private static final long MAX_BACKOFF_MILLIS = 1000;
+    private static final int MAX_CONNECTION_COUNT = 256;
+    private static final Duration SOCKET_TIMEOUT = Duration.ofSeconds(10);
+    private static final int NOT_FOUND = 404;
+    private static final Set<Integer> TRANSIENT_CLIENT_STATUSES = Set.of(408, 409, 429);
+
+    private final List<S3Client> clients;
+    private final String bucket;
+    private final String rootLocation;
+    private final Duration requestTimeout;
+
+    public ObjectStore(Settings settings) {
+        List<URI> endpoints = settings.get(ArchiveSettings.ENDPOINTS);
+        if (endpoints.isEmpty()) {
+            throw SqlState.CONFIG_FILE_ERROR.toException("the setting %s is empty", ArchiveSettings.ENDPOINTS.key());
+        }
+        clients = endpoints.stream()
+                .map(endpoint -> createClient(endpoint, settings))
+                .toList();
+        bucket = settings.get(ArchiveSettings.BUCKET);
+        rootLocation = "s3://" + bucket + "/";
+        requestTimeout = settings.get(ArchiveSettings.REQUEST_TIMEOUT);
+    }
+
+    /** Credentials, region and defaults are all explicit, so that the SDK never probes an instance metadata service. */
+    private static S3Client createClient(URI endpoint, Settings settings) {
+        return S3Client.builder()
+                .endpointOverride(endpoint)
+                .region(Region.of(settings.get(ArchiveSettings.REGION)))
+                .credentialsProvider(StaticCredentialsProvider.create(AwsBasicCredentials.create(
+                        settings.get(ArchiveSettings.ACCESS_KEY), settings.get(ArchiveSettings.SECRET_KEY))))
+                .defaultsMode(DefaultsMode.STANDARD)
+                .serviceConfiguration(s3 -> s3.pathStyleAccessEnabled(true).chunkedEncodingEnabled(false))
+                .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+                .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
+                .overrideConfiguration(client -> client.retryStrategy(AwsRetryStrategy.doNotRetry())
+                        .defaultProfileFile(ProfileFile.aggregator().build()))
+                .httpClientBuilder(Apache5HttpClient.builder()
+                        .maxConnections(MAX_CONNECTION_COUNT)
+                        .socketTimeout(SOCKET_TIMEOUT)
+                        .expectContinueEnabled(false))
+                .build();
+    }
+
+    public String toLocation(String key) {
+        return rootLocation + key;
+    }
+
+    public void write(String location, byte[] bytes) {
+        send(
+                "write",
+                location,
+                () -> getClient(location)
+                        .putObject(
+                                request -> request.bucket(bucket).key(toKey(location)),
+                                RequestBody.fromContentProvider(
+                                        () -> new ByteArrayInputStream(bytes),
+                                        bytes.length,
+                                        "application/octet-stream")));
+    }
+
+    public byte[] read(String location) {
+        return send("read", location, () -> download(location, null));
+    }
+
+    /** Reads {@code length} bytes from {@code offset}, all of which the object must have. */
+    public byte[] readRange(String location, long offset, int length) {
+        byte[] bytes =
+                send("read", location, () -> download(location, "bytes=" + offset + "-" + (offset + length - 1)));
+        if (bytes.length != length) {
+            throw SqlState.DATA_CORRUPTED.toException(
+                    "object %s has %d bytes at offset %d, but %d were expected",
+                    location, bytes.length, offset, length);
+        }
+        return bytes;
+    }
+
+    /** Deletes an object if it exists. */
+    public void delete(String location) {
+        send(
+                "delete",
+                location,
+                () -> getClient(location)
+                        .deleteObject(request -> request.bucket(bucket).key(toKey(location))));
+    }
+
+    /** Returns the locations that start with {@code prefix}, in no particular order. */
+    public List<String> list(String prefix) {
+        List<String> locations = new ArrayList<>();
+        for (S3Client client : clients) {
+            ListObjectsV2Response page = null;
+            while (page == null || Boolean.TRUE.equals(page.isTruncated())) {
+                String token = page == null ? null : page.nextContinuationToken();
+                page = send(
+                        "list",
+                        prefix,
+                        () -> client.listObjectsV2(request ->
+                                request.bucket(bucket).prefix(toKey(prefix)).continuationToken(token)));
+                page.contents().forEach(object -> locations.add(toLocation(object.key())));
+            }
+        }
+        return locations;
+    }
+
+    @Override
+    public void close() {
+        clients.forEach(S3Client::close);
+    }
+
+    private byte[] download(String location, @Nullable String range) throws IOException {
+        try (ResponseInputStream<GetObjectResponse> body = getClient(location)
+                .getObject(
+                        request -> request.bucket(bucket).key(toKey(location)).range(range))) {
+            byte[] bytes = new byte[Math.toIntExact(body.response().contentLength())];
+            if (body.readNBytes(bytes, 0, bytes.length) != bytes.length) {
+                throw new EOFException("the response ended before its content length of " + bytes.length);
+            }
+            return bytes;
+        }
+    }
+
+    /** Retries here and not in the SDK, whose retries do not cover reading a response body. */
+    private <T> T send(String operation, String location, Request<T> request) {
+        long deadline = System.nanoTime() + requestTimeout.toNanos();
+        for (int attempt = 1; ; attempt++) {
+            try {
+                return request.send();
+            } catch (SdkException | IOException e) {
+                int status = e instanceof SdkServiceException response ? response.statusCode() : 0;
+                boolean isPermanent = status >= 300 && status < 500 && !TRANSIENT_CLIENT_STATUSES.contains(status);
+                if (isPermanent || attempt == MAX_ATTEMPT_COUNT || System.nanoTime() - deadline > 0) {
+                    throw new SonmarException(
+                            status == NOT_FOUND ? SqlState.UNDEFINED_FILE : SqlState.IO_ERROR,
+                            "could not %s %s in the object store (attempts: %d): %s"
+                                    .formatted(operation, location, attempt, e.getMessage()),
+                            e);
+                }
+                long maxBackoffMillis = Math.min(MAX_BACKOFF_MILLIS, 2L << attempt);
+                Futures.sleep(Duration.ofMillis(ThreadLocalRandom.current().nextLong(1, maxBackoffMillis)));
+            }
+        }
+    }
+
+    private String toKey(String location) {
+        checkArgument(location.startsWith(rootLocation), "location %s is not in bucket %s", location, bucket);
+        return location.substring(rootLocation.length());
+    }
+
+    private S3Client getClient(String location) {
+        int hash = Hashing.murmur3_32_fixed()
+                .hashString(toKey(location), StandardCharsets.UTF_8)
+                .asInt();
+        return clients.get(Math.floorMod(hash, clients.size()));
+    }
+
+    private interface Request<T> {
+        T send() throws IOException;
+    }
+}

@@ -1,0 +1,28 @@
+package com.sonmar.archive;
+
+import java.util.List;
+import java.util.Map;
+import org.roaringbitmap.RoaringBitmap;
+
+/** The difference between a snapshot and its parent. */
+public sealed interface SnapshotChange {
+    List<WrittenFile> addedFiles();
+
+    /**
+     * Archives the log from {@code start} to {@code end}.
+     *
+     * @param deletedRows for each existing file that the range deletes from, all its deleted rows, the earlier ones too
+     */
+    record Tiering(
+            LogCoverage start,
+            LogCoverage end,
+            List<WrittenFile> addedFiles,
+            Map<ArchiveFile, RoaringBitmap> deletedRows)
+            implements SnapshotChange {}
+
+    /** Replaces files with others that have the same live rows. */
+    record Compaction(List<ArchiveFile> removedFiles, List<WrittenFile> addedFiles) implements SnapshotChange {}
+
+    /** Adds the rows of source files. */
+    record Import(List<ImportLedger.Source> sources, List<WrittenFile> addedFiles) implements SnapshotChange {}
+}

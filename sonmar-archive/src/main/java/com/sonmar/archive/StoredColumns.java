@@ -1,0 +1,56 @@
+package com.sonmar.archive;
+
+import static java.util.Objects.requireNonNull;
+
+import com.sonmar.common.schema.Column;
+import com.sonmar.common.schema.HiddenColumn;
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.common.type.DataType;
+import com.sonmar.common.type.Interval;
+import com.sonmar.common.type.TypeKind;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** The columns of a table's Parquet files and Iceberg schema: its own, then those that hold the hidden columns. */
+public final class StoredColumns {
+    static final Column BUCKET = new Column(1_000_001, "_bucket", DataType.INTEGER, false);
+    static final Column OFFSET = new Column(1_000_002, "_offset", DataType.BIGINT, true);
+    /** The row identity of an imported row; null for a logged row, whose bucket and offset determine its identity. */
+    static final Column IMPORT_IDENTITY = new Column(1_000_003, "_sonmar_import_id", DataType.BIGINT, true);
+
+    private StoredColumns() {}
+
+    /** Returns the scan columns of a whole row: the table's own, then BUCKET, OFFSET and ROW_IDENTITY. */
+    public static List<Integer> getWholeRowColumns(TableDefinition table) {
+        return Stream.concat(
+                        IntStream.range(0, table.columns().size()).boxed(),
+                        Stream.of(HiddenColumn.BUCKET, HiddenColumn.OFFSET, HiddenColumn.ROW_IDENTITY)
+                                .map(HiddenColumn::getIndex))
+                .toList();
+    }
+
+    static List<Column> getColumns(TableDefinition table) {
+        return getWholeRowColumns(table).stream()
+                .map(index -> getColumn(table, index))
+                .toList();
+    }
+
+    static Column getColumn(TableDefinition table, int scanColumn) {
+        if (scanColumn >= 0) {
+            return table.columns().get(scanColumn);
+        }
+        return switch (HiddenColumn.forIndex(scanColumn)) {
+            case BUCKET -> BUCKET;
+            case OFFSET -> OFFSET;
+            case ROW_IDENTITY -> IMPORT_IDENTITY;
+        };
+    }
+
+    /** Returns the number of units of the table's time column in a day. */
+    static long getTimeUnitsPerDay(TableDefinition table) {
+        return table.getColumnType(requireNonNull(table.timeColumn())).kind() == TypeKind.DATE
+                ? 1
+                : Interval.MICROS_PER_DAY;
+    }
+}

@@ -1,0 +1,96 @@
+package com.sonmar.archive.maintenance;
+
+import com.sonmar.common.concurrent.Futures;
+import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.error.SqlState;
+import com.sonmar.metadata.Member;
+import com.sonmar.metadata.MetadataClient;
+import com.sonmar.metadata.TableEntry;
+import com.sonmar.rpc.RpcClient;
+import com.sonmar.rpc.RpcException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+
+/**
+ * Runs procedures on the node that holds a table's tiering task, and follows the task when it moves. Methods block;
+ * interrupting the thread ends the wait but not the procedure.
+ */
+public final class MaintenanceClient {
+    private static final Duration PROCEDURE_TIMEOUT = Duration.ofHours(1);
+    private static final Duration FAILOVER_TIMEOUT = Duration.ofMinutes(1);
+    private static final Duration RETRY_DELAY = Duration.ofMillis(50);
+    private static final long HOLDER_CHECK_SECONDS = 2;
+
+    private final RpcClient rpcClient;
+    private final MetadataClient metadata;
+
+    public MaintenanceClient(RpcClient rpcClient, MetadataClient metadata) {
+        this.rpcClient = rpcClient;
+        this.metadata = metadata;
+    }
+
+    /**
+     * Returns when the latest catalog's snapshot covers {@code positions}, or throws SQLSTATE 55000 if tiering is paused.
+     * The caller then adds a content version and completes its barrier, so that every gateway uses the snapshot.
+     */
+    public void tier(long tableId, List<Long> positions) {
+        runProcedure(new MaintenanceRequest.Tier(tableId, positions));
+    }
+
+    /** Returns when the table's small files are merged and its deleted rows purged. */
+    public void compact(long tableId) {
+        runProcedure(new MaintenanceRequest.Compact(tableId));
+    }
+
+    /** Returns when the horizon has advanced, the log is trimmed and the table's unreferenced objects are deleted. */
+    public void expire(long tableId) {
+        runProcedure(new MaintenanceRequest.Expire(tableId));
+    }
+
+    private void runProcedure(MaintenanceRequest request) {
+        String taskName = MaintenanceRequest.getTaskName(request.tableId());
+        Duration waitedTime = Duration.ZERO;
+        while (true) {
+            Optional<Member> holder = metadata.getTaskLeases().findHolder(taskName);
+            if (holder.isPresent() && callHolder(holder.get(), taskName, request)) {
+                return;
+            }
+            TableEntry table = metadata.getCatalogStore().readLatest().getTable(request.tableId());
+            if (waitedTime.compareTo(FAILOVER_TIMEOUT) > 0) {
+                throw SqlState.SYSTEM_ERROR.toException(
+                        "no tiering node ran the task of table \"%s\" within %d seconds",
+                        table.definition().name(), FAILOVER_TIMEOUT.toSeconds());
+            }
+            Futures.sleep(RETRY_DELAY);
+            waitedTime = waitedTime.plus(RETRY_DELAY);
+        }
+    }
+
+    /** Returns whether {@code holder} ran the procedure. A paused node sends no reply, so the lease is polled too. */
+    private boolean callHolder(Member holder, String taskName, MaintenanceRequest request) {
+        CompletableFuture<Boolean> reply =
+                rpcClient.call(holder.rpcAddress(), MaintenanceRequest.METHOD, request, PROCEDURE_TIMEOUT);
+        while (true) {
+            try {
+                return reply.get(HOLDER_CHECK_SECONDS, TimeUnit.SECONDS);
+            } catch (TimeoutException e) {
+                if (!metadata.getTaskLeases().findHolder(taskName).equals(Optional.of(holder))) {
+                    return false;
+                }
+            } catch (InterruptedException e) {
+                throw Futures.toCancellation(e);
+            } catch (ExecutionException e) {
+                SonmarException failure = SonmarException.from(e);
+                if (failure instanceof RpcException) {
+                    return false;
+                }
+                throw failure;
+            }
+        }
+    }
+}

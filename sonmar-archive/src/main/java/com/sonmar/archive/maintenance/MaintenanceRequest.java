@@ -1,0 +1,25 @@
+package com.sonmar.archive.maintenance;
+
+import com.sonmar.rpc.RpcMethod;
+import java.util.List;
+
+/** A procedure that a table's tiering task runs. Each is idempotent. */
+public sealed interface MaintenanceRequest {
+    /** The reply is false if the node does not run the table's task, or stopped running it. */
+    RpcMethod<MaintenanceRequest, Boolean> METHOD =
+            new RpcMethod<>("tiering.maintain", MaintenanceRequest.class, Boolean.class);
+
+    long tableId();
+
+    /** Returns the name of the lease of a table's tiering task. */
+    static String getTaskName(long tableId) {
+        return "tiering-" + tableId;
+    }
+
+    /** Archives the log up to at least {@code positions}, which has an exclusive end for each shard. */
+    record Tier(long tableId, List<Long> positions) implements MaintenanceRequest {}
+
+    record Compact(long tableId) implements MaintenanceRequest {}
+
+    record Expire(long tableId) implements MaintenanceRequest {}
+}

@@ -1,0 +1,102 @@
+package com.sonmar.archive.parquet;
+
+import com.sonmar.common.codec.ByteSink;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/** Parquet's encodings of integer sequences: bit packing, the RLE hybrid and DELTA_BINARY_PACKED. */
+final class IntegerEncodings {
+    private static final int MINIBLOCK_SIZE = 256;
+    private static final int MINIBLOCK_COUNT = 8;
+    private static final int BLOCK_SIZE = MINIBLOCK_SIZE * MINIBLOCK_COUNT;
+
+    private IntegerEncodings() {}
+
+    static int getBitWidth(long maxValue) {
+        return Long.SIZE - Long.numberOfLeadingZeros(maxValue);
+    }
+
+    /** Writes {@code count} copies of a value of at most 8 bits as one run of the hybrid encoding. */
+    static void writeRepeatedRun(int value, int count, ByteSink sink) {
+        writeVarint((long) count << 1, sink);
+        sink.putByte(value);
+    }
+
+    /** Writes values as one bit-packed run of the hybrid encoding. */
+    static void writePackedRun(long[] values, int count, int bitWidth, ByteSink sink) {
+        writeVarint((long) Math.ceilDiv(count, Byte.SIZE) << 1 | 1, sink);
+        writePacked(values, 0, count, bitWidth, sink);
+    }
+
+    /** Packs values from the least significant bit, and pads them with zeros to a multiple of 8 values. */
+    static void writePacked(long[] values, int start, int end, int bitWidth, ByteSink sink) {
+        int byteCount = Math.ceilDiv(end - start, Byte.SIZE) * bitWidth;
+        ByteBuffer buffer = sink.reserve(byteCount + Long.BYTES);
+        int endPosition = buffer.position() + byteCount;
+        long word = 0;
+        int bitCount = 0;
+        for (int i = start; i < end; i++) {
+            word |= values[i] << bitCount;
+            bitCount += bitWidth;
+            if (bitCount >= Long.SIZE) {
+                buffer.putLong(word);
+                bitCount -= Long.SIZE;
+                word = bitCount == 0 ? 0 : values[i] >>> (bitWidth - bitCount);
+            }
+        }
+        while (buffer.position() < endPosition) {
+            buffer.putLong(word);
+            word = 0;
+        }
+        buffer.position(endPosition);
+    }
+
+    /**
+     * Writes at least one value as DELTA_BINARY_PACKED.
+     *
+     * @param valueBits 32 or 64: the width at which differences wrap around
+     */
+    static void writeDeltas(long[] values, int count, int valueBits, ByteSink sink) {
+        writeVarint(BLOCK_SIZE, sink);
+        writeVarint(MINIBLOCK_COUNT, sink);
+        writeVarint(count, sink);
+        writeZigZag(values[0], sink);
+        int unusedBits = Long.SIZE - valueBits;
+        long[] deltas = new long[BLOCK_SIZE];
+        int[] bitWidths = new int[MINIBLOCK_COUNT];
+        for (int start = 1; start < count; start += BLOCK_SIZE) {
+            int deltaCount = Math.min(BLOCK_SIZE, count - start);
+            long minDelta = Long.MAX_VALUE;
+            for (int i = 0; i < deltaCount; i++) {
+                deltas[i] = (values[start + i] - values[start + i - 1]) << unusedBits >> unusedBits;
+                minDelta = Math.min(minDelta, deltas[i]);
+            }
+            Arrays.fill(deltas, deltaCount, BLOCK_SIZE, minDelta);
+            writeZigZag(minDelta, sink);
+            for (int miniblock = 0; miniblock < MINIBLOCK_COUNT; miniblock++) {
+                long usedBits = 0;
+                for (int i = miniblock * MINIBLOCK_SIZE; i < (miniblock + 1) * MINIBLOCK_SIZE; i++) {
+                    deltas[i] -= minDelta;
+                    usedBits |= deltas[i];
+                }
+                bitWidths[miniblock] = getBitWidth(usedBits);
+                sink.putByte(bitWidths[miniblock]);
+            }
+            for (int first = 0; first < deltaCount; first += MINIBLOCK_SIZE) {
+                writePacked(deltas, first, first + MINIBLOCK_SIZE, bitWidths[first / MINIBLOCK_SIZE], sink);
+            }
+        }
+    }
+
+    private static void writeZigZag(long value, ByteSink sink) {
+        writeVarint(value << 1 ^ value >> (Long.SIZE - 1), sink);
+    }
+
+    private static void writeVarint(long value, ByteSink sink) {
+        long remaining = value;
+        for (; remaining >>> 7 != 0; remaining >>>= 7) {
+            sink.putByte((int) remaining | 0x80);
+        }
+        sink.putByte((int) remaining);
+    }
+}

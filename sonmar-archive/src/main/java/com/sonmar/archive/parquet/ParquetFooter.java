@@ -1,0 +1,125 @@
+package com.sonmar.archive.parquet;
+
+import static java.util.Objects.requireNonNull;
+
+import com.sonmar.common.codec.ByteSink;
+import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.error.SqlState;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.apache.parquet.format.ColumnChunk;
+import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.CompressionCodec;
+import org.apache.parquet.format.FieldRepetitionType;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.format.Statistics;
+import org.apache.parquet.format.Util;
+import org.jspecify.annotations.Nullable;
+
+/** What a reader needs from the footer of a Parquet file whose columns are not nested. */
+public record ParquetFooter(List<SchemaElement> columns, List<RowGroupMetadata> rowGroups) {
+    static final byte[] MAGIC = "PAR1".getBytes(StandardCharsets.US_ASCII);
+    private static final int TRAILER_BYTES = Integer.BYTES + MAGIC.length;
+    private static final int ESTIMATED_CHUNK_BYTES = 160;
+
+    /** A row group, with a chunk for each of the file's columns. */
+    public record RowGroupMetadata(long firstRow, long rowCount, List<ChunkMetadata> chunks) {}
+
+    /**
+     * A column chunk.
+     *
+     * @param nullCount -1 if unknown
+     */
+    public record ChunkMetadata(
+            long offset,
+            int length,
+            CompressionCodec codec,
+            long nullCount,
+            byte @Nullable [] min,
+            byte @Nullable [] max) {}
+
+    /** Reads a byte range of a file. */
+    public interface RangeReader {
+        byte[] readRange(long offset, int length);
+    }
+
+    public static ParquetFooter read(String path, long fileSize, RangeReader reader) {
+        long maxFooterBytes = fileSize - TRAILER_BYTES - MAGIC.length;
+        byte[] trailer = maxFooterBytes > 0
+                ? reader.readRange(fileSize - TRAILER_BYTES, TRAILER_BYTES)
+                : new byte[TRAILER_BYTES];
+        int footerBytes = ByteSink.wrap(trailer).getInt();
+        if (!Arrays.equals(trailer, Integer.BYTES, TRAILER_BYTES, MAGIC, 0, MAGIC.length)
+                || footerBytes <= 0
+                || footerBytes > maxFooterBytes) {
+            throw SqlState.DATA_CORRUPTED.toException("%s is not a Parquet file, or is truncated or encrypted", path);
+        }
+        byte[] footer = reader.readRange(fileSize - TRAILER_BYTES - footerBytes, footerBytes);
+        try {
+            return convertMetadata(path, Util.readFileMetaData(new ByteArrayInputStream(footer)));
+        } catch (IOException e) {
+            throw new SonmarException(
+                    SqlState.DATA_CORRUPTED, path + " has a malformed Parquet footer: " + e.getMessage(), e);
+        }
+    }
+
+    private static ParquetFooter convertMetadata(String path, FileMetaData metadata) {
+        List<SchemaElement> columns = requireNonNull(metadata.getSchema()).subList(1, metadata.getSchemaSize());
+        for (SchemaElement column : columns) {
+            if (!column.isSetType() || column.getRepetition_type() == FieldRepetitionType.REPEATED) {
+                throw SqlState.FEATURE_NOT_SUPPORTED.toException(
+                        "%s: column \"%s\" is a list, map or struct, which is not supported", path, column.getName());
+            }
+        }
+        List<RowGroupMetadata> rowGroups = new ArrayList<>();
+        long firstRow = 0;
+        for (org.apache.parquet.format.RowGroup rowGroup : requireNonNull(metadata.getRow_groups())) {
+            if (rowGroup.getNum_rows() > 0) {
+                List<ChunkMetadata> chunks = requireNonNull(rowGroup.getColumns()).stream()
+                        .map(ParquetFooter::convertChunk)
+                        .toList();
+                rowGroups.add(new RowGroupMetadata(firstRow, rowGroup.getNum_rows(), chunks));
+                firstRow += rowGroup.getNum_rows();
+            }
+        }
+        return new ParquetFooter(columns, rowGroups);
+    }
+
+    private static ChunkMetadata convertChunk(ColumnChunk chunk) {
+        ColumnMetaData metadata = requireNonNull(chunk.getMeta_data());
+        long dictionaryOffset = metadata.getDictionary_page_offset();
+        long dataOffset = metadata.getData_page_offset();
+        Statistics statistics = Objects.requireNonNullElseGet(metadata.getStatistics(), Statistics::new);
+        return new ChunkMetadata(
+                dictionaryOffset > 0 && dictionaryOffset < dataOffset ? dictionaryOffset : dataOffset,
+                Math.toIntExact(metadata.getTotal_compressed_size()),
+                requireNonNull(metadata.getCodec()),
+                statistics.isSetNull_count() ? statistics.getNull_count() : -1,
+                statistics.getMin_value(),
+                statistics.getMax_value());
+    }
+
+    public long getRowCount() {
+        return rowGroups.stream().mapToLong(RowGroupMetadata::rowCount).sum();
+    }
+
+    /** Returns the index of the column with an Iceberg field ID, or -1. */
+    public int findColumn(int fieldId) {
+        for (int index = 0; index < columns.size(); index++) {
+            if (columns.get(index).getField_id() == fieldId) {
+                return index;
+            }
+        }
+        return -1;
+    }
+
+    public long estimateSizeInBytes() {
+        return (long) ESTIMATED_CHUNK_BYTES * columns.size() * (rowGroups.size() + 2);
+    }
+}
