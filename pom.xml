@@ -14,6 +14,7 @@
     <module>sonmar-rpc</module>
     <module>sonmar-metadata</module>
     <module>sonmar-node</module>
+    <module>sonmar-node-fixture</module>
     <module>sonmar-log</module>
     <module>sonmar-archive</module>
     <module>sonmar-keyed</module>
@@ -111,6 +112,11 @@
         <version>4.7.7</version>
       </dependency>
       <dependency>
+        <groupId>io.dropwizard.metrics</groupId>
+        <artifactId>metrics-core</artifactId>
+        <version>4.2.40</version>
+      </dependency>
+      <dependency>
         <groupId>io.trino</groupId>
         <artifactId>trino-parquet</artifactId>
         <version>483</version>
@@ -132,7 +138,7 @@
       </dependency>
       <dependency>
         <groupId>org.apache.curator</groupId>
-        <artifactId>curator-recipes</artifactId>
+        <artifactId>curator-framework</artifactId>
         <version>5.9.0</version>
       </dependency>
       <dependency>
@@ -184,6 +190,11 @@
         <groupId>org.slf4j</groupId>
         <artifactId>slf4j-simple</artifactId>
         <version>2.0.20</version>
+      </dependency>
+      <dependency>
+        <groupId>org.xerial.snappy</groupId>
+        <artifactId>snappy-java</artifactId>
+        <version>1.1.10.12</version>
       </dependency>
       <dependency>
         <groupId>org.apache.zookeeper</groupId>
@@ -259,6 +270,8 @@
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <systemPropertyVariables>
             <org.slf4j.simpleLogger.defaultLogLevel>warn</org.slf4j.simpleLogger.defaultLogLevel>
+            <org.slf4j.simpleLogger.log.org.apache.curator>off</org.slf4j.simpleLogger.log.org.apache.curator>
+            <org.slf4j.simpleLogger.log.org.apache.zookeeper>off</org.slf4j.simpleLogger.log.org.apache.zookeeper>
           </systemPropertyVariables>
         </configuration>
       </plugin>

@@ -1,0 +1,145 @@
+package com.sonmar.metadata.zookeeper;
+
+import static java.util.Objects.requireNonNull;
+
+import com.sonmar.metadata.Catalog;
+import com.sonmar.metadata.Subscription;
+import java.util.HashSet;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.Watcher;
+import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.data.Stat;
+import org.jspecify.annotations.Nullable;
+
+/** This process's copy of the catalog's history. From its first use on, watches keep it current. */
+final class CatalogCache {
+    private final Session session;
+    private final TaskGroup listeners;
+    private final ReentrantLock refreshLock = new ReentrantLock();
+    private final AtomicBoolean watching = new AtomicBoolean();
+    private volatile @Nullable CatalogHistory history;
+
+    /** Which changes a refresh looks for. */
+    enum Scope {
+        /** New versions. Removed changes are noticed only when the horizon has moved. */
+        NEW_CHANGES,
+        ALL_CHANGES
+    }
+
+    CatalogCache(Session session) {
+        this.session = session;
+        this.listeners = session.createListenerGroup();
+    }
+
+    /** Returns the latest version. It is the data version of the catalog node, which every change increments. */
+    static long readLatestVersion(ZooKeeper zooKeeper, @Nullable Watcher watcher)
+            throws KeeperException, InterruptedException {
+        Stat stat = new Stat();
+        zooKeeper.getData(Znodes.CATALOG, watcher, stat);
+        return stat.getVersion();
+    }
+
+    CatalogHistory getHistory() {
+        CatalogHistory current = history;
+        return current != null ? current : readHistory(Scope.NEW_CHANGES);
+    }
+
+    CatalogHistory readHistory(Scope scope) {
+        return session.run("read the catalog", zooKeeper -> readHistory(zooKeeper, scope));
+    }
+
+    /** Refreshes the copy with a linearizable read. */
+    CatalogHistory readHistory(ZooKeeper zooKeeper, Scope scope) throws KeeperException, InterruptedException {
+        startWatching();
+        Session.synchronize(zooKeeper);
+        return refresh(zooKeeper, scope, null);
+    }
+
+    /** Adopts the result of this process's commit, unless the copy is already as new. */
+    void adoptCommit(CatalogHistory committed) {
+        refreshLock.lock();
+        try {
+            if (requireNonNull(history).getLatest().getVersion()
+                    < committed.getLatest().getVersion()) {
+                publish(committed);
+            }
+        } finally {
+            refreshLock.unlock();
+        }
+    }
+
+    Subscription addListener(Consumer<Catalog> listener) {
+        AtomicLong deliveredVersion = new AtomicLong(-1);
+        return listeners.startTask("catalog-listener", _ -> {
+            Catalog catalog = getHistory().getLatest();
+            if (catalog.getVersion() > deliveredVersion.get()) {
+                listener.accept(catalog);
+                deliveredVersion.set(catalog.getVersion());
+            }
+        });
+    }
+
+    private void startWatching() {
+        if (watching.compareAndSet(false, true)) {
+            session.startTask(
+                    "catalog-watch",
+                    task -> session.run("watch the catalog", zooKeeper -> refresh(zooKeeper, Scope.NEW_CHANGES, task)));
+        }
+    }
+
+    private CatalogHistory refresh(ZooKeeper zooKeeper, Scope scope, @Nullable Watcher watcher)
+            throws KeeperException, InterruptedException {
+        refreshLock.lockInterruptibly();
+        try {
+            CatalogHistory known = history;
+            long latestVersion = readLatestVersion(zooKeeper, watcher);
+            long horizon = Horizon.read(zooKeeper, watcher, null).version();
+            NavigableMap<Long, CatalogChange> changes = new TreeMap<>();
+            Set<Long> versions;
+            if (known != null && known.getHorizon() == horizon && scope == Scope.NEW_CHANGES) {
+                long knownVersion = known.getLatest().getVersion();
+                if (knownVersion >= latestVersion) {
+                    return known;
+                }
+                changes.putAll(known.getChanges());
+                versions = LongStream.rangeClosed(knownVersion + 1, latestVersion)
+                        .boxed()
+                        .collect(Collectors.toSet());
+            } else {
+                versions = zooKeeper.getChildren(Znodes.CATALOG, false).stream()
+                        .map(Long::valueOf)
+                        .collect(Collectors.toCollection(HashSet::new));
+                // Read after the listing, it covers every removal that the listing reflects.
+                horizon = Horizon.read(zooKeeper, null, null).version();
+                if (horizon > versions.stream().mapToLong(Long::longValue).max().orElse(0)) {
+                    throw new KeeperException.BadVersionException(Znodes.HORIZON);
+                }
+                if (known != null) {
+                    changes.putAll(known.getChanges());
+                    changes.keySet().retainAll(versions);
+                    versions.removeAll(changes.keySet());
+                }
+            }
+            changes.putAll(Session.readChildren(zooKeeper, Znodes.CATALOG, versions, CatalogChange.class));
+            CatalogHistory refreshed = new CatalogHistory(changes, horizon);
+            publish(refreshed);
+            return refreshed;
+        } finally {
+            refreshLock.unlock();
+        }
+    }
+
+    private void publish(CatalogHistory newHistory) {
+        history = newHistory;
+        listeners.signalAll();
+    }
+}

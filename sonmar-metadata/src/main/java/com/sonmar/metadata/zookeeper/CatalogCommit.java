@@ -1,0 +1,114 @@
+package com.sonmar.metadata.zookeeper;
+
+import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.error.SqlState;
+import com.sonmar.metadata.Catalog;
+import com.sonmar.metadata.CommitOutcome;
+import com.sonmar.metadata.TableEntry;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
+import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.Op;
+import org.apache.zookeeper.ZooKeeper;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One change of the catalog, as a compare-and-set on the latest version. After a lost reply it sends the change again
+ * for the same version, until that version exists; the version's commit ID then tells whose it is.
+ */
+final class CatalogCommit {
+    private final long commitId = ThreadLocalRandom.current().nextLong();
+    private final CatalogCache cache;
+    private final Function<Catalog, Edit> createEdit;
+    private final List<Op> conditions;
+
+    /** The history that an attempt without a reply may have produced. */
+    private @Nullable CatalogHistory unconfirmed;
+
+    /** A table's new entry, or null for none. */
+    record Edit(long tableId, @Nullable TableEntry entry, boolean isContentChange) {}
+
+    /** Thrown for a change that has not taken effect and never will. */
+    static final class RefusedException extends SonmarException {
+        private static final long serialVersionUID = 1L;
+
+        private final CommitOutcome.Reason reason;
+
+        RefusedException(CommitOutcome.Reason reason) {
+            super(SqlState.SERIALIZATION_FAILURE, "the catalog change was refused: " + reason);
+            this.reason = reason;
+        }
+
+        CommitOutcome.Reason getReason() {
+            return reason;
+        }
+    }
+
+    /**
+     * @param createEdit derives the edit from the latest catalog, or throws
+     * @param conditions checks that lease nodes exist
+     */
+    CatalogCommit(CatalogCache cache, Function<Catalog, Edit> createEdit, List<Op> conditions) {
+        this.cache = cache;
+        this.createEdit = createEdit;
+        this.conditions = conditions;
+    }
+
+    /** Returns the new catalog. Throws SQLSTATE 40003 if the outcome is unknown; any other error changed nothing. */
+    Catalog execute(Session session) {
+        try {
+            CatalogHistory committed = session.run("change the catalog", this::attemptCommit);
+            cache.adoptCommit(committed);
+            return committed.getLatest();
+        } catch (SonmarException e) {
+            if (unconfirmed == null) {
+                throw e;
+            }
+            throw new SonmarException(
+                    SqlState.STATEMENT_COMPLETION_UNKNOWN,
+                    "the outcome of the catalog change is unknown: " + e.getMessage(),
+                    e);
+        }
+    }
+
+    private CatalogHistory attemptCommit(ZooKeeper zooKeeper) throws KeeperException, InterruptedException {
+        CatalogHistory history = cache.readHistory(zooKeeper, CatalogCache.Scope.NEW_CHANGES);
+        Catalog latest = history.getLatest();
+        if (unconfirmed != null && unconfirmed.getLatest().getVersion() <= latest.getVersion()) {
+            long version = unconfirmed.getLatest().getVersion();
+            CatalogChange stored = history.getChanges().get(version);
+            if (stored == null) {
+                throw Horizon.createExpiredError(version);
+            }
+            if (stored.commitId() == commitId) {
+                return unconfirmed;
+            }
+            unconfirmed = null;
+        }
+        long version = latest.getVersion() + 1;
+        Edit edit = createEdit.apply(latest);
+        CatalogChange change = new CatalogChange(
+                commitId, edit.isContentChange() ? version : latest.getContentVersion(), edit.tableId(), edit.entry());
+        List<Op> operations = new ArrayList<>();
+        operations.add(Op.setData(Znodes.CATALOG, Znodes.NO_DATA, Math.toIntExact(latest.getVersion())));
+        operations.add(Znodes.createPersistent(Znodes.getPath(Znodes.CATALOG, version), Znodes.encode(change)));
+        operations.addAll(conditions);
+
+        CatalogHistory earlierAttempt = unconfirmed;
+        CatalogHistory proposed = history.withChange(change);
+        unconfirmed = proposed;
+        try {
+            zooKeeper.multi(operations);
+            return proposed;
+        } catch (KeeperException.BadVersionException e) {
+            unconfirmed = earlierAttempt;
+            throw e;
+        } catch (KeeperException.NoNodeException e) {
+            // The version is still free, and an earlier attempt would fail the same condition.
+            unconfirmed = null;
+            throw new RefusedException(CommitOutcome.Reason.LEASE_LOST);
+        }
+    }
+}

@@ -1,0 +1,99 @@
+package com.sonmar.metadata.zookeeper;
+
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import org.apache.zookeeper.server.DatadirCleanupManager;
+import org.apache.zookeeper.server.ServerCnxnFactory;
+import org.apache.zookeeper.server.ZooKeeperServer;
+import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
+import org.apache.zookeeper.server.persistence.Util;
+import org.apache.zookeeper.server.quorum.QuorumPeer;
+
+/** A running ZooKeeper peer. It listens only on its configured host. */
+final class EmbeddedPeer implements AutoCloseable {
+    private static final int TICK_MILLIS = 500;
+    private static final int INIT_LIMIT_TICKS = 20;
+    private static final int SYNC_LIMIT_TICKS = 8;
+    private static final int MAX_SESSION_MILLIS = 120_000;
+    private static final int FAST_LEADER_ELECTION = 3;
+    private static final int RETAINED_SNAPSHOTS = 3;
+    private static final int PURGE_INTERVAL_HOURS = 1;
+
+    static {
+        // ZooKeeper takes these only as system properties. Without autocreate, an empty server does not vote.
+        Map.of(
+                        "zookeeper.db.autocreate", "false",
+                        "zookeeper.admin.enableServer", "false",
+                        "zookeeper.fastleader.maxNotificationInterval", "1000",
+                        "zookeeper.preAllocSize", "4096",
+                        "zookeeper.nio.numSelectorThreads", "1",
+                        "zookeeper.nio.numWorkerThreads", "4",
+                        "zookeeper.commitProcessor.numWorkerThreads", "2")
+                .forEach(System::setProperty);
+    }
+
+    private final QuorumPeer peer;
+    private final DatadirCleanupManager cleanup;
+
+    EmbeddedPeer(Ensemble ensemble, int index, Path directory) throws IOException {
+        File files = directory.toFile();
+        peer = new QuorumPeer(
+                ensemble.getQuorumServers(),
+                files,
+                files,
+                FAST_LEADER_ELECTION,
+                index + 1L,
+                TICK_MILLIS,
+                INIT_LIMIT_TICKS,
+                SYNC_LIMIT_TICKS,
+                SYNC_LIMIT_TICKS,
+                ServerCnxnFactory.createFactory(ensemble.getClientAddress(index), 0));
+        peer.setMaxSessionTimeout(MAX_SESSION_MILLIS);
+        peer.initialize();
+        peer.start();
+        cleanup = new DatadirCleanupManager(files, files, RETAINED_SNAPSHOTS, PURGE_INTERVAL_HOURS);
+        cleanup.start();
+    }
+
+    /** Lets the next start create an empty database that votes. ZooKeeper deletes the marker. */
+    static void markForInitialization(Path directory) throws IOException {
+        Files.write(directory.resolve("initialize"), new byte[0]);
+    }
+
+    static PeerStatus readDiskStatus(Path directory) throws IOException {
+        FileTxnSnapLog storage = new FileTxnSnapLog(directory.toFile(), directory.toFile());
+        try {
+            File snapshot = storage.findMostRecentSnapshot();
+            long zxid = snapshot == null
+                    ? -1
+                    : Math.max(Util.getZxidFromName(snapshot.getName(), "snapshot"), storage.getLastLoggedZxid());
+            Path epochFile = storage.getSnapDir().toPath().resolve(QuorumPeer.CURRENT_EPOCH_FILENAME);
+            long epoch = Files.exists(epochFile)
+                    ? Long.parseLong(Files.readString(epochFile).strip())
+                    : 0;
+            return new PeerStatus(PeerStatus.State.WAITING, epoch, zxid);
+        } finally {
+            storage.close();
+        }
+    }
+
+    long getEpoch() throws IOException {
+        return peer.getCurrentEpoch();
+    }
+
+    boolean isServing() {
+        ZooKeeperServer server = peer.getActiveServer();
+        return server != null && server.isRunning() && peer.getZabState() == QuorumPeer.ZabState.BROADCAST;
+    }
+
+    @Override
+    public void close() throws IOException, InterruptedException {
+        cleanup.shutdown();
+        peer.shutdown();
+        peer.join();
+        peer.getTxnFactory().close();
+    }
+}

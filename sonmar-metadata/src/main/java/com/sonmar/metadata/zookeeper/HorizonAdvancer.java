@@ -1,0 +1,94 @@
+package com.sonmar.metadata.zookeeper;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.Op;
+import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.data.Stat;
+
+/**
+ * Advances the horizon in two compare-and-sets: it publishes a candidate, rereads the pins, and moves the horizon up to
+ * the candidate. A pin below the candidate lowers it in the same multi, which fails the second step; any other pin only
+ * checks the node. So each conflict lowers the candidate, and pins cannot starve the advance.
+ */
+final class HorizonAdvancer {
+    private final Session session;
+    private final Duration retention;
+
+    HorizonAdvancer(Session session, Duration retention) {
+        this.session = session;
+        this.retention = retention;
+    }
+
+    long advanceHorizon() {
+        return session.run("advance the horizon", zooKeeper -> {
+            long target = findOldestNeededVersion(zooKeeper);
+            while (true) {
+                Stat stat = new Stat();
+                Horizon horizon = Horizon.read(zooKeeper, null, stat);
+                if (horizon.version() >= target) {
+                    return horizon.version();
+                }
+                Horizon next = new Horizon(horizon.version(), target);
+                if (horizon.candidate() > horizon.version()) {
+                    target = Math.min(target, findOldestNeededVersion(zooKeeper));
+                    long version = Math.clamp(target, horizon.version(), horizon.candidate());
+                    next = new Horizon(version, version);
+                }
+                zooKeeper.setData(Znodes.HORIZON, Znodes.encode(next), stat.getVersion());
+            }
+        });
+    }
+
+    private long findOldestNeededVersion(ZooKeeper zooKeeper) throws KeeperException, InterruptedException {
+        long nowMillis = Session.synchronize(zooKeeper);
+        // A pin that moves up is atomically recorded as ended, so reading in this order misses none.
+        long oldest = Math.min(CatalogCache.readLatestVersion(zooKeeper, null), findOldestPin(zooKeeper));
+        return Math.min(oldest, findOldestEndedPin(zooKeeper, nowMillis));
+    }
+
+    /** Also ends the pins that have no lease. */
+    private static long findOldestPin(ZooKeeper zooKeeper) throws KeeperException, InterruptedException {
+        long oldest = Long.MAX_VALUE;
+        for (String owner : zooKeeper.getChildren(Znodes.PINS, false)) {
+            Optional<PinNodes.StoredPin> stored = PinNodes.readPin(zooKeeper, owner);
+            if (stored.isEmpty()) {
+                continue;
+            }
+            PinNodes.StoredPin pin = stored.get();
+            String leasePath = Znodes.getPath(Znodes.PIN_LEASES, owner);
+            if (zooKeeper.exists(leasePath, false) != null) {
+                oldest = Math.min(oldest, pin.catalogVersion());
+                continue;
+            }
+            // Creating and deleting the lease asserts that its owner has not restored it.
+            zooKeeper.multi(List.of(
+                    Znodes.createEphemeral(leasePath, Znodes.NO_DATA),
+                    Op.delete(leasePath, Znodes.ANY_VERSION),
+                    Op.delete(Znodes.getPath(Znodes.PINS, owner), pin.znodeVersion()),
+                    PinNodes.recordEnd(zooKeeper, pin.catalogVersion())));
+        }
+        return oldest;
+    }
+
+    /** Also removes the records before it, whose retention has passed. */
+    private long findOldestEndedPin(ZooKeeper zooKeeper, long nowMillis) throws KeeperException, InterruptedException {
+        long[] versions = zooKeeper.getChildren(Znodes.ENDED_PINS, false).stream()
+                .mapToLong(Long::parseLong)
+                .sorted()
+                .toArray();
+        for (long version : versions) {
+            String path = Znodes.getPath(Znodes.ENDED_PINS, version);
+            Stat stat = zooKeeper.exists(path, false);
+            if (stat != null) {
+                if (nowMillis - stat.getMtime() < retention.toMillis()) {
+                    return version;
+                }
+                zooKeeper.delete(path, stat.getVersion());
+            }
+        }
+        return Long.MAX_VALUE;
+    }
+}

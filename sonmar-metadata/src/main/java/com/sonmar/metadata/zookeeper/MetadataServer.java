@@ -1,0 +1,140 @@
+package com.sonmar.metadata.zookeeper;
+
+import com.sonmar.common.concurrent.Futures;
+import com.sonmar.common.error.SqlState;
+import com.sonmar.common.settings.Settings;
+import com.sonmar.metadata.MetadataSettings;
+import com.sonmar.metadata.zookeeper.PeerStatus.State;
+import com.sonmar.metadata.zookeeper.RestartGuard.Decision;
+import com.sonmar.rpc.NodeAddress;
+import com.sonmar.rpc.RpcClient;
+import com.sonmar.rpc.RpcException;
+import com.sonmar.rpc.RpcMethod;
+import com.sonmar.rpc.RpcServer;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.Op;
+import org.apache.zookeeper.ZooKeeper;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The {@code metadata} role: a ZooKeeper peer that starts once {@link RestartGuard} allows it. */
+public final class MetadataServer implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(MetadataServer.class);
+    private static final RpcMethod<StatusRequest, PeerStatus> GET_STATUS =
+            new RpcMethod<>("metadata.getStatus", StatusRequest.class, PeerStatus.class);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+    private static final int POLLS_PER_WARNING = 200;
+    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
+
+    private final Ensemble ensemble;
+    private final int selfIndex;
+    private final Path directory;
+    private final RpcClient rpcClient;
+    private final PeerStatus diskStatus;
+    private volatile @Nullable EmbeddedPeer peer;
+
+    private record StatusRequest() {}
+
+    /** Reads the state of {@code dataDirectory} and starts answering the other servers. */
+    public MetadataServer(
+            NodeAddress self, Path dataDirectory, Settings settings, RpcServer rpcServer, RpcClient rpcClient)
+            throws IOException {
+        this.ensemble = Ensemble.fromSettings(settings);
+        this.selfIndex = ensemble.servers().indexOf(self);
+        if (selfIndex < 0) {
+            throw SqlState.CONFIG_FILE_ERROR.toException(
+                    "setting %s is %s, which lacks this node's RPC address %s",
+                    MetadataSettings.SERVERS.key(), ensemble.servers(), self);
+        }
+        this.directory = dataDirectory;
+        this.rpcClient = rpcClient;
+        this.diskStatus = EmbeddedPeer.readDiskStatus(dataDirectory);
+        rpcServer.register(GET_STATUS, _ -> CompletableFuture.completedFuture(getStatus()));
+    }
+
+    /** Waits, without a timeout, until the guard allows it, starts the peer and waits until it serves. */
+    public void startPeer() throws IOException {
+        for (int pollCount = 1; ; pollCount++) {
+            String obstacle;
+            try {
+                List<PeerStatus> statuses = collectStatuses();
+                Decision decision = RestartGuard.decide(statuses, selfIndex);
+                if (decision != Decision.WAIT) {
+                    prepareStart(decision);
+                    LOG.info("Starting the ZooKeeper peer: {} on statuses {}", decision, statuses);
+                    break;
+                }
+                obstacle = "the other servers have no quorum yet: " + statuses;
+            } catch (RpcException | KeeperException e) {
+                obstacle = e.getMessage();
+            } catch (InterruptedException e) {
+                throw Futures.toCancellation(e);
+            }
+            if (pollCount % POLLS_PER_WARNING == 0) {
+                LOG.warn("A restarted metadata server needs both other servers, and is waiting: {}", obstacle);
+            }
+            Futures.sleep(POLL_INTERVAL);
+        }
+        peer = new EmbeddedPeer(ensemble, selfIndex, directory);
+        while (!isServing()) {
+            Futures.sleep(POLL_INTERVAL);
+        }
+    }
+
+    /** Returns whether the peer is part of a quorum and has caught up. */
+    public boolean isServing() {
+        EmbeddedPeer current = peer;
+        return current != null && current.isServing();
+    }
+
+    @Override
+    public void close() throws IOException {
+        EmbeddedPeer current = peer;
+        if (current != null) {
+            try {
+                current.close();
+            } catch (InterruptedException e) {
+                throw Futures.toCancellation(e);
+            }
+        }
+    }
+
+    private PeerStatus getStatus() {
+        EmbeddedPeer current = peer;
+        if (current == null) {
+            return diskStatus;
+        }
+        try {
+            return new PeerStatus(
+                    current.isServing() ? State.SERVING : State.ELECTING, current.getEpoch(), diskStatus.zxid());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private List<PeerStatus> collectStatuses() {
+        List<CompletableFuture<PeerStatus>> replies = ensemble.servers().stream()
+                .map(server -> rpcClient.call(server, GET_STATUS, new StatusRequest(), REQUEST_TIMEOUT))
+                .toList();
+        return replies.stream().map(Futures::getResult).toList();
+    }
+
+    private void prepareStart(Decision decision) throws IOException, KeeperException, InterruptedException {
+        if (decision == Decision.INITIALIZE) {
+            EmbeddedPeer.markForInitialization(directory);
+        } else if (decision == Decision.JOIN_AFTER_WRITE) {
+            String connectString = ensemble.withoutServer(selfIndex).getConnectString();
+            try (ZooKeeper others = new ZooKeeper(connectString, (int) REQUEST_TIMEOUT.toMillis(), _ -> {})) {
+                // A multi is a transaction that a quorum logs, even if it only checks.
+                others.multi(List.of(Op.check("/", Znodes.ANY_VERSION)));
+            }
+        }
+    }
+}

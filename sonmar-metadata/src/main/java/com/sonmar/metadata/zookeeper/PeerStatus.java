@@ -1,0 +1,18 @@
+package com.sonmar.metadata.zookeeper;
+
+/**
+ * What a metadata server tells the others, for {@link RestartGuard}.
+ *
+ * @param epoch the last ZooKeeper epoch that the server joined; 0 if none
+ * @param zxid the last transaction on its disk when the process started; -1 if the disk was empty
+ */
+record PeerStatus(State state, long epoch, long zxid) {
+    enum State {
+        /** The guard has not let the peer start. */
+        WAITING,
+        /** The peer runs and is not part of a quorum. */
+        ELECTING,
+        /** The peer is part of a quorum and has caught up. */
+        SERVING
+    }
+}

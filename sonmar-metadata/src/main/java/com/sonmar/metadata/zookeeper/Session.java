@@ -1,0 +1,211 @@
+package com.sonmar.metadata.zookeeper;
+
+import com.sonmar.common.concurrent.Futures;
+import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.error.SqlState;
+import com.sonmar.common.settings.Settings;
+import com.sonmar.metadata.MetadataSettings;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CountDownLatch;
+import java.util.function.Consumer;
+import org.apache.curator.framework.CuratorFramework;
+import org.apache.curator.framework.CuratorFrameworkFactory;
+import org.apache.curator.retry.RetryNTimes;
+import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.Op;
+import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.data.Stat;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A ZooKeeper session that Curator replaces when it expires. Curator's retries are off, because repeating a single
+ * write after a lost reply reports a conflict with itself; {@link #run} repeats a whole read-modify-write instead.
+ */
+final class Session implements AutoCloseable {
+    private static final Duration RECONNECT_DELAY = Duration.ofMillis(50);
+
+    private final CuratorFramework curator;
+    private final Duration requestTimeout;
+    private final TaskGroup connectionTasks = new TaskGroup();
+    private final Queue<TaskGroup> listenerGroups = new ConcurrentLinkedQueue<>();
+    private volatile boolean closed;
+
+    @FunctionalInterface
+    interface Operation<T extends @Nullable Object> {
+        T apply(ZooKeeper zooKeeper) throws KeeperException, InterruptedException;
+    }
+
+    @FunctionalInterface
+    interface Update {
+        void apply(ZooKeeper zooKeeper) throws KeeperException, InterruptedException;
+    }
+
+    Session(String connectString, Settings settings) {
+        requestTimeout = settings.get(MetadataSettings.REQUEST_TIMEOUT);
+        int sessionMillis =
+                Math.toIntExact(settings.get(MetadataSettings.SESSION_TIMEOUT).toMillis());
+        curator = CuratorFrameworkFactory.builder()
+                .connectString(connectString)
+                .sessionTimeoutMs(sessionMillis)
+                .connectionTimeoutMs(sessionMillis)
+                .retryPolicy(new RetryNTimes(0, 0))
+                .ensembleTracker(false)
+                .defaultData(Znodes.NO_DATA)
+                .build();
+        curator.getConnectionStateListenable().addListener((_, state) -> {
+            if (state.isConnected()) {
+                connectionTasks.signalAll();
+            }
+        });
+        curator.start();
+    }
+
+    /**
+     * Makes later reads linearizable, and returns the leader's clock in milliseconds. It is a write because ZooKeeper's
+     * own sync needs no quorum, so that a deposed leader could answer it.
+     */
+    static long synchronize(ZooKeeper zooKeeper) throws KeeperException, InterruptedException {
+        return zooKeeper
+                .setData(Znodes.SYNC, Znodes.NO_DATA, Znodes.ANY_VERSION)
+                .getMtime();
+    }
+
+    /** Returns the operations that make this session the owner of an ephemeral node. */
+    static List<Op> claimEphemeral(ZooKeeper zooKeeper, String path, byte[] data)
+            throws KeeperException, InterruptedException {
+        Stat stat = zooKeeper.exists(path, false);
+        if (stat == null) {
+            return List.of(Znodes.createEphemeral(path, data));
+        }
+        return stat.getEphemeralOwner() == zooKeeper.getSessionId()
+                ? List.of()
+                : List.of(Op.delete(path, Znodes.ANY_VERSION), Znodes.createEphemeral(path, data));
+    }
+
+    /** Reads children of {@code parent} in one pipeline, and throws {@code NoNodeException} if one is missing. */
+    static <K, V> Map<K, V> readChildren(ZooKeeper zooKeeper, String parent, Collection<K> names, Class<V> type)
+            throws KeeperException, InterruptedException {
+        Map<K, byte[]> values = new ConcurrentHashMap<>();
+        Queue<KeeperException> failures = new ConcurrentLinkedQueue<>();
+        CountDownLatch replies = new CountDownLatch(names.size());
+        for (K name : names) {
+            zooKeeper.getData(
+                    Znodes.getPath(parent, name),
+                    false,
+                    (code, path, _, data, _) -> {
+                        if (code == KeeperException.Code.OK.intValue()) {
+                            values.put(name, data);
+                        } else {
+                            failures.add(KeeperException.create(KeeperException.Code.get(code), path));
+                        }
+                        replies.countDown();
+                    },
+                    null);
+        }
+        replies.await();
+        if (!failures.isEmpty()) {
+            throw failures.remove();
+        }
+        Map<K, V> decoded = new HashMap<>();
+        values.forEach((name, data) -> decoded.put(name, Znodes.decode(data, type)));
+        return decoded;
+    }
+
+    /** Runs {@code operation}, and again after a conflict or a lost connection, until the request timeout. */
+    <T extends @Nullable Object> T run(String description, Operation<T> operation) {
+        long startNanos = System.nanoTime();
+        while (true) {
+            try {
+                return operation.apply(getZooKeeper());
+            } catch (InterruptedException e) {
+                throw Futures.toCancellation(e);
+            } catch (KeeperException e) {
+                if (closed || System.nanoTime() - startNanos > requestTimeout.toNanos()) {
+                    throw toFailure(description, e);
+                }
+                switch (e.code()) {
+                    case BADVERSION, NODEEXISTS, NONODE -> Thread.yield();
+                    case CONNECTIONLOSS, SESSIONEXPIRED, SESSIONMOVED, OPERATIONTIMEOUT, THROTTLEDOP ->
+                        Futures.sleep(RECONNECT_DELAY);
+                    default -> throw toFailure(description, e);
+                }
+            }
+        }
+    }
+
+    void runUpdate(String description, Update update) {
+        run(description, zooKeeper -> {
+            update.apply(zooKeeper);
+            return true;
+        });
+    }
+
+    <T> T runOnce(String description, Operation<T> operation) {
+        try {
+            return operation.apply(getZooKeeper());
+        } catch (InterruptedException e) {
+            throw Futures.toCancellation(e);
+        } catch (KeeperException e) {
+            throw toFailure(description, e);
+        }
+    }
+
+    /** Starts a task that runs now and after every reconnection, when watches and ephemeral nodes may be gone. */
+    BackgroundTask startTask(String name, Consumer<BackgroundTask> action) {
+        return connectionTasks.startTask(name, action);
+    }
+
+    /** Returns a group that is closed with this session. */
+    TaskGroup createListenerGroup() {
+        TaskGroup group = new TaskGroup();
+        listenerGroups.add(group);
+        return group;
+    }
+
+    boolean isCurrent(long sessionId) {
+        if (closed) {
+            return false;
+        }
+        ZooKeeper zooKeeper = getZooKeeper();
+        return zooKeeper.getSessionId() == sessionId && zooKeeper.getState().isAlive();
+    }
+
+    /** Waits, without a timeout, until a server of a quorum has accepted the session. */
+    void waitUntilConnected() {
+        try {
+            curator.blockUntilConnected();
+        } catch (InterruptedException e) {
+            throw Futures.toCancellation(e);
+        }
+    }
+
+    ZooKeeper getZooKeeper() {
+        try {
+            return curator.getZookeeperClient().getZooKeeper();
+        } catch (Exception e) {
+            throw toFailure("connect", e);
+        }
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        connectionTasks.close();
+        listenerGroups.forEach(TaskGroup::close);
+        curator.close();
+    }
+
+    private static SonmarException toFailure(String description, Exception cause) {
+        return new SonmarException(
+                SqlState.SYSTEM_ERROR,
+                "cannot " + description + " because the metadata service is unavailable: " + cause.getMessage(),
+                cause);
+    }
+}

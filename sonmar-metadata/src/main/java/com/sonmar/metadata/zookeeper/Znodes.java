@@ -1,0 +1,69 @@
+package com.sonmar.metadata.zookeeper;
+
+import com.sonmar.common.codec.MessageCodec;
+import com.sonmar.common.error.SqlState;
+import java.nio.ByteBuffer;
+import org.apache.zookeeper.CreateMode;
+import org.apache.zookeeper.Op;
+import org.apache.zookeeper.ZooDefs;
+
+/** The paths in ZooKeeper and the encoding of their values. See docs/storage-format.md. */
+final class Znodes {
+    static final String ROOT = "/sonmar";
+    static final String SYNC = ROOT + "/sync";
+    static final String CATALOG = ROOT + "/catalog";
+    static final String HORIZON = ROOT + "/horizon";
+    static final String PINS = ROOT + "/pins";
+    static final String PIN_LEASES = ROOT + "/pin-leases";
+    static final String ENDED_PINS = ROOT + "/ended-pins";
+    static final String MEMBERS = ROOT + "/members";
+    static final String TASKS = ROOT + "/tasks";
+    static final String TASK_LEASES = ROOT + "/task-leases";
+    static final String EPOCHS = ROOT + "/epochs";
+
+    static final byte[] NO_DATA = {};
+    static final int ANY_VERSION = -1;
+
+    /** Half of ZooKeeper's packet limit, above which the server drops the connection and gives no error. */
+    private static final int MAX_VALUE_BYTES = 512 << 10;
+
+    private static final byte FORMAT_VERSION = 1;
+
+    private Znodes() {}
+
+    static String getPath(String parent, Object child) {
+        return parent + "/" + child;
+    }
+
+    static Op createPersistent(String path, byte[] data) {
+        return Op.create(path, data, ZooDefs.Ids.OPEN_ACL_UNSAFE, CreateMode.PERSISTENT);
+    }
+
+    static Op createEphemeral(String path, byte[] data) {
+        return Op.create(path, data, ZooDefs.Ids.OPEN_ACL_UNSAFE, CreateMode.EPHEMERAL);
+    }
+
+    static byte[] encode(Object value) {
+        byte[] message = MessageCodec.encode(value);
+        return checkSize(ByteBuffer.allocate(message.length + 1)
+                .put(FORMAT_VERSION)
+                .put(message)
+                .array());
+    }
+
+    static <T> T decode(byte[] data, Class<T> type) {
+        if (data[0] != FORMAT_VERSION) {
+            throw SqlState.DATA_CORRUPTED.toException(
+                    "a stored %s has format version %d, expected %d", type.getSimpleName(), data[0], FORMAT_VERSION);
+        }
+        return MessageCodec.decode(data, 1, data.length - 1, type);
+    }
+
+    static byte[] checkSize(byte[] data) {
+        if (data.length > MAX_VALUE_BYTES) {
+            throw SqlState.PROGRAM_LIMIT_EXCEEDED.toException(
+                    "a metadata value of %d bytes exceeds the limit of %d bytes", data.length, MAX_VALUE_BYTES);
+        }
+        return data;
+    }
+}

@@ -1,0 +1,157 @@
+package com.sonmar.metadata.zookeeper;
+
+import com.google.common.collect.Iterables;
+import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.metadata.ArchivePointer;
+import com.sonmar.metadata.Catalog;
+import com.sonmar.metadata.CatalogStore;
+import com.sonmar.metadata.CommitOutcome;
+import com.sonmar.metadata.Subscription;
+import com.sonmar.metadata.TableEntry;
+import com.sonmar.metadata.TableHistory;
+import com.sonmar.metadata.TaskLease;
+import com.sonmar.metadata.zookeeper.CatalogCache.Scope;
+import com.sonmar.metadata.zookeeper.CatalogCommit.Edit;
+import com.sonmar.metadata.zookeeper.CatalogCommit.RefusedException;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.apache.zookeeper.Op;
+import org.jspecify.annotations.Nullable;
+
+/** Stores each catalog version as the change of one table, so that a commit's size is independent of the others. */
+final class ZooKeeperCatalogStore implements CatalogStore {
+    private static final int MAX_DELETES_PER_MULTI = 1000;
+
+    private final Session session;
+    private final CatalogCache cache;
+
+    ZooKeeperCatalogStore(Session session) {
+        this.session = session;
+        this.cache = new CatalogCache(session);
+    }
+
+    @Override
+    public Catalog readLatest() {
+        return cache.readHistory(Scope.NEW_CHANGES).getLatest();
+    }
+
+    @Override
+    public Catalog getCached() {
+        return cache.getHistory().getLatest();
+    }
+
+    @Override
+    public Catalog getVersion(long version) {
+        CatalogHistory history = cache.getHistory();
+        if (version > history.getLatest().getVersion()) {
+            history = cache.readHistory(Scope.NEW_CHANGES);
+        }
+        return history.getCatalog(version);
+    }
+
+    @Override
+    public Subscription addListener(Consumer<Catalog> listener) {
+        return cache.addListener(listener);
+    }
+
+    @Override
+    public Catalog createTable(TableDefinition definition, List<Long> startPositions) {
+        return commit(catalog -> {
+            if (catalog.findTable(definition.name()).isPresent()) {
+                throw SqlState.DUPLICATE_TABLE.toException("relation \"%s\" already exists", definition.name());
+            }
+            TableDefinition created = new TableDefinition(
+                    catalog.getVersion() + 1,
+                    definition.name(),
+                    definition.columns(),
+                    definition.primaryKey(),
+                    definition.bucketCount(),
+                    definition.bucketKey(),
+                    definition.timeColumn());
+            return new Edit(created.id(), new TableEntry(created, startPositions, null, false), true);
+        });
+    }
+
+    @Override
+    public Catalog dropTable(long tableId) {
+        return commit(catalog -> new Edit(catalog.getTable(tableId).definition().id(), null, true));
+    }
+
+    @Override
+    public Catalog setTieringPaused(long tableId, boolean paused) {
+        return commit(catalog -> new Edit(tableId, catalog.getTable(tableId).withTieringPaused(paused), false));
+    }
+
+    @Override
+    public Catalog addContentVersion() {
+        return commit(_ -> new Edit(CatalogChange.NO_TABLE, null, true));
+    }
+
+    @Override
+    public CommitOutcome commitArchive(
+            long tableId,
+            @Nullable ArchivePointer expectedPointer,
+            ArchivePointer newPointer,
+            TaskLease lease,
+            boolean isContentChange) {
+        Function<Catalog, Edit> createEdit = catalog -> {
+            TableEntry entry = catalog.findTable(tableId)
+                    .orElseThrow(() -> new RefusedException(CommitOutcome.Reason.TABLE_DROPPED));
+            if (!Objects.equals(entry.archive(), expectedPointer)) {
+                throw new RefusedException(CommitOutcome.Reason.POINTER_CHANGED);
+            }
+            return new Edit(tableId, entry.withArchive(newPointer), isContentChange);
+        };
+        if (!lease.isHeld()) {
+            return new CommitOutcome.Refused(CommitOutcome.Reason.LEASE_LOST);
+        }
+        Op leaseCheck = Op.check(Znodes.getPath(Znodes.TASK_LEASES, lease.getId()), Znodes.ANY_VERSION);
+        try {
+            return new CommitOutcome.Committed(
+                    new CatalogCommit(cache, createEdit, List.of(leaseCheck)).execute(session));
+        } catch (RefusedException e) {
+            return new CommitOutcome.Refused(e.getReason());
+        } catch (SonmarException e) {
+            return switch (e.getState()) {
+                case STATEMENT_COMPLETION_UNKNOWN -> new CommitOutcome.Unknown(e);
+                case SYSTEM_ERROR -> new CommitOutcome.Refused(CommitOutcome.Reason.METADATA_UNAVAILABLE);
+                default -> throw e;
+            };
+        }
+    }
+
+    @Override
+    public List<TableHistory> readHistory() {
+        CatalogHistory history = cache.readHistory(Scope.ALL_CHANGES);
+        removeChanges(history.listObsoleteVersions());
+        return history.listTableHistories();
+    }
+
+    @Override
+    public void removeExpired(TableHistory history) {
+        removeChanges(history.expired().keySet());
+    }
+
+    private Catalog commit(Function<Catalog, Edit> createEdit) {
+        return new CatalogCommit(cache, createEdit, List.of()).execute(session);
+    }
+
+    private void removeChanges(Collection<Long> versions) {
+        for (List<Long> chunk : Iterables.partition(versions, MAX_DELETES_PER_MULTI)) {
+            session.runUpdate("remove expired catalog versions", zooKeeper -> {
+                Set<String> stored = new HashSet<>(zooKeeper.getChildren(Znodes.CATALOG, false));
+                zooKeeper.multi(chunk.stream()
+                        .filter(version -> stored.contains(version.toString()))
+                        .map(version -> Op.delete(Znodes.getPath(Znodes.CATALOG, version), Znodes.ANY_VERSION))
+                        .toList());
+            });
+        }
+    }
+}

@@ -1,0 +1,134 @@
+package com.sonmar.metadata.zookeeper;
+
+import com.sonmar.common.error.SqlState;
+import com.sonmar.common.settings.Settings;
+import com.sonmar.metadata.CatalogStore;
+import com.sonmar.metadata.ClusterInfo;
+import com.sonmar.metadata.EpochStore;
+import com.sonmar.metadata.Member;
+import com.sonmar.metadata.Membership;
+import com.sonmar.metadata.MetadataClient;
+import com.sonmar.metadata.MetadataSettings;
+import com.sonmar.metadata.PinRegistry;
+import com.sonmar.metadata.Role;
+import com.sonmar.metadata.TaskLeases;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.Op;
+import org.apache.zookeeper.ZooKeeper;
+
+/** The metadata stores over one ZooKeeper session. */
+public final class ZooKeeperMetadataClient implements MetadataClient, AutoCloseable {
+    private final Session session;
+    private final Member self;
+    private final ClusterInfo clusterInfo;
+    private final CatalogStore catalogStore;
+    private final ZooKeeperMembership membership;
+    private final PinRegistry pinRegistry;
+    private final TaskLeases taskLeases;
+    private final EpochStore epochStore;
+
+    private ZooKeeperMetadataClient(Session session, Member self, Settings settings) {
+        this.session = session;
+        this.self = self;
+        int shardCount = settings.get(MetadataSettings.SHARD_COUNT);
+        clusterInfo = session.run("read the cluster's constants", zooKeeper -> readOrCreateRoot(zooKeeper, shardCount));
+        if (settings.values().containsKey(MetadataSettings.SHARD_COUNT.key())
+                && shardCount != clusterInfo.shardCount()) {
+            throw SqlState.CONFIG_FILE_ERROR.toException(
+                    "setting %s is %d, but the cluster was created with %d",
+                    MetadataSettings.SHARD_COUNT.key(), shardCount, clusterInfo.shardCount());
+        }
+        catalogStore = new ZooKeeperCatalogStore(session);
+        membership = new ZooKeeperMembership(session);
+        pinRegistry = new ZooKeeperPinRegistry(session, self, settings.get(MetadataSettings.CUT_RETENTION));
+        taskLeases = new ZooKeeperTaskLeases(session, self);
+        epochStore = new ZooKeeperEpochStore(session);
+    }
+
+    /** Waits for a quorum without a timeout. The first client of a new cluster creates its metadata. */
+    public static ZooKeeperMetadataClient connect(Member self, Settings settings) {
+        Session session = new Session(Ensemble.fromSettings(settings).getConnectString(), settings);
+        try {
+            session.waitUntilConnected();
+            return new ZooKeeperMetadataClient(session, self, settings);
+        } catch (RuntimeException e) {
+            session.close();
+            throw e;
+        }
+    }
+
+    /** Adds this node to the membership until the client is closed. */
+    public void registerMember() {
+        membership.register(self);
+    }
+
+    @Override
+    public ClusterInfo getClusterInfo() {
+        return clusterInfo;
+    }
+
+    @Override
+    public CatalogStore getCatalogStore() {
+        return catalogStore;
+    }
+
+    @Override
+    public Membership getMembership() {
+        return membership;
+    }
+
+    @Override
+    public PinRegistry getPinRegistry() {
+        return pinRegistry;
+    }
+
+    @Override
+    public TaskLeases getTaskLeases() {
+        return taskLeases;
+    }
+
+    @Override
+    public EpochStore getEpochStore() {
+        return epochStore;
+    }
+
+    /** Ends the session, and with it this node's membership and leases. */
+    @Override
+    public void close() {
+        session.close();
+    }
+
+    Session getSession() {
+        return session;
+    }
+
+    private static ClusterInfo readOrCreateRoot(ZooKeeper zooKeeper, int shardCount)
+            throws KeeperException, InterruptedException {
+        if (zooKeeper.exists(Znodes.ROOT, false) == null) {
+            List<Op> operations = new ArrayList<>();
+            ClusterInfo info = new ClusterInfo(UUID.randomUUID().toString(), shardCount);
+            operations.add(Znodes.createPersistent(Znodes.ROOT, Znodes.encode(info)));
+            operations.add(Znodes.createPersistent(Znodes.HORIZON, Znodes.encode(new Horizon(0, 0))));
+            List<String> emptyPaths = new ArrayList<>(List.of(
+                    Znodes.SYNC,
+                    Znodes.CATALOG,
+                    Znodes.PINS,
+                    Znodes.PIN_LEASES,
+                    Znodes.ENDED_PINS,
+                    Znodes.MEMBERS,
+                    Znodes.TASKS,
+                    Znodes.TASK_LEASES,
+                    Znodes.EPOCHS));
+            Arrays.stream(Role.values()).forEach(role -> emptyPaths.add(ZooKeeperMembership.getRolePath(role)));
+            IntStream.range(0, shardCount).forEach(shard -> emptyPaths.add(Znodes.getPath(Znodes.EPOCHS, shard)));
+            emptyPaths.forEach(path -> operations.add(Znodes.createPersistent(path, Znodes.NO_DATA)));
+            zooKeeper.multi(operations);
+        }
+        return Znodes.decode(zooKeeper.getData(Znodes.ROOT, false, null), ClusterInfo.class);
+    }
+}

@@ -1,0 +1,142 @@
+package com.sonmar.node;
+
+import com.google.common.io.Closer;
+import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.error.SqlState;
+import com.sonmar.common.settings.Setting;
+import com.sonmar.common.settings.Settings;
+import com.sonmar.metadata.Member;
+import com.sonmar.metadata.MetadataSettings;
+import com.sonmar.metadata.Role;
+import com.sonmar.metadata.zookeeper.MetadataServer;
+import com.sonmar.metadata.zookeeper.ZooKeeperMetadataClient;
+import com.sonmar.rpc.NettyTransport;
+import com.sonmar.rpc.NodeAddress;
+import com.sonmar.rpc.RpcSettings;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One node: the transport, the HTTP server, the metadata client and the role that uses them. */
+public final class Node implements AutoCloseable {
+    /** The settings of everything that a node runs besides its role. */
+    public static final List<Setting<?>> SETTINGS = Stream.of(NodeSettings.ALL, RpcSettings.ALL, MetadataSettings.ALL)
+            .flatMap(List::stream)
+            .toList();
+
+    /** The service of a node that has nothing to run besides the parts of {@link Node}, as in the metadata role. */
+    public static final RoleService NO_SERVICE = new RoleService() {
+        @Override
+        public boolean isReady() {
+            return true;
+        }
+
+        @Override
+        public void close() {}
+    };
+
+    private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+
+    private final Closer resources;
+    private final NodeContext context;
+    private final BooleanSupplier readiness;
+
+    private Node(Settings settings, Function<NodeContext, ? extends RoleService> startRole, Closer resources)
+            throws IOException {
+        this.resources = resources;
+        String host = settings.get(NodeSettings.HOST);
+        Path dataDirectory = Files.createDirectories(Path.of(settings.get(NodeSettings.DATA_DIRECTORY)));
+        NettyTransport transport = new NettyTransport(settings);
+        resources.register(transport::close);
+        NodeAddress rpcAddress = transport.listen(new NodeAddress(host, settings.get(NodeSettings.RPC_PORT)));
+        NodeHttpServer http = new NodeHttpServer(new NodeAddress(host, settings.get(NodeSettings.HTTP_PORT)));
+        resources.register(http::close);
+        Member self = new Member(
+                settings.get(NodeSettings.NAME),
+                settings.get(NodeSettings.ROLE),
+                new SecureRandom().nextLong(1, Long.MAX_VALUE),
+                settings.get(NodeSettings.ZONE),
+                rpcAddress,
+                http.getAddress());
+
+        BooleanSupplier isPeerServing = () -> true;
+        if (self.role() == Role.METADATA) {
+            MetadataServer server = new MetadataServer(rpcAddress, dataDirectory, settings, transport, transport);
+            resources.register(server::close);
+            server.startPeer();
+            isPeerServing = server::isServing;
+        }
+        LOG.info("{} is connecting to the metadata servers {}", self, settings.get(MetadataSettings.SERVERS));
+        ZooKeeperMetadataClient metadata = ZooKeeperMetadataClient.connect(self, settings);
+        resources.register(metadata::close);
+
+        context = new NodeContext(
+                self,
+                dataDirectory,
+                settings,
+                transport,
+                transport,
+                metadata,
+                http.getMeterRegistry(),
+                http.getServer());
+        RoleService service = startRole.apply(context);
+        resources.register(service::close);
+        metadata.registerMember();
+        readiness = combineChecks(isPeerServing, service::isReady);
+        http.setReadiness(readiness);
+        LOG.info("{} has started", self.name());
+    }
+
+    /** Starts a node, or throws after releasing what it had started. It waits for a metadata quorum without a timeout. */
+    public static Node start(Settings settings, Function<NodeContext, ? extends RoleService> startRole) {
+        Closer resources = Closer.create();
+        try {
+            return new Node(settings, startRole, resources);
+        } catch (IOException e) {
+            closeResources(resources);
+            throw new SonmarException(
+                    SqlState.IO_ERROR, "node " + settings.get(NodeSettings.NAME) + " cannot start: " + e, e);
+        } catch (RuntimeException e) {
+            closeResources(resources);
+            throw e;
+        }
+    }
+
+    public NodeContext getContext() {
+        return context;
+    }
+
+    public boolean isReady() {
+        return readiness.getAsBoolean();
+    }
+
+    /** Stops the role and then the parts that it uses. */
+    @Override
+    public synchronized void close() {
+        closeResources(resources);
+    }
+
+    private static BooleanSupplier combineChecks(BooleanSupplier first, BooleanSupplier second) {
+        return () -> first.getAsBoolean() && second.getAsBoolean();
+    }
+
+    private static void closeResources(Closer resources) {
+        // An interrupted start must still release its ports and threads.
+        boolean interrupted = Thread.interrupted();
+        try {
+            resources.close();
+        } catch (IOException | RuntimeException e) {
+            LOG.warn("The node did not stop cleanly", e);
+        }
+        if (interrupted) {
+            Thread.currentThread().interrupt();
+        }
+    }
+}

@@ -1,0 +1,93 @@
+package com.sonmar.node;
+
+import com.sonmar.common.error.SqlState;
+import com.sonmar.rpc.NodeAddress;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
+import io.micrometer.core.instrument.binder.jvm.JvmThreadMetrics;
+import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
+import io.micrometer.core.instrument.binder.system.UptimeMetrics;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.IOException;
+import java.net.HttpURLConnection;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+
+/** A node's HTTP server, with {@code /health} and {@code /metrics}. */
+final class NodeHttpServer implements AutoCloseable {
+    private static final int ACCEPT_BACKLOG = 4096;
+
+    static {
+        // The JDK takes these only as system properties. Nagle's algorithm would delay each reply's body by 40 ms, and
+        // by default all idle connections after the 200th are closed, which fails a client's next request.
+        System.setProperty("sun.net.httpserver.nodelay", "true");
+        System.setProperty("sun.net.httpserver.maxIdleConnections", "16384");
+    }
+
+    private final HttpServer server;
+    private final NodeAddress address;
+    private final PrometheusMeterRegistry meterRegistry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    private volatile BooleanSupplier readiness = () -> false;
+
+    NodeHttpServer(NodeAddress bindAddress) {
+        try {
+            server = HttpServer.create(new InetSocketAddress(bindAddress.host(), bindAddress.port()), ACCEPT_BACKLOG);
+        } catch (IOException e) {
+            throw SqlState.SYSTEM_ERROR.toException("cannot listen for HTTP on %s: %s", bindAddress, e);
+        }
+        address = new NodeAddress(bindAddress.host(), server.getAddress().getPort());
+        List.of(new JvmMemoryMetrics(), new JvmThreadMetrics(), new ProcessorMetrics(), new UptimeMetrics())
+                .forEach(binder -> binder.bindTo(meterRegistry));
+        server.setExecutor(Thread::startVirtualThread);
+        server.createContext("/health", exchange -> {
+            if (readiness.getAsBoolean()) {
+                sendText(exchange, HttpURLConnection.HTTP_OK, "ready\n");
+            } else {
+                sendText(exchange, HttpURLConnection.HTTP_UNAVAILABLE, "not ready\n");
+            }
+        });
+        server.createContext(
+                "/metrics", exchange -> sendText(exchange, HttpURLConnection.HTTP_OK, meterRegistry.scrape()));
+        server.start();
+    }
+
+    HttpServer getServer() {
+        return server;
+    }
+
+    NodeAddress getAddress() {
+        return address;
+    }
+
+    MeterRegistry getMeterRegistry() {
+        return meterRegistry;
+    }
+
+    void setReadiness(BooleanSupplier readiness) {
+        this.readiness = readiness;
+    }
+
+    @Override
+    public void close() {
+        server.stop(0);
+        meterRegistry.close();
+    }
+
+    private static void sendText(HttpExchange exchange, int status, String text) throws IOException {
+        try (exchange) {
+            byte[] body = text.getBytes(StandardCharsets.UTF_8);
+            exchange.getResponseHeaders().set("Content-Type", "text/plain; version=0.0.4; charset=utf-8");
+            if (exchange.getRequestMethod().equals("HEAD")) {
+                exchange.sendResponseHeaders(status, -1);
+            } else {
+                exchange.sendResponseHeaders(status, body.length);
+                exchange.getResponseBody().write(body);
+            }
+        }
+    }
+}

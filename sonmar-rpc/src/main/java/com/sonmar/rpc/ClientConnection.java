@@ -1,0 +1,216 @@
+package com.sonmar.rpc;
+
+import com.sonmar.common.codec.MessageCodec;
+import com.sonmar.common.error.SonmarException;
+import com.sonmar.rpc.RpcException.Delivery;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoop;
+import io.netty.channel.SimpleChannelInboundHandler;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The calls on one connection, which is connecting, then open, then closed for good. Only {@link #send} may be called
+ * from outside the event loop.
+ *
+ * <p>After a call times out, a ping tests the connection. No answer closes it, because TCP's own retransmission backoff
+ * would keep it unusable for minutes after a partition heals.
+ */
+final class ClientConnection extends SimpleChannelInboundHandler<Frame> {
+    private static final Duration PING_TIMEOUT = Duration.ofSeconds(5);
+    private static final int MAX_INLINE_DECODE_BYTES = 256 << 10;
+
+    private final NodeAddress address;
+    private final EventLoop eventLoop;
+    private final long maxUnsentBytes;
+    private final AtomicLong unsentBytes = new AtomicLong();
+    private final AtomicLong lastCallId = new AtomicLong();
+    private final Map<Long, Call<?>> calls = new LinkedHashMap<>();
+    private @Nullable Channel channel;
+    private @Nullable Future<?> pingTimer;
+    private volatile @Nullable String closeReason;
+
+    private static final class Call<R> {
+        final RpcMethod<?, R> method;
+        final long id;
+        final int requestBytes;
+        final CompletableFuture<R> result = new CompletableFuture<>();
+
+        /** Null once it is written to the channel. */
+        @Nullable
+        ByteBuf request;
+
+        @Nullable
+        Future<?> timer;
+
+        Call(RpcMethod<?, R> method, Frame frame) {
+            this.method = method;
+            this.id = frame.callId();
+            this.requestBytes = frame.getRetainedBytes();
+            this.request = frame.toBuffer();
+        }
+
+        void complete(Frame reply) {
+            try {
+                if (reply.kind() == Frame.Kind.REPLY) {
+                    result.complete(MessageCodec.decode(reply.payload(), method.replyType()));
+                } else {
+                    Frame.Failure failure = MessageCodec.decode(reply.payload(), Frame.Failure.class);
+                    result.completeExceptionally(new SonmarException(failure.state(), failure.message()));
+                }
+            } catch (RuntimeException e) {
+                result.completeExceptionally(new RpcException(Delivery.UNKNOWN, e.toString(), e));
+            }
+        }
+    }
+
+    ClientConnection(NodeAddress address, EventLoop eventLoop, long maxUnsentBytes) {
+        this.address = address;
+        this.eventLoop = eventLoop;
+        this.maxUnsentBytes = maxUnsentBytes;
+    }
+
+    boolean isClosed() {
+        return closeReason != null;
+    }
+
+    <R> CompletableFuture<R> send(RpcMethod<?, R> method, byte[] payload, Duration timeout) {
+        Call<R> call =
+                new Call<>(method, new Frame(Frame.Kind.REQUEST, lastCallId.incrementAndGet(), method.name(), payload));
+        long queuedBytes = unsentBytes.getAndAdd(call.requestBytes);
+        if (queuedBytes > maxUnsentBytes) {
+            failCall(call, queuedBytes + " unsent bytes exceed " + RpcSettings.MAX_IN_FLIGHT_BYTES.key());
+            return call.result;
+        }
+        try {
+            eventLoop.execute(() -> startCall(call, timeout));
+        } catch (RejectedExecutionException e) {
+            failCall(call, "the transport is closed");
+        }
+        return call.result;
+    }
+
+    void finishConnect(ChannelFuture connect) {
+        if (!connect.isSuccess()) {
+            failAllCalls(String.valueOf(connect.cause().getMessage()));
+            return;
+        }
+        Channel openChannel = connect.channel();
+        channel = openChannel;
+        List.copyOf(calls.values()).forEach(call -> writeRequest(openChannel, call));
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, Frame reply) {
+        Call<?> call = removeCall(reply.callId());
+        if (call == null) {
+            return;
+        }
+        if (reply.kind() == Frame.Kind.UNKNOWN_METHOD) {
+            reportFailure(call, Delivery.NOT_DELIVERED, "the node does not serve this method yet");
+        } else if (reply.payload().length > MAX_INLINE_DECODE_BYTES) {
+            Thread.startVirtualThread(() -> call.complete(reply));
+        } else {
+            call.complete(reply);
+        }
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        if (pingTimer != null) {
+            pingTimer.cancel(false);
+            pingTimer = null;
+        }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        failAllCalls("the connection was closed");
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        failAllCalls(cause.toString());
+        context.close();
+    }
+
+    private void startCall(Call<?> call, Duration timeout) {
+        String reason = closeReason;
+        if (reason != null) {
+            failCall(call, reason);
+            return;
+        }
+        calls.put(call.id, call);
+        call.timer = eventLoop.schedule(
+                () -> expireCall(call, timeout), TimeUnit.NANOSECONDS.convert(timeout), TimeUnit.NANOSECONDS);
+        if (channel != null) {
+            writeRequest(channel, call);
+        }
+    }
+
+    private void writeRequest(Channel openChannel, Call<?> call) {
+        ByteBuf request = call.request;
+        if (request != null && !isClosed()) {
+            call.request = null;
+            openChannel.writeAndFlush(request).addListener(write -> {
+                unsentBytes.addAndGet(-call.requestBytes);
+                if (!write.isSuccess()) {
+                    // A later request must not arrive without this one.
+                    openChannel.close();
+                }
+            });
+        }
+    }
+
+    private void expireCall(Call<?> call, Duration timeout) {
+        calls.remove(call.id);
+        failCall(call, "no reply within " + timeout.toMillis() + " ms");
+        Channel openChannel = channel;
+        if (openChannel != null && pingTimer == null) {
+            openChannel.writeAndFlush(new Frame(Frame.Kind.PING, 0, "", Frame.NO_PAYLOAD).toBuffer());
+            pingTimer = eventLoop.schedule(() -> openChannel.close(), PING_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
+        }
+    }
+
+    private @Nullable Call<?> removeCall(long callId) {
+        Call<?> call = calls.remove(callId);
+        if (call != null && call.timer != null) {
+            call.timer.cancel(false);
+        }
+        return call;
+    }
+
+    private void failAllCalls(String reason) {
+        closeReason = reason;
+        for (Call<?> call : List.copyOf(calls.values())) {
+            removeCall(call.id);
+            failCall(call, reason);
+        }
+    }
+
+    private void failCall(Call<?> call, String reason) {
+        ByteBuf request = call.request;
+        if (request != null) {
+            call.request = null;
+            request.release();
+            unsentBytes.addAndGet(-call.requestBytes);
+        }
+        reportFailure(call, request == null ? Delivery.UNKNOWN : Delivery.NOT_DELIVERED, reason);
+    }
+
+    private void reportFailure(Call<?> call, Delivery delivery, String reason) {
+        call.result.completeExceptionally(
+                new RpcException(delivery, call.method.name() + " on " + address + " failed: " + reason, null));
+    }
+}

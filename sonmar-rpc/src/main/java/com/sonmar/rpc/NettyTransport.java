@@ -1,0 +1,131 @@
+package com.sonmar.rpc;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.error.SqlState;
+import com.sonmar.common.settings.Settings;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.flush.FlushConsolidationHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+
+/** A process's RPC client and server over TCP. They share one set of I/O threads; a peer gets one lazy connection. */
+public final class NettyTransport implements RpcClient, RpcServer, AutoCloseable {
+    private static final int CONNECT_TIMEOUT_MILLIS = 3000;
+    private static final int MAX_READ_BYTES = 1 << 20;
+
+    private final EventLoopGroup eventLoops;
+    private final long maxInFlightBytes;
+    private final Map<String, ServerConnection.Handler<?, ?>> handlers = new ConcurrentHashMap<>();
+    private final Map<NodeAddress, ClientConnection> connections = new ConcurrentHashMap<>();
+
+    public NettyTransport(Settings settings) {
+        int threadCount = settings.get(RpcSettings.IO_THREADS);
+        if (threadCount == 0) {
+            threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 8);
+        }
+        maxInFlightBytes = settings.get(RpcSettings.MAX_IN_FLIGHT_BYTES);
+        eventLoops = new MultiThreadIoEventLoopGroup(
+                threadCount, new DefaultThreadFactory("rpc", true), NioIoHandler.newFactory());
+    }
+
+    /** Starts serving on {@code address} and returns it, with the chosen port in place of 0. */
+    public NodeAddress listen(NodeAddress address) {
+        ChannelFuture bind = new ServerBootstrap()
+                .group(eventLoops)
+                .channel(NioServerSocketChannel.class)
+                .childHandler(createInitializer(channel -> new ServerConnection(channel, handlers, maxInFlightBytes)))
+                .bind(address.host(), address.port())
+                .awaitUninterruptibly();
+        if (!bind.isSuccess()) {
+            throw SqlState.SYSTEM_ERROR.toException("cannot listen for RPC on %s: %s", address, bind.cause());
+        }
+        return new NodeAddress(
+                address.host(), ((InetSocketAddress) bind.channel().localAddress()).getPort());
+    }
+
+    @Override
+    public <Q, R> void register(RpcMethod<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
+        checkState(
+                handlers.putIfAbsent(method.name(), new ServerConnection.Handler<>(method, handler)) == null,
+                "method %s already has a handler",
+                method.name());
+    }
+
+    @Override
+    public <Q, R> CompletableFuture<R> call(NodeAddress address, RpcMethod<Q, R> method, Q request, Duration timeout) {
+        try {
+            return getConnection(address).send(method, Frame.encodePayload(request), timeout);
+        } catch (SonmarException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    /** Closes all connections, which fails their calls. */
+    @Override
+    public void close() {
+        eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    }
+
+    private ClientConnection getConnection(NodeAddress address) {
+        if (eventLoops.isShuttingDown()) {
+            throw new RpcException(RpcException.Delivery.NOT_DELIVERED, "the transport is closed", null);
+        }
+        ClientConnection connection = connections.get(address);
+        if (connection != null && !connection.isClosed()) {
+            return connection;
+        }
+        return connections.compute(
+                address, (_, current) -> current == null || current.isClosed() ? openConnection(address) : current);
+    }
+
+    private ClientConnection openConnection(NodeAddress address) {
+        EventLoop eventLoop = eventLoops.next();
+        ClientConnection connection = new ClientConnection(address, eventLoop, maxInFlightBytes);
+        ChannelFuture connect = new Bootstrap()
+                .group(eventLoop)
+                .channel(NioSocketChannel.class)
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+                .handler(createInitializer(_ -> connection))
+                .connect(address.host(), address.port());
+        connect.addListener(_ -> connection.finishConnect(connect));
+        return connection;
+    }
+
+    private static ChannelInitializer<Channel> createInitializer(Function<Channel, ChannelHandler> createHandler) {
+        return new ChannelInitializer<>() {
+            @Override
+            protected void initChannel(Channel channel) {
+                channel.config().setOption(ChannelOption.TCP_NODELAY, true);
+                channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+                channel.config().setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(512, 8192, MAX_READ_BYTES));
+                channel.pipeline()
+                        .addLast(
+                                new FlushConsolidationHandler(
+                                        FlushConsolidationHandler.DEFAULT_EXPLICIT_FLUSH_AFTER_FLUSHES, true),
+                                new FrameDecoder(),
+                                createHandler.apply(channel));
+            }
+        };
+    }
+}

@@ -1,0 +1,100 @@
+package com.sonmar.rpc;
+
+import com.sonmar.common.codec.MessageCodec;
+import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.error.SqlState;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import java.io.IOException;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Dispatches one connection's requests. It stops reading while unanswered requests and unsent replies exceed {@code
+ * maxInFlightBytes}, so that TCP pushes back on the client.
+ */
+final class ServerConnection extends SimpleChannelInboundHandler<Frame> {
+    private static final Logger LOG = LoggerFactory.getLogger(ServerConnection.class);
+
+    private final Channel channel;
+    private final Map<String, Handler<?, ?>> handlers;
+    private final long maxInFlightBytes;
+    private long inFlightBytes;
+
+    record Handler<Q, R>(RpcMethod<Q, R> method, Function<Q, CompletableFuture<R>> function) {
+        CompletableFuture<byte[]> handleRequest(byte[] payload) {
+            try {
+                return function.apply(MessageCodec.decode(payload, method.requestType()))
+                        .thenApply(Frame::encodePayload);
+            } catch (RuntimeException | StackOverflowError e) {
+                return CompletableFuture.failedFuture(e);
+            }
+        }
+    }
+
+    ServerConnection(Channel channel, Map<String, Handler<?, ?>> handlers, long maxInFlightBytes) {
+        this.channel = channel;
+        this.handlers = handlers;
+        this.maxInFlightBytes = maxInFlightBytes;
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, Frame request) {
+        // The callback captures these values and not the request, whose payload can then be collected.
+        long callId = request.callId();
+        String methodName = request.methodName();
+        int requestBytes = request.getRetainedBytes();
+        addInFlightBytes(requestBytes);
+        Handler<?, ?> handler = handlers.get(methodName);
+        if (handler == null) {
+            Frame.Kind kind = request.kind() == Frame.Kind.PING ? Frame.Kind.PONG : Frame.Kind.UNKNOWN_METHOD;
+            sendReply(new Frame(kind, callId, "", Frame.NO_PAYLOAD), requestBytes);
+            return;
+        }
+        handler.handleRequest(request.payload())
+                .whenComplete((payload, failure) -> sendReply(
+                        failure == null
+                                ? new Frame(Frame.Kind.REPLY, callId, "", payload)
+                                : new Frame(Frame.Kind.FAILURE, callId, "", encodeFailure(methodName, failure)),
+                        requestBytes));
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        if (!(cause instanceof IOException)) {
+            LOG.warn("Closing the connection from {}", channel.remoteAddress(), cause);
+        }
+        channel.close();
+    }
+
+    private static byte[] encodeFailure(String methodName, Throwable failure) {
+        SonmarException exception = SonmarException.from(failure);
+        if (exception.getState() == SqlState.INTERNAL_ERROR) {
+            LOG.error("The handler of {} failed", methodName, exception);
+        }
+        return MessageCodec.encode(new Frame.Failure(exception.getState(), exception.getMessage()));
+    }
+
+    private void sendReply(Frame reply, int requestBytes) {
+        var buffer = reply.toBuffer();
+        int replyBytes = reply.getRetainedBytes();
+        Runnable write = () -> {
+            addInFlightBytes(replyBytes - requestBytes);
+            channel.writeAndFlush(buffer).addListener(ignored -> addInFlightBytes(-replyBytes));
+        };
+        if (channel.eventLoop().inEventLoop()) {
+            write.run();
+        } else {
+            channel.eventLoop().execute(write);
+        }
+    }
+
+    private void addInFlightBytes(int byteCount) {
+        inFlightBytes += byteCount;
+        channel.config().setAutoRead(inFlightBytes < maxInFlightBytes);
+    }
+}
