@@ -68,6 +68,17 @@ public final class ArchiveSnapshot {
         return files;
     }
 
+    /** Indexes the deletion vectors and the manifests that this snapshot added, ahead of the queries that need them. */
+    public void loadNewManifests() {
+        if (metadata != null) {
+            long snapshotId = metadata.currentSnapshot().snapshotId();
+            loadIndexes(dataManifests.stream()
+                    .filter(manifest -> manifest.snapshotId() == snapshotId)
+                    .toList());
+            loadDeletionVectors();
+        }
+    }
+
     /** Returns the location of the import ledger, which changes with each import and only then. */
     public Optional<String> findLedgerLocation() {
         return Optional.ofNullable(metadata)

@@ -12,6 +12,7 @@ import com.sonmar.log.entry.RowChanges;
 import com.sonmar.union.LogRange;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -86,9 +87,15 @@ public final class ShardTail {
         return Math.min(endPosition, published.getEndPosition());
     }
 
-    /** Reads what is committed now, up to one reply's size. */
-    public void readCommitted() {
-        runLocked(lockedWriter -> readOnce(lockedWriter, Duration.ZERO));
+    /** Reads what is committed now, up to one reply's size, and returns whether the table has new changes. */
+    public boolean readCommitted() {
+        AtomicBoolean hasChanges = new AtomicBoolean();
+        runLocked(lockedWriter -> {
+            long rowCount = lockedWriter.getRowCount();
+            readOnce(lockedWriter, Duration.ZERO);
+            hasChanges.set(lockedWriter.getRowCount() > rowCount);
+        });
+        return hasChanges.get();
     }
 
     /** Frees the changes before {@code position}. */

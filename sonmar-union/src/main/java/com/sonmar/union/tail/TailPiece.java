@@ -4,29 +4,39 @@ import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.schema.HiddenColumn;
+import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.keyed.SupersessionMarks;
+import com.sonmar.union.RowRun;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** The rows of one chunk within a log range: the unit of a tail scan. */
-public final class TailPiece {
+final class TailPiece implements RowRun {
+    private final TableDefinition table;
     private final TailChunk chunk;
     private final long startPosition;
     private final long endPosition;
 
-    TailPiece(TailChunk chunk, long startPosition, long endPosition) {
+    TailPiece(TableDefinition table, TailChunk chunk, long startPosition, long endPosition) {
+        this.table = table;
         this.chunk = chunk;
         this.startPosition = startPosition;
         this.endPosition = endPosition;
     }
 
-    /** Returns a value that no row exceeds in a table column of integers or times. */
-    public long getMax(int column) {
-        return chunk.getMax(column);
+    @Override
+    public long getMaxTime() {
+        Integer column = table.timeColumn();
+        return column == null ? Long.MAX_VALUE : chunk.getMax(column);
     }
 
-    /** Returns the rows that are visible at the range's end. {@code columns} may name hidden columns. */
-    public Batch readVisibleRows(List<Integer> columns) {
+    @Override
+    public void readRows(List<Integer> columns, Consumer<Batch> consumer) {
+        consumer.accept(readVisibleRows(columns));
+    }
+
+    private Batch readVisibleRows(List<Integer> columns) {
         Batch rows = new Batch(columns.stream().map(this::readColumn).toList(), chunk.getRowCount());
         SupersessionMarks marks = chunk.marks();
         if (marks == null && isWholeChunk()) {

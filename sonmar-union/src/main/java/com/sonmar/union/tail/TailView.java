@@ -12,6 +12,7 @@ import com.sonmar.keyed.KeyChanges;
 import com.sonmar.keyed.KeyDigests;
 import com.sonmar.keyed.KeyRanges;
 import com.sonmar.union.LogRange;
+import com.sonmar.union.RowRun;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -56,14 +57,30 @@ public final class TailView implements KeyChangeLog {
         return range.end();
     }
 
-    /** Returns, in log order, the pieces that may have rows within {@code bounds}. */
-    public List<TailPiece> getPieces(ScanBounds bounds) {
+    /** Returns, in log order, the runs that may have rows within {@code bounds}. */
+    public List<? extends RowRun> getRuns(ScanBounds bounds) {
         return getPieces(range.start(), range.end(), bounds);
+    }
+
+    /** Returns true only if the range has no change of this table. */
+    public boolean isEmpty() {
+        return estimateRowCount() == 0;
+    }
+
+    /** Returns the size of the chunks that overlap the range. */
+    public long estimateRowCount() {
+        if (range.isEmpty()) {
+            return 0;
+        }
+        long sealedCount =
+                Math.min(findFirstChunk(range.end()) + 1, sealedChunks.size()) - findFirstChunk(range.start());
+        return sealedCount * TailChunk.CAPACITY
+                + (openChunk == null || openChunk.getLastPosition() < range.start() ? 0 : openChunk.getRowCount());
     }
 
     /** Adds the number of changes of each bucket to {@code offsets}, which turns start offsets into end offsets. */
     public void advanceOffsets(long[] offsets) {
-        for (TailPiece piece : getPieces(ScanBounds.ALL)) {
+        for (TailPiece piece : getPieces(range.start(), range.end(), ScanBounds.ALL)) {
             LongVector buckets = (LongVector) piece.readChanges(TailChunk.BUCKET_COLUMN);
             for (int row = 0; row < buckets.size(); row++) {
                 offsets[(int) buckets.values()[row]]++;
@@ -74,7 +91,7 @@ public final class TailView implements KeyChangeLog {
     /** Returns bounds that admit every changed key of a keyed table, to find the files that may hold them. */
     public ScanBounds getKeyBounds() {
         int column = table.primaryKey().getFirst();
-        List<Vector> keys = getPieces(ScanBounds.ALL).stream()
+        List<Vector> keys = getPieces(range.start(), range.end(), ScanBounds.ALL).stream()
                 .map(piece -> piece.readChanges(TailChunk.FIRST_TABLE_COLUMN + column))
                 .toList();
         return new ScanBounds(Map.of(column, KeyRanges.findCoveringRanges(table.getColumnType(column), keys)));
@@ -99,7 +116,7 @@ public final class TailView implements KeyChangeLog {
                 break;
             }
             if (chunk.getLastPosition() >= start && chunk.overlaps(bounds)) {
-                pieces.add(new TailPiece(chunk, start, end));
+                pieces.add(new TailPiece(table, chunk, start, end));
             }
         }
         return pieces;

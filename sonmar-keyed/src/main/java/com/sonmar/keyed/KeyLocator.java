@@ -1,0 +1,60 @@
+package com.sonmar.keyed;
+
+import com.github.benmanes.caffeine.cache.AsyncCache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.sonmar.archive.ArchiveFile;
+import com.sonmar.archive.ArchiveReader;
+import com.sonmar.archive.RowGroup;
+import com.sonmar.common.concurrent.Futures;
+import com.sonmar.common.memory.SpillableMemory;
+import com.sonmar.common.schema.ScanBounds;
+import com.sonmar.common.schema.TableDefinition;
+import java.time.Duration;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * Finds the archived rows that changes in the log supersede. It indexes the keys of a file when that file is first
+ * needed, so a query that prunes a file by time never pays for it. Thread-safe.
+ */
+public final class KeyLocator {
+    private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(3);
+    private static final ExecutorService LOADER = Executors.newVirtualThreadPerTaskExecutor();
+
+    private final ArchiveReader reader;
+    private final SpillableMemory memory;
+    private final AsyncCache<String, FileSupersession> files = Caffeine.newBuilder()
+            .expireAfterAccess(IDLE_TIMEOUT)
+            .executor(LOADER)
+            .buildAsync();
+
+    public KeyLocator(ArchiveReader reader, SpillableMemory memory) {
+        this.reader = reader;
+        this.memory = memory;
+    }
+
+    /**
+     * Returns the marks of a file, with all of {@code changes} applied.
+     *
+     * @param changes the file's shard, from the coverage of a snapshot that holds the file
+     */
+    public SupersessionMarks getMarks(TableDefinition table, ArchiveFile file, KeyChangeLog changes) {
+        return Futures.getResult(files.get(file.path(), _ -> indexFile(table, file)))
+                .applyChanges(changes);
+    }
+
+    /** Returns the file's rows that {@code changes} supersede. It may include rows that the snapshot already deletes. */
+    public RoaringBitmap findSupersededRows(TableDefinition table, ArchiveFile file, KeyChangeLog changes) {
+        return getMarks(table, file, changes).findRows(changes.getStartPosition(), changes.getEndPosition());
+    }
+
+    private FileSupersession indexFile(TableDefinition table, ArchiveFile file) {
+        FileSupersession supersession = new FileSupersession(file.rowCount(), memory);
+        for (RowGroup rowGroup : reader.listRowGroups(table, file, ScanBounds.ALL)) {
+            reader.readRowGroup(table, file, rowGroup, table.primaryKey())
+                    .forEachRemaining(keys -> supersession.addKeys(KeyDigests.of(keys.batch()), keys.firstRow()));
+        }
+        return supersession;
+    }
+}

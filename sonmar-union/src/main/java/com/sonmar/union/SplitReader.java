@@ -1,0 +1,61 @@
+package com.sonmar.union;
+
+import com.sonmar.archive.ArchiveFile;
+import com.sonmar.archive.ArchiveReader;
+import com.sonmar.archive.RowGroup;
+import com.sonmar.common.schema.ScanBounds;
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.keyed.KeyLocator;
+import com.sonmar.keyed.SupersessionMarks;
+import com.sonmar.metadata.TableEntry;
+import com.sonmar.union.tail.TailStore;
+import com.sonmar.union.tail.TailView;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
+
+/** Reads the splits of both tiers, hiding the rows that are deleted or superseded at the cut. Thread-safe. */
+public final class SplitReader {
+    private final TailStore tails;
+    private final ArchiveReader reader;
+    private final KeyLocator locator;
+
+    public SplitReader(TailStore tails, ArchiveReader reader, KeyLocator locator) {
+        this.tails = tails;
+        this.reader = reader;
+        this.locator = locator;
+    }
+
+    /** @param runs together they hold every visible row of the split that is within the bounds */
+    public record OpenSplit(List<? extends RowRun> runs, SplitReceipt receipt) {}
+
+    /** Waits for the log and the object store as far as needed to know which rows are visible. */
+    public OpenSplit open(TableEntry table, Split split, ScanBounds bounds) {
+        return switch (split) {
+            case Split.Tail(LogRange range) -> {
+                TailView view = tails.getView(table, range);
+                yield new OpenSplit(view.getRuns(bounds), new SplitReceipt.Tail(view.getRange()));
+            }
+            case Split.File(ArchiveFile file, LogRange range) ->
+                openFile(table, file, range == null ? null : tails.getView(table, range), bounds);
+        };
+    }
+
+    private OpenSplit openFile(TableEntry table, ArchiveFile file, @Nullable TailView changes, ScanBounds bounds) {
+        TableDefinition definition = table.definition();
+        List<RowGroup> rowGroups = reader.listRowGroups(definition, file, bounds);
+        RoaringBitmap deletedRows = reader.loadDeletedRows(file);
+        SupersessionMarks marks = changes == null || rowGroups.isEmpty() || changes.isEmpty()
+                ? null
+                : locator.getMarks(definition, file, changes);
+        long endPosition = changes == null ? 0 : changes.getEndPosition();
+        List<RowRun> runs = rowGroups.stream()
+                .<RowRun>map(
+                        rowGroup -> new FileRun(reader, definition, file, rowGroup, deletedRows, marks, endPosition))
+                .toList();
+        return new OpenSplit(
+                runs,
+                new SplitReceipt.File(
+                        file.path(), deletedRows.getLongCardinality(), changes == null ? null : changes.getRange()));
+    }
+}

@@ -1,0 +1,113 @@
+package com.sonmar.union.tail;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.sonmar.archive.Archive;
+import com.sonmar.archive.LogCoverage;
+import com.sonmar.common.memory.SpillableMemory;
+import com.sonmar.log.LogClient;
+import com.sonmar.metadata.TableEntry;
+import com.sonmar.union.LogRange;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The tails that one process holds. Each table and shard has a newest tail, which follows the log. A cut older than that
+ * tail's start gets a tail of its own, rebuilt from the log by the same code. Thread-safe.
+ */
+public final class TailStore {
+    private final LogClient log;
+    private final Archive archive;
+    private final SpillableMemory memory;
+    private final ConcurrentMap<Key, List<Entry>> entriesByKey = new ConcurrentHashMap<>();
+
+    public TailStore(LogClient log, Archive archive, SpillableMemory memory) {
+        this.log = log;
+        this.archive = archive;
+        this.memory = memory;
+    }
+
+    private record Key(long tableId, int shard) {}
+
+    private static final class Entry {
+        private final ShardTail tail;
+        private volatile long lastUseNanos = System.nanoTime();
+
+        Entry(ShardTail tail) {
+            this.tail = tail;
+        }
+    }
+
+    /** Returns the changes of {@code range}, which starts at the coverage of {@code table}. */
+    public TailView getView(TableEntry table, LogRange range) {
+        while (true) {
+            ShardTail tail = getTail(table, range.shard(), range.start());
+            tail.readUpTo(range.end());
+            TailView view = tail.getView();
+            // Otherwise the tail was trimmed meanwhile.
+            if (view.contains(range)) {
+                return view.narrow(range);
+            }
+        }
+    }
+
+    /** Returns a tail that starts at or before {@code startPosition}, which is the coverage of {@code table}, and has reached it. */
+    public ShardTail getTail(TableEntry table, int shard, long startPosition) {
+        Key key = new Key(table.definition().id(), shard);
+        Entry entry = findEntry(entriesByKey.getOrDefault(key, List.of()), startPosition);
+        if (entry == null) {
+            LogCoverage coverage = archive.loadCoverage(table);
+            checkArgument(
+                    coverage.positions().get(shard) == startPosition,
+                    "position %s is not the coverage of shard %s",
+                    startPosition,
+                    shard);
+            Entry created =
+                    new Entry(new ShardTail(table.definition(), shard, startPosition, coverage.offsets(), log, memory));
+            List<Entry> entries = entriesByKey.merge(
+                    key,
+                    List.of(created),
+                    (existing, added) -> findEntry(existing, startPosition) != null
+                            ? existing
+                            : Stream.concat(existing.stream(), added.stream()).toList());
+            entry = Objects.requireNonNullElse(findEntry(entries, startPosition), created);
+        }
+        entry.lastUseNanos = System.nanoTime();
+        return entry.tail;
+    }
+
+    /** Drops the tails that nobody has asked for within {@code idleTimeout}. Open views stay readable. */
+    public void evictIdleTails(Duration idleTimeout) {
+        long now = System.nanoTime();
+        for (Key key : entriesByKey.keySet()) {
+            entriesByKey.computeIfPresent(key, (_, entries) -> {
+                List<Entry> retained = entries.stream()
+                        .filter(entry -> entry.tail.isUsable() && now - entry.lastUseNanos < idleTimeout.toNanos())
+                        .toList();
+                return retained.isEmpty() ? null : retained;
+            });
+        }
+    }
+
+    /** Prefers the tail that has read furthest, so that older ones fall idle. */
+    private static @Nullable Entry findEntry(List<Entry> entries, long position) {
+        Entry best = null;
+        long bestEnd = -1;
+        for (Entry entry : entries) {
+            LogRange range = entry.tail.getView().getRange();
+            if (entry.tail.isUsable()
+                    && range.start() <= position
+                    && position <= range.end()
+                    && range.end() > bestEnd) {
+                best = entry;
+                bestEnd = range.end();
+            }
+        }
+        return best;
+    }
+}

@@ -1,0 +1,138 @@
+package com.sonmar.union.tail;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.LongVector;
+import com.sonmar.common.batch.VectorBuilder;
+import com.sonmar.common.memory.SpillableMemory;
+import com.sonmar.common.schema.Column;
+import com.sonmar.common.schema.HiddenColumn;
+import com.sonmar.common.schema.ScanBounds;
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.common.type.ByteString;
+import com.sonmar.common.type.DataType;
+import com.sonmar.common.type.TypeKind;
+import com.sonmar.log.AppendRequest;
+import com.sonmar.log.InMemoryLogClient;
+import com.sonmar.log.entry.RowChanges;
+import com.sonmar.union.LogRange;
+import com.sonmar.union.RowRun;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ShardTailTest {
+    private static final int BUCKET_COUNT = 5;
+    private static final List<Integer> COLUMNS =
+            List.of(1, HiddenColumn.BUCKET.getIndex(), HiddenColumn.OFFSET.getIndex());
+
+    private record Change(long position, long key, long value, int bucket, long offset, boolean isDelete) {}
+
+    private final InMemoryLogClient log = new InMemoryLogClient(1);
+    private final List<Change> changes = new ArrayList<>();
+    private final long[] offsets = new long[BUCKET_COUNT];
+
+    @ParameterizedTest
+    @CsvSource({"BIGINT, 50, 1000000000", "BIGINT, 100000, 0", "TEXT, 20000, 300000"})
+    void everyRangeShowsTheNewestVersionOfEachKey(
+            TypeKind keyKind, int keyCount, long budgetBytes, @TempDir Path spillDirectory) {
+        TableDefinition table = new TableDefinition(
+                1,
+                "t",
+                List.of(new Column(1, "k", DataType.of(keyKind), false), new Column(2, "v", DataType.BIGINT, true)),
+                List.of(0),
+                BUCKET_COUNT,
+                List.of(0),
+                null);
+        SpillableMemory memory = new SpillableMemory(budgetBytes, spillDirectory);
+        ShardTail tail = new ShardTail(table, 0, 0, new long[BUCKET_COUNT], log, memory);
+        Random random = new Random(keyCount);
+        List<TailView> views = new ArrayList<>();
+        int start = 0;
+        for (int position = 0; position < 120; position++) {
+            appendRandomEntry(table, position, random, keyCount);
+            tail.readUpTo(position + 1);
+            int end = random.nextInt(start, position + 2);
+            views.add(tail.getView().narrow(new LogRange(0, random.nextInt(start, end + 1), end)));
+            if (position % 40 == 39) {
+                start = position - 15;
+                tail.trim(start);
+            }
+        }
+
+        // Every view is read only now, after later changes and trims.
+        for (TailView view : views) {
+            assertThat(readRows(view)).as("%s", view.getRange()).isEqualTo(getExpectedRows(view.getRange()));
+            long[] counts = new long[BUCKET_COUNT];
+            view.advanceOffsets(counts);
+            assertThat(Arrays.stream(counts).sum())
+                    .isEqualTo(getChanges(view.getRange()).count());
+            ScanBounds bounds = view.getKeyBounds();
+            assertThat(getChanges(view.getRange()).map(change -> boxKey(table, change.key())))
+                    .allMatch(key -> bounds.overlaps(0, key, key));
+        }
+        assertThat(memory.getNativeBytes()).isLessThanOrEqualTo(budgetBytes);
+        assertThat(memory.getSpilledBytes() > 0).isEqualTo(budgetBytes < 1_000_000);
+    }
+
+    private void appendRandomEntry(TableDefinition table, long position, Random random, int keyCount) {
+        int rowCount = random.nextInt(20) == 0 ? 10_000 : 1 + random.nextInt(800);
+        VectorBuilder keys = new VectorBuilder(table.getColumnType(0), rowCount);
+        long[] values = random.longs(rowCount).toArray();
+        int[] buckets = new int[rowCount];
+        boolean[] deletes = new boolean[rowCount];
+        for (int row = 0; row < rowCount; row++) {
+            int key = random.nextInt(keyCount);
+            keys.appendObject(boxKey(table, key));
+            buckets[row] = key % BUCKET_COUNT;
+            deletes[row] = random.nextInt(5) == 0;
+            changes.add(new Change(position, key, values[row], buckets[row], offsets[buckets[row]]++, deletes[row]));
+        }
+        log.append(AppendRequest.of(
+                        0,
+                        table.id(),
+                        1,
+                        new RowChanges(Batch.of(keys.build(), LongVector.of(values)), buckets, deletes).encode(),
+                        rowCount))
+                .join();
+    }
+
+    private static Object boxKey(TableDefinition table, long key) {
+        return table.getColumnType(0).equals(DataType.TEXT) ? ByteString.ofUtf8("k" + key) : key * key;
+    }
+
+    private Stream<Change> getChanges(LogRange range) {
+        return changes.stream().filter(change -> change.position() >= range.start() && change.position() < range.end());
+    }
+
+    private List<List<Object>> getExpectedRows(LogRange range) {
+        LinkedHashMap<Long, Change> newest = new LinkedHashMap<>();
+        getChanges(range).forEach(change -> newest.putLast(change.key(), change));
+        return newest.values().stream()
+                .filter(change -> !change.isDelete())
+                .map(change -> List.<Object>of(change.value(), (long) change.bucket(), change.offset()))
+                .toList();
+    }
+
+    private static List<List<Object>> readRows(TailView view) {
+        List<List<Object>> rows = new ArrayList<>();
+        for (RowRun run : view.getRuns(ScanBounds.ALL)) {
+            run.readRows(
+                    COLUMNS,
+                    batch -> IntStream.range(0, batch.rowCount())
+                            .forEach(row -> rows.add(batch.columns().stream()
+                                    .map(column -> column.getObject(row))
+                                    .toList())));
+        }
+        return rows;
+    }
+}
