@@ -38,6 +38,9 @@ public interface LogClient {
     /** Reads committed data entries. It fails with SQLSTATE 72000 if {@code fromPosition} has been trimmed. */
     CompletableFuture<ReadResult> read(ReadRequest request);
 
-    /** Discards the entries of {@code shard} before {@code position}, which is at most the shard's committed end. */
+    /**
+     * Discards the data entries of {@code shard} before {@code position}, which is at most the shard's committed end.
+     * It may append control entries, which keep the deduplication state of the discarded ones.
+     */
     CompletableFuture<Void> trim(int shard, long position);
 }

@@ -1,0 +1,72 @@
+package com.sonmar.log.client;
+
+import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.error.SqlState;
+import com.sonmar.log.RefusalReason;
+import com.sonmar.log.protocol.ClientProtocol;
+import com.sonmar.log.protocol.Epoch;
+import com.sonmar.log.protocol.ShardRecord;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Appends one encoded entry. It fails with SQLSTATE 40003 if the outcome is unknown. */
+final class AppendCall extends ShardCall<ClientProtocol.AppendReply, ClientProtocol.AppendReply> {
+    private final byte[] entry;
+    private final long[] keyHashes;
+    private final @Nullable Long unchangedSincePosition;
+
+    /** The newest epoch in which an attempt may have been written, or 0. */
+    private long unknownOutcomeEpoch;
+
+    AppendCall(
+            ClientContext context, int shard, byte[] entry, long[] keyHashes, @Nullable Long unchangedSincePosition) {
+        super(context, shard);
+        this.entry = entry;
+        this.keyHashes = keyHashes;
+        this.unchangedSincePosition = unchangedSincePosition;
+    }
+
+    @Override
+    CompletableFuture<ClientProtocol.AppendReply> sendAttempt(ShardRecord record) {
+        Epoch epoch = record.epoch();
+        var request = new ClientProtocol.Append(shard, epoch.number(), entry, keyHashes, unchangedSincePosition);
+        return context.rpc().call(epoch.getLeader().address(), ClientProtocol.APPEND, request, ATTEMPT_TIMEOUT);
+    }
+
+    @Override
+    void onReply(ClientProtocol.AppendReply reply) {
+        if (reply instanceof ClientProtocol.AppendRefused refusal && !isFinal(refusal.reason())) {
+            failAsUnknown(refusal.message());
+        } else {
+            result.complete(reply);
+        }
+    }
+
+    /**
+     * A leader refuses only what is not in its log, which rules out attempts in earlier epochs. A delayed attempt in
+     * its own epoch is ruled out only by a reason that cannot cease to hold.
+     */
+    private boolean isFinal(RefusalReason reason) {
+        return unknownOutcomeEpoch < getAttemptEpoch()
+                || reason == RefusalReason.STALE_CATALOG
+                || reason == RefusalReason.CONFLICT;
+    }
+
+    @Override
+    void onUnknownOutcome() {
+        unknownOutcomeEpoch = getAttemptEpoch();
+    }
+
+    @Override
+    void onGiveUp(String message) {
+        if (unknownOutcomeEpoch == 0) {
+            result.complete(new ClientProtocol.AppendRefused(RefusalReason.UNAVAILABLE, message));
+        } else {
+            failAsUnknown(message);
+        }
+    }
+
+    private void failAsUnknown(String message) {
+        result.completeExceptionally(new SonmarException(SqlState.STATEMENT_COMPLETION_UNKNOWN, message));
+    }
+}

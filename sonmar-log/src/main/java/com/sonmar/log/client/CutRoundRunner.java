@@ -1,0 +1,164 @@
+package com.sonmar.log.client;
+
+import static java.util.Objects.requireNonNull;
+
+import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.error.SqlState;
+import com.sonmar.log.CutRound;
+import com.sonmar.log.protocol.ClientProtocol;
+import com.sonmar.log.protocol.ShardRecord;
+import com.sonmar.log.runtime.EventLoop;
+import com.sonmar.rpc.NodeAddress;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs one cut round at a time, with one request to each log node. A shard is resolved when its leader and one
+ * follower have both confirmed the same epoch. Sealing fences one of any two replicas, so that epoch was still open
+ * when the round began, and its leader's committed end includes all that was acknowledged by then.
+ */
+final class CutRoundRunner {
+    private static final Duration RESEND_INTERVAL = Duration.ofMillis(50);
+    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
+
+    private record Waiter(CompletableFuture<CutRound> result, long startNanos) {}
+
+    private final ClientContext context;
+    private final int shardCount;
+    private final Deque<Waiter> nextWaiters = new ArrayDeque<>();
+    private final Set<NodeAddress> addresses = new LinkedHashSet<>();
+    private @Nullable Round currentRound;
+
+    CutRoundRunner(ClientContext context) {
+        this.context = context;
+        shardCount = context.callsByShard().size();
+    }
+
+    void addWaiter(CompletableFuture<CutRound> result) {
+        nextWaiters.add(new Waiter(result, context.loop().getNanos()));
+        startRoundIfIdle();
+    }
+
+    void updateAddresses() {
+        addresses.clear();
+        for (int shard = 0; shard < shardCount; shard++) {
+            ShardRecord record = context.directory().findRecord(shard);
+            if (record != null) {
+                record.epoch().replicas().forEach(replica -> addresses.add(replica.address()));
+            }
+        }
+    }
+
+    void failWaiters(SonmarException failure) {
+        nextWaiters.forEach(waiter -> waiter.result().completeExceptionally(failure));
+        if (currentRound != null) {
+            currentRound.waiters.forEach(waiter -> waiter.result().completeExceptionally(failure));
+        }
+    }
+
+    private void startRoundIfIdle() {
+        if (currentRound == null && !nextWaiters.isEmpty()) {
+            Round round = new Round(new ArrayDeque<>(nextWaiters));
+            nextWaiters.clear();
+            currentRound = round;
+            round.sendRequests();
+        }
+    }
+
+    private final class Round {
+        private final Deque<Waiter> waiters;
+        private final Map<Integer, ClientProtocol.LeaderConfirmation> leaders = new HashMap<>();
+        private final Set<ClientProtocol.FollowerConfirmation> followers = new HashSet<>();
+        private final Set<NodeAddress> pendingAddresses = new HashSet<>();
+        private EventLoop.Timer resendTimer = () -> {};
+
+        Round(Deque<Waiter> waiters) {
+            this.waiters = waiters;
+        }
+
+        void sendRequests() {
+            for (NodeAddress address : addresses) {
+                if (pendingAddresses.add(address)) {
+                    var call = context.rpc()
+                            .call(address, ClientProtocol.CUT, new ClientProtocol.CutRequest(), CALL_TIMEOUT);
+                    context.loop()
+                            .handleResult(
+                                    call, reply -> onReply(address, reply), _ -> pendingAddresses.remove(address));
+                }
+            }
+            resendTimer = context.loop().schedule(RESEND_INTERVAL, this::onResendTimer);
+        }
+
+        private void onReply(NodeAddress address, ClientProtocol.CutReply reply) {
+            if (currentRound != this) {
+                return;
+            }
+            pendingAddresses.remove(address);
+            followers.addAll(reply.followers());
+            for (ClientProtocol.LeaderConfirmation leader : reply.leaders()) {
+                leaders.merge(leader.shard(), leader, (old, _) -> old.epoch() > leader.epoch() ? old : leader);
+            }
+            if (IntStream.range(0, shardCount).allMatch(this::isResolved)) {
+                List<Long> positions = new ArrayList<>(shardCount);
+                List<Long> barrierVersions = new ArrayList<>(shardCount);
+                for (int shard = 0; shard < shardCount; shard++) {
+                    ClientProtocol.LeaderConfirmation leader = requireNonNull(leaders.get(shard));
+                    positions.add(leader.committedEnd());
+                    barrierVersions.add(leader.barrierVersion());
+                }
+                CutRound result = new CutRound(List.copyOf(positions), List.copyOf(barrierVersions));
+                finishRound();
+                waiters.forEach(waiter -> waiter.result().complete(result));
+            }
+        }
+
+        private boolean isResolved(int shard) {
+            ClientProtocol.LeaderConfirmation leader = leaders.get(shard);
+            return leader != null && followers.contains(new ClientProtocol.FollowerConfirmation(shard, leader.epoch()));
+        }
+
+        private void onResendTimer() {
+            List<Integer> unresolvedShards = IntStream.range(0, shardCount)
+                    .filter(shard -> !isResolved(shard))
+                    .boxed()
+                    .toList();
+            unresolvedShards.forEach(context.directory()::refresh);
+            failExpiredWaiters(waiters, unresolvedShards);
+            failExpiredWaiters(nextWaiters, unresolvedShards);
+            if (waiters.isEmpty()) {
+                finishRound();
+            } else {
+                sendRequests();
+            }
+        }
+
+        private void failExpiredWaiters(Deque<Waiter> queue, List<Integer> unresolvedShards) {
+            Duration timeout = context.requestTimeout();
+            while (!queue.isEmpty()
+                    && context.loop().hasElapsed(queue.getFirst().startNanos(), timeout)) {
+                queue.removeFirst()
+                        .result()
+                        .completeExceptionally(SqlState.CANNOT_CONNECT_NOW.toException(
+                                "log shards %s had no confirmed leader within %d ms",
+                                unresolvedShards, timeout.toMillis()));
+            }
+        }
+
+        private void finishRound() {
+            resendTimer.cancel();
+            currentRound = null;
+            startRoundIfIdle();
+        }
+    }
+}

@@ -1,0 +1,62 @@
+package com.sonmar.log.client;
+
+import com.sonmar.log.DataEntry;
+import com.sonmar.log.ReadRequest;
+import com.sonmar.log.ReadResult;
+import com.sonmar.log.protocol.ClientProtocol;
+import com.sonmar.log.protocol.EntryCodec;
+import com.sonmar.log.protocol.EntryHeader;
+import com.sonmar.log.protocol.Replica;
+import com.sonmar.log.protocol.ShardRecord;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Reads from the leader. Any holder can serve a sealed epoch, so retries of such a read rotate through them. */
+final class ReadCall extends ShardCall<ReadResult, ReadResult> {
+    private final ReadRequest request;
+    private final long startNanos;
+    private int sealedAttemptCount;
+
+    ReadCall(ClientContext context, ReadRequest request) {
+        super(context, request.shard());
+        this.request = request;
+        startNanos = context.loop().getNanos();
+    }
+
+    @Override
+    CompletableFuture<ReadResult> sendAttempt(ShardRecord record) {
+        Replica target = record.epoch().getLeader();
+        if (request.fromPosition() < record.epoch().startPosition()) {
+            List<Replica> holders = record.getHolders();
+            target = holders.get(sealedAttemptCount++ % holders.size());
+        }
+        long elapsedNanos = context.loop().getNanos() - startNanos;
+        Duration maxWait = Duration.ofNanos(Math.max(0, request.maxWait().toNanos() - elapsedNanos));
+        var attempt = new ReadRequest(shard, request.fromPosition(), request.tableId(), request.maxBytes(), maxWait);
+        return context.rpc()
+                .call(target.address(), ClientProtocol.READ, attempt, ATTEMPT_TIMEOUT.plus(maxWait))
+                .thenApply(ReadCall::decodeReply);
+    }
+
+    private static ReadResult decodeReply(ClientProtocol.ReadReply reply) {
+        List<DataEntry> entries = new ArrayList<>(reply.entries().size());
+        for (ClientProtocol.PositionedEntry positioned : reply.entries()) {
+            EntryCodec.verifyChecksum(positioned.entry());
+            EntryHeader header = EntryCodec.decodeHeader(positioned.entry());
+            entries.add(new DataEntry(
+                    positioned.position(),
+                    header.tableId(),
+                    header.catalogVersion(),
+                    header.rowCount(),
+                    EntryCodec.copyPayload(positioned.entry())));
+        }
+        return new ReadResult(entries, reply.nextPosition());
+    }
+
+    @Override
+    void onReply(ReadResult reply) {
+        result.complete(reply);
+    }
+}

@@ -1,0 +1,223 @@
+package com.sonmar.log.client;
+
+import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.error.SqlState;
+import com.sonmar.common.settings.Settings;
+import com.sonmar.log.AppendRequest;
+import com.sonmar.log.AppendResult;
+import com.sonmar.log.CutRound;
+import com.sonmar.log.IdempotentPart;
+import com.sonmar.log.LogClient;
+import com.sonmar.log.LogSettings;
+import com.sonmar.log.ReadRequest;
+import com.sonmar.log.ReadResult;
+import com.sonmar.log.RefusalReason;
+import com.sonmar.log.RequestRegistration;
+import com.sonmar.log.protocol.ClientProtocol;
+import com.sonmar.log.protocol.EntryCodec;
+import com.sonmar.log.protocol.EntryHeader;
+import com.sonmar.log.protocol.ShardDirectory;
+import com.sonmar.log.protocol.ShardRecord;
+import com.sonmar.log.protocol.WriteId;
+import com.sonmar.log.runtime.EventLoop;
+import com.sonmar.log.runtime.ThreadEventLoop;
+import com.sonmar.metadata.EpochStore;
+import com.sonmar.metadata.MetadataClient;
+import com.sonmar.rpc.RpcClient;
+import java.nio.ByteBuffer;
+import java.security.SecureRandom;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The client of a cluster's log nodes. A process needs only one. */
+public final class RemoteLogClient implements LogClient, AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(RemoteLogClient.class);
+    private static final long[] NO_KEY_HASHES = new long[0];
+
+    private final ClientContext context;
+    private final CutRoundRunner cutRoundRunner;
+    private final List<ProducerSequences> sequencesByShard;
+    private final long maxPendingBytes;
+    private final AtomicLong pendingBytes = new AtomicLong();
+
+    /**
+     * Creates a client that runs on {@code loop}. Closing the client closes a {@link ThreadEventLoop}.
+     *
+     * @param producerId unique among all clients, past and present
+     */
+    public RemoteLogClient(
+            EventLoop loop, RpcClient rpc, EpochStore epochStore, int shardCount, long producerId, Settings settings) {
+        context = new ClientContext(
+                loop,
+                rpc,
+                new ShardDirectory(loop, epochStore, shardCount),
+                settings.get(LogSettings.REQUEST_TIMEOUT),
+                Stream.<Set<ShardCall<?, ?>>>generate(LinkedHashSet::new)
+                        .limit(shardCount)
+                        .toList());
+        cutRoundRunner = new CutRoundRunner(context);
+        sequencesByShard = Stream.generate(() -> new ProducerSequences(producerId))
+                .limit(shardCount)
+                .toList();
+        maxPendingBytes = settings.get(LogSettings.MAX_PENDING_BYTES);
+        loop.execute(() -> context.directory().start(this::onRecord));
+    }
+
+    /** Starts a client on a thread of its own. It does not wait for the log nodes. */
+    public static RemoteLogClient start(RpcClient rpc, MetadataClient metadata, Settings settings) {
+        return new RemoteLogClient(
+                new ThreadEventLoop("log-client", failure -> LOGGER.error("a log client task failed", failure)),
+                rpc,
+                metadata.getEpochStore(),
+                metadata.getClusterInfo().shardCount(),
+                new SecureRandom().nextLong(),
+                settings);
+    }
+
+    private void onRecord(ShardRecord record) {
+        cutRoundRunner.updateAddresses();
+        context.callsByShard().get(record.shard()).forEach(call -> call.onRecord(record));
+    }
+
+    @Override
+    public int getShardCount() {
+        return sequencesByShard.size();
+    }
+
+    @Override
+    public CompletableFuture<AppendResult> append(AppendRequest request) {
+        ProducerSequences sequences = sequencesByShard.get(request.shard());
+        int byteCount = request.payload().length;
+        if (byteCount > MAX_PAYLOAD_BYTES) {
+            return refuseAppend(
+                    RefusalReason.TOO_LARGE,
+                    "a log entry of " + byteCount + " bytes exceeds the limit of " + MAX_PAYLOAD_BYTES);
+        }
+        if (pendingBytes.addAndGet(byteCount) > maxPendingBytes) {
+            pendingBytes.addAndGet(-byteCount);
+            return refuseAppend(
+                    RefusalReason.UNAVAILABLE,
+                    "unacknowledged appends exceed log.max-pending-bytes (" + maxPendingBytes + ")");
+        }
+        IdempotentPart part = request.idempotentPart();
+        WriteId writeId = part == null ? sequences.acquireId() : WriteId.Keyed.ofPart(part);
+        EntryHeader header = new EntryHeader(
+                EntryHeader.Kind.DATA, request.tableId(), request.catalogVersion(), request.rowCount(), writeId);
+        byte[] entry = EntryCodec.encode(header, request.payload());
+        return new AppendCall(context, request.shard(), entry, request.keyHashes(), request.unchangedSincePosition())
+                .start(context.requestTimeout())
+                .handle((reply, failure) -> {
+                    pendingBytes.addAndGet(-byteCount);
+                    if (writeId instanceof WriteId.Sequenced sequenced) {
+                        sequences.releaseId(sequenced);
+                    }
+                    return failure == null
+                            ? toAppendResult(reply)
+                            : new AppendResult.Unknown(
+                                    SonmarException.from(failure).getMessage());
+                });
+    }
+
+    private static CompletableFuture<AppendResult> refuseAppend(RefusalReason reason, String message) {
+        return CompletableFuture.completedFuture(new AppendResult.Refused(reason, message));
+    }
+
+    private static AppendResult toAppendResult(ClientProtocol.AppendReply reply) {
+        return switch (reply) {
+            case ClientProtocol.Appended appended ->
+                new AppendResult.Committed(appended.position(), appended.rowCount());
+            case ClientProtocol.AppendRefused refusal -> new AppendResult.Refused(refusal.reason(), refusal.message());
+        };
+    }
+
+    @Override
+    public CompletableFuture<RequestRegistration> registerRequest(
+            String idempotencyKey, RequestRegistration registration) {
+        WriteId.Keyed id = WriteId.Keyed.ofRegistration(idempotencyKey);
+        int homeShard = Math.floorMod(id.highBits(), getShardCount());
+        EntryHeader header = new EntryHeader(EntryHeader.Kind.REGISTRATION, 0, 0, 0, id);
+        return appendControlEntry(homeShard, EntryCodec.encode(header, encodeRegistration(registration)))
+                .thenApply(appended -> decodeRegistration(appended.registration()));
+    }
+
+    private static byte[] encodeRegistration(RequestRegistration registration) {
+        return ByteBuffer.allocate(Integer.BYTES + registration.digest().length + registration.context().length)
+                .putInt(registration.digest().length)
+                .put(registration.digest())
+                .put(registration.context())
+                .array();
+    }
+
+    private static RequestRegistration decodeRegistration(byte[] payload) {
+        int digestEnd = Integer.BYTES + ByteBuffer.wrap(payload).getInt();
+        return new RequestRegistration(
+                Arrays.copyOfRange(payload, Integer.BYTES, digestEnd),
+                Arrays.copyOfRange(payload, digestEnd, payload.length));
+    }
+
+    @Override
+    public CompletableFuture<Void> writeBarrier(long catalogVersion) {
+        EntryHeader header = new EntryHeader(EntryHeader.Kind.BARRIER, 0, catalogVersion, 0, null);
+        byte[] entry = EntryCodec.encode(header, new byte[0]);
+        return CompletableFuture.allOf(IntStream.range(0, getShardCount())
+                .mapToObj(shard -> appendControlEntry(shard, entry))
+                .toArray(CompletableFuture<?>[]::new));
+    }
+
+    /** A control entry writes no rows and may be repeated, so its unknown outcome is reported as unavailability. */
+    private CompletableFuture<ClientProtocol.Appended> appendControlEntry(int shard, byte[] entry) {
+        return new AppendCall(context, shard, entry, NO_KEY_HASHES, null)
+                .start(context.requestTimeout())
+                .handle((reply, failure) -> {
+                    if (failure != null) {
+                        String message = SonmarException.from(failure).getMessage();
+                        throw new SonmarException(SqlState.CANNOT_CONNECT_NOW, message, failure);
+                    }
+                    return switch (reply) {
+                        case ClientProtocol.Appended appended -> appended;
+                        case ClientProtocol.AppendRefused refusal ->
+                            throw new SonmarException(refusal.reason().getState(), refusal.message());
+                    };
+                });
+    }
+
+    @Override
+    public CompletableFuture<CutRound> runCutRound() {
+        CompletableFuture<CutRound> result = new CompletableFuture<>();
+        context.loop().execute(() -> cutRoundRunner.addWaiter(result));
+        return result;
+    }
+
+    @Override
+    public CompletableFuture<ReadResult> read(ReadRequest request) {
+        return new ReadCall(context, request).start(context.requestTimeout().plus(request.maxWait()));
+    }
+
+    @Override
+    public CompletableFuture<Void> trim(int shard, long position) {
+        return new TrimCall(context, new ClientProtocol.Trim(shard, position))
+                .start(context.requestTimeout())
+                .thenAccept(_ -> {});
+    }
+
+    /** Ends the unfinished calls. The client must not be used afterwards. */
+    @Override
+    public void close() {
+        context.loop().execute(() -> {
+            context.directory().stop();
+            context.callsByShard().forEach(calls -> calls.forEach(call -> call.giveUp("ended with its client")));
+            cutRoundRunner.failWaiters(SqlState.ADMIN_SHUTDOWN.toException("the log client is closed"));
+        });
+        if (context.loop() instanceof ThreadEventLoop threadLoop) {
+            threadLoop.close();
+        }
+    }
+}

@@ -1,0 +1,140 @@
+package com.sonmar.log.client;
+
+import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.error.SqlState;
+import com.sonmar.log.protocol.ShardRecord;
+import com.sonmar.log.runtime.EventLoop;
+import com.sonmar.rpc.RpcException;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A request to one shard, retried with backoff until a timeout. One attempt is current at a time; a new epoch abandons
+ * it at once, so that a paused leader costs only the time to replace it.
+ *
+ * @param <R> the reply of an attempt
+ * @param <T> the result of the call
+ */
+abstract class ShardCall<R, T> {
+    static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(5);
+
+    private static final long MIN_BACKOFF_MILLIS = 2;
+    private static final long MAX_BACKOFF_MILLIS = 100;
+
+    final ClientContext context;
+    final int shard;
+    final CompletableFuture<T> result = new CompletableFuture<>();
+
+    private int attemptCount;
+    private long attemptEpoch;
+    private boolean isInFlight;
+    private long backoffMillis = MIN_BACKOFF_MILLIS;
+    private String lastFailure = "no leader has replied";
+
+    ShardCall(ClientContext context, int shard) {
+        this.context = context;
+        this.shard = Objects.checkIndex(shard, context.callsByShard().size());
+    }
+
+    abstract CompletableFuture<R> sendAttempt(ShardRecord record);
+
+    /** Completes {@link #result}. */
+    abstract void onReply(R reply);
+
+    /** Called when the attempt to {@link #getAttemptEpoch} may have taken effect without a reply. */
+    void onUnknownOutcome() {}
+
+    /** Completes {@link #result}. */
+    void onGiveUp(String message) {
+        result.completeExceptionally(new SonmarException(SqlState.CANNOT_CONNECT_NOW, message));
+    }
+
+    long getAttemptEpoch() {
+        return attemptEpoch;
+    }
+
+    /** Starts the call, from any thread. */
+    CompletableFuture<T> start(Duration timeout) {
+        EventLoop loop = context.loop();
+        loop.execute(() -> {
+            Set<ShardCall<?, ?>> calls = context.callsByShard().get(shard);
+            calls.add(this);
+            EventLoop.Timer timer =
+                    loop.schedule(timeout, () -> giveUp("timed out after " + timeout.toMillis() + " ms"));
+            result.whenComplete((_, _) -> loop.execute(() -> {
+                calls.remove(this);
+                timer.cancel();
+            }));
+            startAttempt();
+        });
+        return result;
+    }
+
+    void onRecord(ShardRecord record) {
+        if (record.epoch().number() > attemptEpoch) {
+            backoffMillis = MIN_BACKOFF_MILLIS;
+            startAttempt();
+        }
+    }
+
+    void giveUp(String reason) {
+        abandonAttempt();
+        onGiveUp("log shard " + shard + " is unavailable: the request " + reason + "; " + lastFailure);
+    }
+
+    private void abandonAttempt() {
+        attemptCount++;
+        if (isInFlight) {
+            isInFlight = false;
+            onUnknownOutcome();
+        }
+    }
+
+    private void startAttempt() {
+        ShardRecord record = context.directory().findRecord(shard);
+        if (result.isDone() || record == null) {
+            return;
+        }
+        abandonAttempt();
+        int attempt = attemptCount;
+        attemptEpoch = record.epoch().number();
+        isInFlight = true;
+        context.loop()
+                .handleResult(
+                        sendAttempt(record),
+                        reply -> {
+                            if (attempt == attemptCount) {
+                                isInFlight = false;
+                                onReply(reply);
+                            }
+                        },
+                        failure -> {
+                            if (attempt == attemptCount) {
+                                onFailure(failure);
+                            }
+                        });
+    }
+
+    private void onFailure(SonmarException failure) {
+        if (failure.getState() == SqlState.SNAPSHOT_TOO_OLD) {
+            result.completeExceptionally(failure);
+            return;
+        }
+        boolean hadNoEffect = failure instanceof RpcException rpcFailure
+                ? rpcFailure.getDelivery() == RpcException.Delivery.NOT_DELIVERED
+                : failure.getState() == SqlState.CANNOT_CONNECT_NOW;
+        isInFlight = !hadNoEffect;
+        abandonAttempt();
+        lastFailure = failure.getMessage();
+        context.directory().refresh(shard);
+        int attempt = attemptCount;
+        context.loop().schedule(Duration.ofMillis(backoffMillis), () -> {
+            if (attempt == attemptCount) {
+                startAttempt();
+            }
+        });
+        backoffMillis = Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS);
+    }
+}

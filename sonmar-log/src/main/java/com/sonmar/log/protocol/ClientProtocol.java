@@ -1,0 +1,56 @@
+package com.sonmar.log.protocol;
+
+import com.sonmar.log.ReadRequest;
+import com.sonmar.log.RefusalReason;
+import com.sonmar.rpc.RpcMethod;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The requests of clients to log nodes. A handler that fails with SQLSTATE 57P03 has done nothing, and the client
+ * tries again, at the node that the shard's newest record names.
+ */
+public final class ClientProtocol {
+    public static final RpcMethod<Append, AppendReply> APPEND =
+            new RpcMethod<>("log.append", Append.class, AppendReply.class);
+    public static final RpcMethod<CutRequest, CutReply> CUT =
+            new RpcMethod<>("log.cut", CutRequest.class, CutReply.class);
+    public static final RpcMethod<ReadRequest, ReadReply> READ =
+            new RpcMethod<>("log.read", ReadRequest.class, ReadReply.class);
+    public static final RpcMethod<Trim, TrimReply> TRIM = new RpcMethod<>("log.trim", Trim.class, TrimReply.class);
+
+    private ClientProtocol() {}
+
+    /** Only the leader of {@code epoch} accepts it, so a delayed attempt is void once that epoch is sealed. */
+    public record Append(
+            int shard,
+            long epoch,
+            byte[] entry,
+            long[] keyHashes,
+            @Nullable Long unchangedSincePosition) {}
+
+    /** A leader that is fenced before the entry commits fails the request with SQLSTATE 40003 instead. */
+    public sealed interface AppendReply {}
+
+    /** For a registration, {@code registration} is the payload of the first one; otherwise it is empty. */
+    public record Appended(long position, long rowCount, byte[] registration) implements AppendReply {}
+
+    public record AppendRefused(RefusalReason reason, String message) implements AppendReply {}
+
+    public record CutRequest() {}
+
+    /** The epochs in which a node, when it got the request, was an unfenced leader or follower. */
+    public record CutReply(List<LeaderConfirmation> leaders, List<FollowerConfirmation> followers) {}
+
+    public record LeaderConfirmation(int shard, long epoch, long committedEnd, long barrierVersion) {}
+
+    public record FollowerConfirmation(int shard, long epoch) {}
+
+    public record PositionedEntry(long position, byte[] entry) {}
+
+    public record ReadReply(List<PositionedEntry> entries, long nextPosition) {}
+
+    public record Trim(int shard, long position) {}
+
+    public record TrimReply() {}
+}

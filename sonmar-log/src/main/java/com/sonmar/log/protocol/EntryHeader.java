@@ -1,0 +1,26 @@
+package com.sonmar.log.protocol;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the log knows about an entry.
+ *
+ * @param catalogVersion the writer's version for data; the barrier version for a barrier or a checkpoint
+ */
+public record EntryHeader(
+        Kind kind,
+        long tableId,
+        long catalogVersion,
+        long rowCount,
+        @Nullable WriteId writeId) {
+
+    /** The ordinals are stored. */
+    public enum Kind {
+        DATA,
+        BARRIER,
+        /** The first registration of an idempotency key. */
+        REGISTRATION,
+        /** Repeats the deduplication state and the barrier version of entries that are about to be trimmed. */
+        CHECKPOINT
+    }
+}
