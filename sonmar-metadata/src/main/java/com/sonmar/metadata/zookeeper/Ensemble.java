@@ -31,11 +31,6 @@ public record Ensemble(List<NodeAddress> servers) {
         return new Ensemble(servers);
     }
 
-    /** Returns the value of {@code metadata.servers}. */
-    public String toSettingText() {
-        return servers.stream().map(NodeAddress::toString).collect(Collectors.joining(","));
-    }
-
     String getConnectString() {
         return servers.stream()
                 .map(server ->

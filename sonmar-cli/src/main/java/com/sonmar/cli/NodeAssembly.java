@@ -1,0 +1,41 @@
+package com.sonmar.cli;
+
+import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.error.SqlState;
+import com.sonmar.common.settings.Setting;
+import com.sonmar.node.Node;
+import com.sonmar.node.NodeContext;
+import com.sonmar.node.RoleService;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Joins the modules into a node: the service of each role, and every setting. */
+final class NodeAssembly {
+    private NodeAssembly() {}
+
+    static List<Setting<?>> listSettings() {
+        List<Setting<?>> settings = new ArrayList<>(Node.SETTINGS);
+        return settings;
+    }
+
+    static RoleService startRole(NodeContext context) {
+        return switch (context.self().role()) {
+            case METADATA -> Node.NO_SERVICE;
+
+            case LOG -> throw createUnsupportedRole(context);
+
+            case WORKER -> throw createUnsupportedRole(context);
+
+            case GATEWAY -> throw createUnsupportedRole(context);
+
+            case TIERING -> throw createUnsupportedRole(context);
+
+            case OBJECT_STORE -> throw createUnsupportedRole(context);
+        };
+    }
+
+    static SonmarException createUnsupportedRole(NodeContext context) {
+        return SqlState.FEATURE_NOT_SUPPORTED.toException(
+                "role %s is not supported", context.self().role().getLabel());
+    }
+}

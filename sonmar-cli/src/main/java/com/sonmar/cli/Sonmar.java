@@ -1,0 +1,41 @@
+package com.sonmar.cli;
+
+import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.error.SqlState;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.ScopeType;
+import picocli.CommandLine;
+
+/** The entry point of {@code bin/sonmar}. The exit status is 0 on success, 1 on failure and 2 on wrong usage. */
+@Command(
+        name = "sonmar",
+        description = "Distributed SQL over a replicated log and an Iceberg archive.",
+        subcommands = {ClusterCommand.class, NodeCommand.class, SettingsCommand.class})
+public final class Sonmar {
+    @Option(
+            names = {"-h", "--help"},
+            usageHelp = true,
+            scope = ScopeType.INHERIT,
+            description = "Show this help.")
+    boolean helpRequested;
+
+    public static void main(String[] arguments) {
+        System.exit(createCommandLine().execute(arguments));
+    }
+
+    public static CommandLine createCommandLine() {
+        return new CommandLine(new Sonmar())
+                .setExpandAtFiles(false)
+                .setExecutionExceptionHandler(Sonmar::reportFailure);
+    }
+
+    private static int reportFailure(Exception failure, CommandLine command, ParseResult parseResult) throws Exception {
+        if (!(failure instanceof SonmarException exception) || exception.getState() == SqlState.INTERNAL_ERROR) {
+            throw failure;
+        }
+        command.getErr().println("sonmar: " + exception.getMessage());
+        return CommandLine.ExitCode.SOFTWARE;
+    }
+}

@@ -1,0 +1,135 @@
+package com.sonmar.localcluster;
+
+import com.sonmar.common.error.SqlState;
+import com.sonmar.metadata.MetadataSettings;
+import com.sonmar.metadata.Role;
+import com.sonmar.node.NodeSettings;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The stored description of a local cluster.
+ *
+ * @param heapBytes null for a share of the machine's memory
+ */
+record ClusterSpec(
+        int formatVersion,
+        int basePort,
+        List<NodeSpec> nodes,
+        Map<String, String> settings,
+        @Nullable Long heapBytes,
+        Map<Role, List<String>> jvmOptions) {
+    static final int FORMAT_VERSION = 1;
+    static final String HOST = "127.0.0.1";
+
+    private static final int DEFAULT_BASE_PORT = 5433;
+    private static final int MAX_PORT = 65_535;
+    private static final int ZONE_COUNT = 3;
+    private static final String OBJECT_STORE_ENDPOINTS_KEY = "object-store.endpoints";
+
+    /** Gateways come first, so that the first one has the base port. */
+    private static final List<Role> PORT_ORDER =
+            List.of(Role.GATEWAY, Role.METADATA, Role.LOG, Role.WORKER, Role.TIERING, Role.OBJECT_STORE);
+
+    static ClusterSpec create(ClusterOptions options) {
+        List<NodeSpec> nodes = new ArrayList<>();
+        int portOffset = 0;
+        for (Role role : PORT_ORDER) {
+            for (int index = 0; index < options.getNodeCountOrDefault(role); index++) {
+                String zone = "zone-" + (index % ZONE_COUNT + 1);
+                nodes.add(new NodeSpec(role.getLabel() + "-" + (index + 1), role, zone, portOffset));
+                portOffset += NodeSpec.countPorts(role);
+            }
+        }
+        return new ClusterSpec(FORMAT_VERSION, DEFAULT_BASE_PORT, nodes, Map.of(), null, Map.of()).withOptions(options);
+    }
+
+    /** Returns this cluster with {@code options} applied, or throws if they ask for other nodes. */
+    ClusterSpec withOptions(ClusterOptions options) {
+        options.getNodeCounts().forEach((role, count) -> {
+            if (getNodes(role).size() != count) {
+                throw SqlState.CONFIG_FILE_ERROR.toException(
+                        "the existing cluster has %d %s nodes, and cannot be started with %d",
+                        getNodes(role).size(), role.getLabel(), count);
+            }
+        });
+        int newBasePort = options.getBasePort().orElse(basePort);
+        int portCount =
+                nodes.stream().mapToInt(node -> NodeSpec.countPorts(node.role())).sum();
+        if (newBasePort < 1 || newBasePort > MAX_PORT - portCount + 1) {
+            throw SqlState.CONFIG_FILE_ERROR.toException(
+                    "the base port is %d; expected 1 to %d for this cluster", newBasePort, MAX_PORT - portCount + 1);
+        }
+        Map<String, String> newSettings = new TreeMap<>(settings);
+        newSettings.putAll(options.getSettings());
+        Map<Role, List<String>> newJvmOptions = new TreeMap<>(jvmOptions);
+        newJvmOptions.putAll(options.getJvmOptions());
+        Long newHeapBytes = options.getHeapBytes().isPresent()
+                ? Long.valueOf(options.getHeapBytes().getAsLong())
+                : heapBytes;
+        return new ClusterSpec(formatVersion, newBasePort, nodes, newSettings, newHeapBytes, newJvmOptions);
+    }
+
+    List<NodeSpec> getNodes(Role role) {
+        return nodes.stream().filter(node -> node.role() == role).toList();
+    }
+
+    NodeSpec getNode(String name) {
+        return nodes.stream()
+                .filter(node -> node.name().equals(name))
+                .findFirst()
+                .orElseThrow(() -> SqlState.UNDEFINED_OBJECT.toException(
+                        "the cluster has no node \"%s\"; its nodes are %s",
+                        name, nodes.stream().map(NodeSpec::name).toList()));
+    }
+
+    IntStream listPorts(NodeSpec node) {
+        return IntStream.range(0, NodeSpec.countPorts(node.role())).map(index -> basePort + node.portOffset() + index);
+    }
+
+    int getSqlPort(NodeSpec gateway) {
+        return basePort + gateway.portOffset();
+    }
+
+    int getHttpPort(NodeSpec node) {
+        return basePort + node.portOffset() + (node.role() == Role.GATEWAY ? 1 : 0);
+    }
+
+    int getRpcPort(NodeSpec node) {
+        return getHttpPort(node) + 1;
+    }
+
+    /** Returns the content of a node's configuration file. */
+    Map<String, String> createConfiguration(NodeSpec node, Path dataDirectory) {
+        Map<String, String> values = new TreeMap<>();
+        values.put(NodeSettings.NAME.key(), node.name());
+        values.put(NodeSettings.ROLE.key(), node.role().getLabel());
+        values.put(NodeSettings.ZONE.key(), node.zone());
+        values.put(NodeSettings.HOST.key(), HOST);
+        values.put(NodeSettings.HTTP_PORT.key(), Integer.toString(getHttpPort(node)));
+        values.put(NodeSettings.RPC_PORT.key(), Integer.toString(getRpcPort(node)));
+        if (node.role() == Role.GATEWAY) {
+            values.put(NodeSettings.SQL_PORT.key(), Integer.toString(getSqlPort(node)));
+        }
+        values.put(NodeSettings.DATA_DIRECTORY.key(), dataDirectory.toString());
+        values.put(MetadataSettings.SERVERS.key(), joinAddresses(Role.METADATA, other -> HOST + ":" + getRpcPort(other)));
+        if (!getNodes(Role.OBJECT_STORE).isEmpty()) {
+            values.put(
+                    OBJECT_STORE_ENDPOINTS_KEY,
+                    joinAddresses(Role.OBJECT_STORE, other -> "http://" + HOST + ":" + getHttpPort(other)));
+        }
+        values.putAll(settings);
+        return values;
+    }
+
+    private String joinAddresses(Role role, Function<NodeSpec, String> formatAddress) {
+        return getNodes(role).stream().map(formatAddress).collect(Collectors.joining(","));
+    }
+}

@@ -1,0 +1,69 @@
+package com.sonmar.localcluster;
+
+import com.sonmar.metadata.Role;
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.Pattern;
+
+/** The JVM options of each role in a local cluster. */
+final class JvmOptions {
+    private static final long MIB = 1 << 20;
+    private static final long MIN_HEAP_MIB = 128;
+
+    /** The rest is for off-heap memory, the page cache and clients. */
+    private static final double HEAP_SHARE_OF_MEMORY = 0.55;
+
+    private static final List<String> COMMON = List.of(
+            "--enable-native-access=ALL-UNNAMED",
+            "--add-modules=jdk.incubator.vector",
+            "--add-opens=java.base/java.nio=ALL-UNNAMED",
+            "--sun-misc-unsafe-memory-access=allow",
+            "-XX:+ExitOnOutOfMemoryError",
+            "-XX:+UseCompactObjectHeaders",
+            "-Daws.disableEc2Metadata=true");
+    private static final Pattern COLLECTOR_OPTION = Pattern.compile("-XX:\\+Use\\w+GC");
+
+    private JvmOptions() {}
+
+    /** A role's share of the cluster's heap relative to other nodes, the most that it can use, and its tuning. */
+    private record Profile(int heapWeight, long maxHeapMib, List<String> options) {}
+
+    static List<String> createOptions(ClusterSpec cluster, Role role) {
+        List<String> overrides = cluster.jvmOptions().getOrDefault(role, List.of());
+        List<String> options = new ArrayList<>(COMMON);
+        options.add("-Xmx" + computeHeapMib(cluster, role) + "m");
+        options.addAll(getProfile(role).options());
+        // The last value of an option wins, but the JVM refuses two collectors.
+        if (overrides.stream().anyMatch(COLLECTOR_OPTION.asMatchPredicate())) {
+            options.removeIf(COLLECTOR_OPTION.asMatchPredicate());
+        }
+        options.addAll(overrides);
+        return options;
+    }
+
+    private static long computeHeapMib(ClusterSpec cluster, Role role) {
+        long memoryBytes =
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+        long heapBytes = Objects.requireNonNullElse(cluster.heapBytes(), (long) (memoryBytes * HEAP_SHARE_OF_MEMORY));
+        int totalWeight = cluster.nodes().stream()
+                .mapToInt(node -> getProfile(node.role()).heapWeight())
+                .sum();
+        Profile profile = getProfile(role);
+        return Math.clamp(heapBytes / MIB * profile.heapWeight() / totalWeight, MIN_HEAP_MIB, profile.maxHeapMib());
+    }
+
+    private static Profile getProfile(Role role) {
+        List<String> shortPauses = List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20");
+        return switch (role) {
+            case METADATA -> new Profile(1, 1024, List.of("-Xms32m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"));
+            case LOG -> new Profile(4, 4096, shortPauses);
+            case WORKER -> new Profile(16, 31_744, shortPauses);
+            case GATEWAY -> new Profile(10, 16_384, shortPauses);
+            case TIERING -> new Profile(10, 16_384, List.of("-XX:+UseG1GC"));
+            case OBJECT_STORE -> new Profile(2, 2048, shortPauses);
+        };
+    }
+}
