@@ -1,5 +1,7 @@
 package com.sonmar.cli;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.settings.Setting;
 import com.sonmar.common.settings.Settings;
@@ -11,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
-import static com.google.common.base.Preconditions.checkArgument;
 
 /** The options of {@code cluster start}. */
 final class ClusterStartOptions {
@@ -84,7 +85,8 @@ final class ClusterStartOptions {
         int minCount = role == Role.LOG ? 3 : 1;
         if (count < minCount || count > MAX_NODE_COUNT) {
             throw SqlState.CONFIG_FILE_ERROR.toException(
-                    "the number of %s nodes is %d; expected %d to %d", role.getLabel(), count, minCount, MAX_NODE_COUNT);
+                    "the number of %s nodes is %d; expected %d to %d",
+                    role.getLabel(), count, minCount, MAX_NODE_COUNT);
         }
         options.setNodeCount(role, count);
     }

@@ -1,11 +1,15 @@
 package com.sonmar.cli;
 
+import com.sonmar.archive.ArchiveSettings;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.memory.MemorySettings;
 import com.sonmar.common.settings.Setting;
 import com.sonmar.node.Node;
 import com.sonmar.node.NodeContext;
 import com.sonmar.node.RoleService;
+import com.sonmar.objectstore.ObjectStoreNode;
+import com.sonmar.objectstore.ObjectStoreSettings;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -15,6 +19,9 @@ final class NodeAssembly {
 
     static List<Setting<?>> listSettings() {
         List<Setting<?>> settings = new ArrayList<>(Node.SETTINGS);
+        settings.addAll(ArchiveSettings.ALL);
+        settings.addAll(MemorySettings.ALL);
+        settings.addAll(ObjectStoreSettings.ALL);
         return settings;
     }
 
@@ -30,7 +37,7 @@ final class NodeAssembly {
 
             case TIERING -> throw createUnsupportedRole(context);
 
-            case OBJECT_STORE -> throw createUnsupportedRole(context);
+            case OBJECT_STORE -> ObjectStoreNode.start(context);
         };
     }
 

@@ -2,11 +2,11 @@ package com.sonmar.cli;
 
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
+import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.ScopeType;
-import picocli.CommandLine;
 
 /** The entry point of {@code bin/sonmar}. The exit status is 0 on success, 1 on failure and 2 on wrong usage. */
 @Command(

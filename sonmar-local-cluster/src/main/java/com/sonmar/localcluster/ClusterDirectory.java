@@ -1,5 +1,7 @@
 package com.sonmar.localcluster;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
@@ -14,7 +16,6 @@ import java.nio.file.StandardOpenOption;
 import java.util.Optional;
 import java.util.Properties;
 import java.util.concurrent.locks.ReentrantLock;
-import static java.util.Objects.requireNonNull;
 
 /** The files of a local cluster. A node's data directory holds nothing else, so it may be wiped. */
 record ClusterDirectory(Path root) {
@@ -30,7 +31,8 @@ record ClusterDirectory(Path root) {
 
     /** Creates the directory. Its real path identifies the cluster's processes, however a caller spells it. */
     static ClusterDirectory create(Path path) {
-        return accessFiles(path, () -> new ClusterDirectory(Files.createDirectories(path).toRealPath()));
+        return accessFiles(
+                path, () -> new ClusterDirectory(Files.createDirectories(path).toRealPath()));
     }
 
     static ClusterDirectory open(Path path) {
@@ -71,7 +73,9 @@ record ClusterDirectory(Path root) {
 
     void writeSpec(ClusterSpec spec) {
         Path file = getSpecFile();
-        accessFiles(file, () -> replaceFile(file, JSON.writerWithDefaultPrettyPrinter().writeValueAsString(spec)));
+        accessFiles(
+                file,
+                () -> replaceFile(file, JSON.writerWithDefaultPrettyPrinter().writeValueAsString(spec)));
     }
 
     void writeConfiguration(ClusterSpec spec, NodeSpec node) throws IOException {

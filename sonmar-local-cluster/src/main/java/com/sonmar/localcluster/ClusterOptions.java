@@ -1,5 +1,7 @@
 package com.sonmar.localcluster;
 
+import static java.util.Objects.requireNonNull;
+
 import com.sonmar.common.error.SqlState;
 import com.sonmar.metadata.MetadataSettings;
 import com.sonmar.metadata.Role;
@@ -11,7 +13,6 @@ import java.util.Map;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.TreeMap;
-import static java.util.Objects.requireNonNull;
 
 /** What a caller asks of a local cluster. What is not set keeps its stored value, or in a new cluster its default. */
 public final class ClusterOptions {

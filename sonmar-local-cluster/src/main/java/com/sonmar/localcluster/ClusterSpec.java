@@ -61,8 +61,9 @@ record ClusterSpec(
             }
         });
         int newBasePort = options.getBasePort().orElse(basePort);
-        int portCount =
-                nodes.stream().mapToInt(node -> NodeSpec.countPorts(node.role())).sum();
+        int portCount = nodes.stream()
+                .mapToInt(node -> NodeSpec.countPorts(node.role()))
+                .sum();
         if (newBasePort < 1 || newBasePort > MAX_PORT - portCount + 1) {
             throw SqlState.CONFIG_FILE_ERROR.toException(
                     "the base port is %d; expected 1 to %d for this cluster", newBasePort, MAX_PORT - portCount + 1);
@@ -119,7 +120,8 @@ record ClusterSpec(
             values.put(NodeSettings.SQL_PORT.key(), Integer.toString(getSqlPort(node)));
         }
         values.put(NodeSettings.DATA_DIRECTORY.key(), dataDirectory.toString());
-        values.put(MetadataSettings.SERVERS.key(), joinAddresses(Role.METADATA, other -> HOST + ":" + getRpcPort(other)));
+        values.put(
+                MetadataSettings.SERVERS.key(), joinAddresses(Role.METADATA, other -> HOST + ":" + getRpcPort(other)));
         if (!getNodes(Role.OBJECT_STORE).isEmpty()) {
             values.put(
                     OBJECT_STORE_ENDPOINTS_KEY,

@@ -62,7 +62,8 @@ public final class LocalCluster implements AutoCloseable {
         Thread cleanup = new Thread(() -> killLaunches(launches));
         Runtime.getRuntime().addShutdownHook(cleanup);
         try {
-            LocalCluster cluster = directory.runExclusively(() -> launchCluster(directory, options, lifetime, launches));
+            LocalCluster cluster =
+                    directory.runExclusively(() -> launchCluster(directory, options, lifetime, launches));
             cluster.waitUntilReady(launches);
             // Options with which an existing cluster does not start are not stored.
             directory.runExclusively(() -> {
@@ -86,7 +87,9 @@ public final class LocalCluster implements AutoCloseable {
         LocalCluster cluster = new LocalCluster(directory, spec, lifetime);
         List<NodeSpec> stoppedNodes =
                 spec.nodes().stream().filter(node -> !cluster.isRunning(node)).toList();
-        if (stored != null && !spec.equals(stored) && stoppedNodes.size() < spec.nodes().size()) {
+        if (stored != null
+                && !spec.equals(stored)
+                && stoppedNodes.size() < spec.nodes().size()) {
             throw SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.toException(
                     "the cluster in %s is running with other options; stop it first", directory.root());
         }

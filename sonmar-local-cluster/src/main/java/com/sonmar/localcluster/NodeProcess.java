@@ -1,5 +1,7 @@
 package com.sonmar.localcluster;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Splitter;
 import com.google.common.primitives.Longs;
 import com.sonmar.common.concurrent.Futures;
@@ -19,7 +21,6 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import static java.util.Objects.requireNonNull;
 
 /** Starts, finds and signals the process of one node. */
 final class NodeProcess {
@@ -137,8 +138,8 @@ final class NodeProcess {
     /** Sends a signal that {@link ProcessHandle} cannot send. */
     void sendSignal(String signalName) {
         long pid = findProcess()
-                .orElseThrow(() -> SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.toException(
-                        "node %s is not running", node.name()))
+                .orElseThrow(() ->
+                        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.toException("node %s is not running", node.name()))
                 .pid();
         Process kill = ClusterDirectory.accessFiles(
                 directory.getPidFile(node),

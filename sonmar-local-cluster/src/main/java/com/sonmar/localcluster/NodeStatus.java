@@ -1,10 +1,11 @@
 package com.sonmar.localcluster;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.sonmar.metadata.Role;
 import java.net.URI;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
-import static com.google.common.base.Preconditions.checkState;
 
 /**
  * A node of a local cluster at one moment.

@@ -1,5 +1,7 @@
 package com.sonmar.testing;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.sonmar.common.error.SonmarException;
@@ -23,7 +25,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import static com.google.common.base.Preconditions.checkState;
 
 /**
  * A cluster of real processes with small heaps, on free ports. Nodes are named like {@code log-1} and {@code gateway-2},
