@@ -1,0 +1,98 @@
+package com.sonmar.execution.plan;
+
+import com.sonmar.common.type.Value;
+import com.sonmar.functions.expression.Expression;
+import com.sonmar.functions.expression.Expressions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+
+/** Traversals and rewrites of plans. */
+public final class Plans {
+    private Plans() {}
+
+    public static List<PlanNode> getInputs(PlanNode plan) {
+        return switch (plan) {
+            case PlanNode.Scan _, PlanNode.Values _, PlanNode.TableFunction _ -> List.of();
+            case PlanNode.Filter node -> List.of(node.input());
+            case PlanNode.Project node -> List.of(node.input());
+            case PlanNode.Aggregate node -> List.of(node.input());
+            case PlanNode.Join node -> List.of(node.left(), node.right());
+            case PlanNode.Sort node -> List.of(node.input());
+            case PlanNode.Limit node -> List.of(node.input());
+            case PlanNode.UnionAll node -> node.inputs();
+        };
+    }
+
+    /** Returns whether any node of {@code plan} satisfies {@code predicate}. */
+    public static boolean containsNode(PlanNode plan, Predicate<PlanNode> predicate) {
+        return predicate.test(plan) || getInputs(plan).stream().anyMatch(input -> containsNode(input, predicate));
+    }
+
+    /** Replaces each {@link Expression.Parameter} by the value at its index. */
+    public static PlanNode bindParameters(PlanNode plan, List<Value> values) {
+        return rewriteExpressions(plan, expression -> Expressions.bindParameters(expression, values));
+    }
+
+    /** Applies {@code rewriter} to each top-level expression of each node. */
+    public static PlanNode rewriteExpressions(PlanNode plan, UnaryOperator<Expression> rewriter) {
+        return rewriteNode(plan, input -> rewriteExpressions(input, rewriter), rewriter);
+    }
+
+    /** Rebuilds one node from its rewritten inputs and its rewritten expressions. */
+    public static PlanNode rewriteNode(
+            PlanNode plan, UnaryOperator<PlanNode> inputRewriter, UnaryOperator<Expression> rewriter) {
+        return switch (plan) {
+            case PlanNode.Scan node -> node;
+            case PlanNode.Values node ->
+                new PlanNode.Values(
+                        node.types(),
+                        node.rows().stream()
+                                .map(row -> rewriteAll(row, rewriter))
+                                .toList());
+            case PlanNode.TableFunction node ->
+                new PlanNode.TableFunction(node.function(), rewriteAll(node.arguments(), rewriter), node.types());
+            case PlanNode.Filter node ->
+                new PlanNode.Filter(inputRewriter.apply(node.input()), rewriter.apply(node.predicate()));
+            case PlanNode.Project node ->
+                new PlanNode.Project(inputRewriter.apply(node.input()), rewriteAll(node.expressions(), rewriter));
+            case PlanNode.Aggregate node ->
+                new PlanNode.Aggregate(
+                        inputRewriter.apply(node.input()),
+                        rewriteAll(node.groupKeys(), rewriter),
+                        rewriteCalls(node.aggregates(), rewriter));
+            case PlanNode.Join node ->
+                new PlanNode.Join(
+                        node.joinType(),
+                        inputRewriter.apply(node.left()),
+                        inputRewriter.apply(node.right()),
+                        rewriter.apply(node.condition()));
+            case PlanNode.Sort node -> new PlanNode.Sort(inputRewriter.apply(node.input()), node.keys());
+            case PlanNode.Limit node ->
+                new PlanNode.Limit(
+                        inputRewriter.apply(node.input()), rewriter.apply(node.count()), rewriter.apply(node.offset()));
+            case PlanNode.UnionAll node ->
+                new PlanNode.UnionAll(node.inputs().stream().map(inputRewriter).toList());
+        };
+    }
+
+    /** Applies {@code rewriter} to the arguments and the filter of each call. */
+    public static List<AggregateCall> rewriteCalls(List<AggregateCall> calls, UnaryOperator<Expression> rewriter) {
+        List<AggregateCall> rewritten = new ArrayList<>(calls.size());
+        for (AggregateCall call : calls) {
+            Expression filter = call.filter();
+            rewritten.add(new AggregateCall(
+                    call.function(),
+                    rewriteAll(call.arguments(), rewriter),
+                    call.distinct(),
+                    filter == null ? null : rewriter.apply(filter),
+                    call.type()));
+        }
+        return rewritten;
+    }
+
+    public static List<Expression> rewriteAll(List<Expression> expressions, UnaryOperator<Expression> rewriter) {
+        return expressions.stream().map(rewriter).toList();
+    }
+}
