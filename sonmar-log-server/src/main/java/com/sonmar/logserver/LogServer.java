@@ -1,0 +1,243 @@
+package com.sonmar.logserver;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.error.SqlState;
+import com.sonmar.common.settings.Settings;
+import com.sonmar.log.protocol.ClientProtocol;
+import com.sonmar.log.protocol.Replica;
+import com.sonmar.log.protocol.ShardDirectory;
+import com.sonmar.log.protocol.ShardRecord;
+import com.sonmar.log.runtime.EventLoop;
+import com.sonmar.logserver.replication.PeerMonitor;
+import com.sonmar.logserver.replication.PeerProtocol;
+import com.sonmar.logserver.replication.ReplicationContext;
+import com.sonmar.logserver.replication.ReplicationOptions;
+import com.sonmar.logserver.replication.Shard;
+import com.sonmar.logserver.replication.ShardReader;
+import com.sonmar.logserver.storage.EntryStore;
+import com.sonmar.logserver.wal.DiskIdentity;
+import com.sonmar.logserver.wal.WriteAheadLog;
+import com.sonmar.metadata.ClusterInfo;
+import com.sonmar.metadata.Member;
+import com.sonmar.rpc.NodeAddress;
+import com.sonmar.rpc.RpcMethod;
+import io.micrometer.core.instrument.Gauge;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A log node's protocol: routes requests to its shards and drives their periodic work, all on one event loop. */
+final class LogServer {
+    private static final Logger LOGGER = LoggerFactory.getLogger(LogServer.class);
+    private static final Duration EXPIRY_INTERVAL = Duration.ofMinutes(1);
+
+    private final ServerEnvironment environment;
+    private final ReplicationContext context;
+    private final ShardReader reader;
+    private final int shardCount;
+    private final Duration idempotencyRetention;
+    /** The shards whose record is known. */
+    private final Map<Integer, Shard> shards = new TreeMap<>();
+
+    private final Set<Integer> shardsBeingCreated = new HashSet<>();
+    private volatile boolean isReady;
+    private volatile long walBytes;
+    private volatile long ledShardCount;
+    private boolean isStopped;
+
+    /** Replays the write-ahead log, blocking. */
+    LogServer(ServerEnvironment environment, Member member, ClusterInfo cluster, Settings settings) throws IOException {
+        this.environment = environment;
+        shardCount = cluster.shardCount();
+        idempotencyRetention = settings.get(LogServerSettings.IDEMPOTENCY_RETENTION);
+        EventLoop loop = environment.loop();
+        long diskId = DiskIdentity.loadDiskId(environment.disk(), cluster.clusterId(), environment.random());
+        Replica self = new Replica(member.name(), member.incarnation(), diskId, member.zone(), member.rpcAddress());
+        WriteAheadLog wal = new WriteAheadLog(
+                loop,
+                environment.disk(),
+                environment.writeExecutor(),
+                environment.readExecutor(),
+                environment.random(),
+                LogServerSettings.getWalOptions(settings));
+        EntryStore store = new EntryStore(loop, wal, shardCount, settings.get(LogServerSettings.CACHE_SIZE));
+        ReplicationOptions options = LogServerSettings.getReplicationOptions(settings, shardCount);
+        context = new ReplicationContext(
+                self,
+                loop,
+                environment.rpcClient(),
+                new ShardDirectory(loop, environment.epochStore(), shardCount),
+                wal,
+                store,
+                new PeerMonitor(self, loop, environment.rpcClient(), options, shardCount),
+                options,
+                environment.meters());
+        reader = new ShardReader(store);
+    }
+
+    void start() {
+        context.loop().execute(() -> {
+            context.directory().start(this::applyRecord);
+            runTick();
+            expireWriteRecords();
+        });
+        register(ClientProtocol.APPEND, request -> getShard(request.shard()).append(request));
+        register(ClientProtocol.CUT, _ -> CompletableFuture.completedFuture(confirmCut()));
+        register(ClientProtocol.READ, request -> reader.read(getShard(request.shard()), request));
+        register(ClientProtocol.TRIM, request -> getShard(request.shard()).trim(request.position()));
+        register(PeerProtocol.HEARTBEAT, _ -> CompletableFuture.completedFuture(getStatus()));
+        register(PeerProtocol.REPLICATE, request -> getShard(request.shard()).replicate(request));
+        register(PeerProtocol.FETCH, reader::fetch);
+        register(PeerProtocol.FENCE, request -> {
+            context.directory().adopt(request.record());
+            return CompletableFuture.completedFuture(
+                    getShard(request.record().shard()).answerFence(request));
+        });
+        Gauge.builder("sonmar.log.wal.bytes", () -> walBytes).register(context.meters());
+        Gauge.builder("sonmar.log.led.shards", () -> ledShardCount).register(context.meters());
+    }
+
+    /**
+     * Returns whether, at some time since this start, every shard was open on three live replicas that had all its
+     * sealed entries. By then no epoch depends on this node's earlier incarnations. It is thread-safe.
+     */
+    boolean isReady() {
+        return isReady;
+    }
+
+    /** Stops taking part in the protocol, so that the other nodes take over. It must be called on the loop. */
+    void stop() {
+        isStopped = true;
+        isReady = false;
+        context.directory().stop();
+        shards.values().forEach(Shard::stop);
+    }
+
+    private <Q, R> void register(RpcMethod<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
+        environment.rpcServer().register(method, request -> {
+            CompletableFuture<R> reply = new CompletableFuture<>();
+            context.loop().execute(() -> handleRequest(handler, request, reply));
+            return reply;
+        });
+    }
+
+    private <Q, R> void handleRequest(
+            Function<Q, CompletableFuture<R>> handler, Q request, CompletableFuture<R> reply) {
+        try {
+            if (isStopped) {
+                throw SqlState.CANNOT_CONNECT_NOW.toException(
+                        "log node %s has stopped", context.self().name());
+            }
+            handler.apply(request).whenComplete((result, failure) -> {
+                if (failure == null) {
+                    reply.complete(result);
+                } else {
+                    reply.completeExceptionally(SonmarException.from(failure));
+                }
+            });
+        } catch (SonmarException e) {
+            reply.completeExceptionally(e);
+        }
+    }
+
+    private Shard getShard(int index) {
+        Shard shard = shards.get(index);
+        if (shard == null) {
+            throw SqlState.CANNOT_CONNECT_NOW.toException(
+                    "log node %s has no record of shard %d", context.self().name(), index);
+        }
+        return shard;
+    }
+
+    private void applyRecord(ShardRecord record) {
+        if (isStopped) {
+            return;
+        }
+        Shard shard = shards.get(record.shard());
+        if (shard == null) {
+            shards.put(record.shard(), new Shard(context, record));
+        } else {
+            shard.applyRecord(record);
+        }
+    }
+
+    private ClientProtocol.CutReply confirmCut() {
+        ClientProtocol.CutReply reply = new ClientProtocol.CutReply(new ArrayList<>(), new ArrayList<>());
+        shards.values().forEach(shard -> shard.confirmCut(reply));
+        return reply;
+    }
+
+    private PeerProtocol.NodeStatus getStatus() {
+        List<Long> liveIncarnations = context.peers().getLiveStatuses().stream()
+                .map(status -> status.replica().incarnation())
+                .toList();
+        List<PeerProtocol.ShardStatus> shardStatuses = IntStream.range(0, shardCount)
+                .mapToObj(shards::get)
+                .map(shard -> shard == null ? new PeerProtocol.ShardStatus(0, 0) : shard.getStatus())
+                .toList();
+        return new PeerProtocol.NodeStatus(context.self(), context.wal().isWritable(), liveIncarnations, shardStatuses);
+    }
+
+    private void runTick() {
+        if (isStopped) {
+            return;
+        }
+        context.loop().schedule(ReplicationOptions.TICK_INTERVAL, this::runTick);
+        // A node whose metadata session has expired is still a replica.
+        Set<NodeAddress> addresses =
+                new LinkedHashSet<>(environment.memberAddresses().get());
+        shards.values().forEach(shard -> shard.getRecord().getHolders().forEach(node -> addresses.add(node.address())));
+        context.peers().runTick(getStatus(), addresses);
+        for (int index = 0; index < shardCount; index++) {
+            refreshIfStale(index);
+            if (context.directory().isAbsent(index)) {
+                createShard(index);
+            }
+        }
+        shards.values().forEach(Shard::runTick);
+        context.store().reclaimSegments();
+        if (!isReady && shards.size() == shardCount && shards.values().stream().allMatch(Shard::isFullyReplicated)) {
+            LOGGER.info("log node {} is ready", context.self().name());
+            isReady = true;
+        }
+        walBytes = context.wal().getUsedBytes();
+        ledShardCount = shards.values().stream().filter(Shard::isLeader).count();
+    }
+
+    private void refreshIfStale(int index) {
+        ShardRecord record = context.directory().findRecord(index);
+        int version = record == null ? 0 : record.version();
+        if (context.peers().getLiveStatuses().stream()
+                .anyMatch(status -> status.shards().get(index).recordVersion() > version)) {
+            context.directory().refresh(index);
+        }
+    }
+
+    private void createShard(int index) {
+        checkState(
+                !context.store().hasEntries(index),
+                "the metadata has no record of shard %s, although this node has entries of it",
+                index);
+        if (shardsBeingCreated.add(index)) {
+            Shard.createFirstEpoch(context, index, () -> shardsBeingCreated.remove(index));
+        }
+    }
+
+    private void expireWriteRecords() {
+        context.store().expireWriteRecords(idempotencyRetention);
+        context.loop().schedule(EXPIRY_INTERVAL, this::expireWriteRecords);
+    }
+}

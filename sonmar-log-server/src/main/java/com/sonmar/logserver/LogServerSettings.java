@@ -1,0 +1,57 @@
+package com.sonmar.logserver;
+
+import com.sonmar.common.error.SqlState;
+import com.sonmar.common.settings.Setting;
+import com.sonmar.common.settings.Settings;
+import com.sonmar.logserver.replication.ReplicationOptions;
+import com.sonmar.logserver.wal.WalOptions;
+import java.time.Duration;
+import java.util.List;
+
+/** The settings of log nodes. */
+public final class LogServerSettings {
+    public static final Setting<Duration> FAILURE_TIMEOUT = Setting.ofDuration(
+            "log.failure-timeout", "1s", "How long a log node may miss heartbeats before its shards get new leaders.");
+    public static final Setting<Duration> REBALANCE_DELAY = Setting.ofDuration(
+            "log.rebalance-delay", "10s", "How long the live log nodes must be unchanged before shards are balanced.");
+    public static final Setting<Duration> IDEMPOTENCY_RETENTION =
+            Setting.ofDuration("log.idempotency-retention", "65m", "How long an idempotency key is remembered.");
+    public static final Setting<Long> CACHE_SIZE =
+            Setting.ofByteSize("log.cache-size", "64MiB", "The heap that a log node uses for its newest entries.");
+    public static final Setting<Long> SEGMENT_SIZE =
+            Setting.ofByteSize("log.segment-size", "32MiB", "The size of a write-ahead log file, at most 1GiB.");
+    public static final Setting<Long> MAX_SPARE_SIZE = Setting.ofByteSize(
+            "log.max-spare-size", "256MiB", "The trimmed write-ahead log files that a node keeps for reuse.");
+    public static final Setting<Long> MIN_FREE_SIZE = Setting.ofByteSize(
+            "log.min-free-size", "128MiB", "The free disk space below which a log node refuses appends.");
+    public static final List<Setting<?>> ALL = List.of(
+            FAILURE_TIMEOUT,
+            REBALANCE_DELAY,
+            IDEMPOTENCY_RETENTION,
+            CACHE_SIZE,
+            SEGMENT_SIZE,
+            MAX_SPARE_SIZE,
+            MIN_FREE_SIZE);
+
+    private static final long MIN_SEGMENT_BYTES = 1 << 10;
+    private static final long MAX_SEGMENT_BYTES = 1 << 30;
+    /** The average heap of a write record, counting the larger ones of registrations. */
+    private static final int WRITE_RECORD_BYTES = 160;
+
+    private LogServerSettings() {}
+
+    static WalOptions getWalOptions(Settings settings) {
+        long segmentBytes = settings.get(SEGMENT_SIZE);
+        if (segmentBytes < MIN_SEGMENT_BYTES || segmentBytes > MAX_SEGMENT_BYTES) {
+            throw SqlState.CONFIG_FILE_ERROR.toException(
+                    "%s is %d bytes, expected 1KiB to 1GiB", SEGMENT_SIZE.key(), segmentBytes);
+        }
+        return new WalOptions((int) segmentBytes, settings.get(MAX_SPARE_SIZE), settings.get(MIN_FREE_SIZE));
+    }
+
+    /** Idempotency records may fill half of the heap. */
+    static ReplicationOptions getReplicationOptions(Settings settings, int shardCount) {
+        long maxKeyedRecords = Runtime.getRuntime().maxMemory() / 2 / WRITE_RECORD_BYTES / shardCount;
+        return new ReplicationOptions(settings.get(FAILURE_TIMEOUT), settings.get(REBALANCE_DELAY), maxKeyedRecords);
+    }
+}

@@ -1,0 +1,120 @@
+package com.sonmar.logserver.replication;
+
+import com.sonmar.log.protocol.Replica;
+import com.sonmar.logserver.storage.EpochLog;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * Streams a leader's entries to one follower, with a few requests in flight; entries that arrive meanwhile share the
+ * next request. After any failure it probes for the follower's end with an empty request, and resumes there.
+ */
+final class FollowerLink {
+    private static final int MAX_IN_FLIGHT_COUNT = 4;
+    private static final int MAX_REQUEST_BYTES = 512 << 10;
+    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(3);
+    private static final Duration PROBE_DELAY = Duration.ofMillis(20);
+
+    private final ReplicationContext context;
+    private final int shard;
+    private final EpochLog log;
+    private final Replica follower;
+    private final Runnable onProgress;
+    private long nextPosition;
+    private long durableEnd;
+    private int inFlightCount;
+    /** Rises at each failure, so that the outcomes of earlier requests are ignored. */
+    private int generation;
+
+    private boolean isReading;
+    private boolean isProbing;
+    private boolean isStopped;
+
+    FollowerLink(ReplicationContext context, int shard, EpochLog log, Replica follower, Runnable onProgress) {
+        this.context = context;
+        this.shard = shard;
+        this.log = log;
+        this.follower = follower;
+        this.onProgress = onProgress;
+        durableEnd = log.getFirstPosition();
+    }
+
+    long getDurableEnd() {
+        return durableEnd;
+    }
+
+    void stop() {
+        isStopped = true;
+    }
+
+    void sendEntries() {
+        nextPosition = Math.max(nextPosition, log.getFirstPosition());
+        if (isStopped || isProbing || isReading || inFlightCount >= MAX_IN_FLIGHT_COUNT) {
+            return;
+        }
+        if (nextPosition >= log.getHighestEnd()) {
+            if (inFlightCount == 0 && durableEnd < nextPosition) {
+                scheduleProbe();
+            }
+            return;
+        }
+        isReading = true;
+        int readGeneration = generation;
+        log.readEntries(nextPosition, log.getHighestEnd(), MAX_REQUEST_BYTES, entries -> {
+            isReading = false;
+            if (readGeneration == generation && entries.isEmpty()) {
+                scheduleProbe();
+            } else if (readGeneration == generation) {
+                sendRequest(entries);
+            }
+            sendEntries();
+        });
+    }
+
+    private void sendRequest(List<byte[]> entries) {
+        var request = new PeerProtocol.Replicate(shard, log.getEpoch(), nextPosition, entries);
+        int requestGeneration = generation;
+        nextPosition += entries.size();
+        inFlightCount++;
+        context.loop()
+                .handleResult(
+                        context.rpc().call(follower.address(), PeerProtocol.REPLICATE, request, REQUEST_TIMEOUT),
+                        reply -> onReply(request, requestGeneration, reply),
+                        _ -> {
+                            if (requestGeneration == generation) {
+                                scheduleProbe();
+                            }
+                        });
+    }
+
+    private void onReply(PeerProtocol.Replicate request, int requestGeneration, PeerProtocol.ReplicateReply reply) {
+        if (isStopped) {
+            return;
+        }
+        durableEnd = Math.max(durableEnd, reply.durableEnd());
+        onProgress.run();
+        if (requestGeneration != generation) {
+            return;
+        }
+        inFlightCount--;
+        if (isProbing) {
+            isProbing = false;
+            nextPosition = reply.acceptedEnd();
+        } else if (reply.acceptedEnd()
+                < request.firstPosition() + request.entries().size()) {
+            scheduleProbe();
+        }
+        sendEntries();
+    }
+
+    private void scheduleProbe() {
+        generation++;
+        inFlightCount = 0;
+        isProbing = true;
+        context.loop().schedule(PROBE_DELAY, () -> {
+            if (!isStopped) {
+                sendRequest(List.of());
+            }
+        });
+    }
+}

@@ -1,0 +1,172 @@
+package com.sonmar.logserver.replication;
+
+import com.sonmar.log.protocol.Replica;
+import com.sonmar.log.protocol.ShardRecord;
+import com.sonmar.log.runtime.EventLoop;
+import com.sonmar.rpc.NodeAddress;
+import com.sonmar.rpc.RpcClient;
+import com.sonmar.rpc.RpcException;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The failure detector: sends a heartbeat to every other log node each tick, and keeps their replies. */
+public final class PeerMonitor {
+    /** Undelivered heartbeats in a row, as when the port is closed, that mark a node down before the timeout. */
+    private static final int MAX_UNDELIVERED_COUNT = 3;
+
+    private static final class Peer {
+        PeerProtocol.@Nullable NodeStatus status;
+        long statusRequestTick;
+        long lastReplyTick;
+        int undeliveredCount;
+    }
+
+    private record LiveNode(PeerProtocol.NodeStatus status, long sinceTick) {}
+
+    private final Replica self;
+    private final EventLoop loop;
+    private final RpcClient rpc;
+    private final ReplicationOptions options;
+    private final int shardCount;
+    private final Map<NodeAddress, Peer> peers = new LinkedHashMap<>();
+    private Map<String, LiveNode> liveNodes = new TreeMap<>();
+    private List<Placement.Node> view = List.of();
+    private List<List<Replica>> placement = List.of();
+    private long viewTick;
+    private long tick;
+
+    public PeerMonitor(Replica self, EventLoop loop, RpcClient rpc, ReplicationOptions options, int shardCount) {
+        this.self = self;
+        this.loop = loop;
+        this.rpc = rpc;
+        this.options = options;
+        this.shardCount = shardCount;
+    }
+
+    /** Updates the live nodes, which include this one, and sends heartbeats to {@code addresses}. */
+    public void runTick(PeerProtocol.NodeStatus ownStatus, Set<NodeAddress> addresses) {
+        tick++;
+        peers.keySet().retainAll(addresses);
+        updateLiveNodes(ownStatus);
+        for (NodeAddress address : addresses) {
+            if (!address.equals(self.address())) {
+                sendHeartbeat(address, peers.computeIfAbsent(address, _ -> new Peer()));
+            }
+        }
+    }
+
+    private void sendHeartbeat(NodeAddress address, Peer peer) {
+        long requestTick = tick;
+        Duration timeout = options.failureTimeout().multipliedBy(3);
+        loop.handleResult(
+                rpc.call(address, PeerProtocol.HEARTBEAT, new PeerProtocol.Heartbeat(), timeout),
+                status -> {
+                    if (requestTick > peer.statusRequestTick) {
+                        peer.status = status;
+                        peer.statusRequestTick = requestTick;
+                        peer.lastReplyTick = tick;
+                        peer.undeliveredCount = 0;
+                    }
+                },
+                failure -> {
+                    if (requestTick > peer.statusRequestTick
+                            && failure instanceof RpcException rpcFailure
+                            && rpcFailure.getDelivery() == RpcException.Delivery.NOT_DELIVERED) {
+                        peer.undeliveredCount++;
+                    }
+                });
+    }
+
+    private void updateLiveNodes(PeerProtocol.NodeStatus ownStatus) {
+        Map<String, LiveNode> previousNodes = liveNodes;
+        liveNodes = new TreeMap<>();
+        for (Peer peer : peers.values()) {
+            if (peer.status != null
+                    && tick - peer.lastReplyTick <= options.getFailureTicks()
+                    && peer.undeliveredCount < MAX_UNDELIVERED_COUNT) {
+                addLiveNode(peer.status, previousNodes);
+            }
+        }
+        addLiveNode(ownStatus, previousNodes);
+        List<Placement.Node> currentView = getLiveStatuses().stream()
+                .map(status -> new Placement.Node(status.replica(), status.isWritable()))
+                .toList();
+        if (!currentView.equals(view)) {
+            view = currentView;
+            viewTick = tick;
+            placement = Placement.assignShards(view, shardCount);
+        }
+    }
+
+    private void addLiveNode(PeerProtocol.NodeStatus status, Map<String, LiveNode> previousNodes) {
+        LiveNode previous = previousNodes.get(status.replica().name());
+        long sinceTick =
+                previous != null && previous.status().replica().equals(status.replica()) ? previous.sinceTick() : tick;
+        liveNodes.put(status.replica().name(), new LiveNode(status, sinceTick));
+    }
+
+    public List<PeerProtocol.NodeStatus> getLiveStatuses() {
+        return liveNodes.values().stream().map(LiveNode::status).toList();
+    }
+
+    List<Replica> getLiveReplicas() {
+        return view.stream().map(Placement.Node::replica).toList();
+    }
+
+    /** Returns the last status of exactly this incarnation, if it is live. */
+    Optional<PeerProtocol.NodeStatus> findStatus(Replica replica) {
+        return findLiveNode(replica).map(LiveNode::status);
+    }
+
+    private Optional<LiveNode> findLiveNode(Replica replica) {
+        return Optional.ofNullable(liveNodes.get(replica.name()))
+                .filter(node -> node.status().replica().equals(replica));
+    }
+
+    boolean isLive(Replica replica) {
+        return findLiveNode(replica).isPresent();
+    }
+
+    /** Returns false only for a live node that reports a full or failing disk. */
+    boolean mayBeWritable(Replica replica) {
+        return findStatus(replica).map(PeerProtocol.NodeStatus::isWritable).orElse(true);
+    }
+
+    /** Returns whether a node has been live for the whole rebalance delay. */
+    boolean isSteady(Replica replica) {
+        return findLiveNode(replica)
+                .filter(node -> tick - node.sinceTick() >= options.getRebalanceTicks())
+                .isPresent();
+    }
+
+    /** Returns whether neither this node nor some other live node hears from {@code replica}. */
+    boolean isDownForTwoNodes(Replica replica) {
+        return !isLive(replica)
+                && getLiveStatuses().stream()
+                        .anyMatch(status -> !status.replica().equals(self)
+                                && !status.liveIncarnations().contains(replica.incarnation()));
+    }
+
+    /** Returns whether a live node has fsynced all entries before the open epoch of {@code record}. */
+    boolean hasSealedEntries(Replica replica, ShardRecord record) {
+        return findStatus(replica)
+                .filter(status -> status.shards().get(record.shard()).completeEpoch()
+                        == record.epoch().number())
+                .isPresent();
+    }
+
+    boolean isViewStable() {
+        return tick - viewTick >= options.getRebalanceTicks();
+    }
+
+    /** Returns a shard's replicas, the leader first, in the balanced placement over the live nodes. */
+    List<Replica> getPreferredReplicas(int shard) {
+        return placement.get(shard);
+    }
+}

@@ -1,0 +1,134 @@
+package com.sonmar.logserver.replication;
+
+import com.sonmar.log.protocol.Replica;
+import com.sonmar.log.protocol.ShardRecord;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Seals an epoch under this node's claim, by polling the nodes with fence requests.
+ *
+ * <ol>
+ *   <li>Wait for a {@link SealQuorum}. The highest accepted end among the old replicas is the end to seal at.
+ *   <li>Name that end in the next requests, so that nodes copy up to it, until two of them have fsynced it.
+ *   <li>Replace the claim with the sealed end and the next epoch, by compare-and-set.
+ * </ol>
+ *
+ * Each step is evaluated on the latest replies, so recovery starts over if the only holder of the end is lost.
+ */
+final class Recovery {
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+
+    private final ReplicationContext context;
+    private final ShardRecord record;
+    private final Map<String, PeerProtocol.FenceReply> replies = new TreeMap<>();
+    private final Set<String> pendingNodes = new HashSet<>();
+    private final Set<String> contactedNodes = new HashSet<>();
+    private long targetEnd;
+    private boolean isProposing;
+    private boolean isStopped;
+
+    Recovery(ReplicationContext context, ShardRecord claimedRecord) {
+        this.context = context;
+        record = claimedRecord;
+    }
+
+    void poll() {
+        if (isStopped) {
+            return;
+        }
+        for (Replica node : listParticipants()) {
+            if (pendingNodes.add(node.name())) {
+                sendFence(node);
+            }
+        }
+        context.loop().schedule(POLL_INTERVAL, () -> {
+            sealIfPossible();
+            poll();
+        });
+    }
+
+    void stop() {
+        isStopped = true;
+    }
+
+    private List<Replica> listParticipants() {
+        Set<String> names = new HashSet<>();
+        record.getHolders().forEach(holder -> names.add(holder.name()));
+        context.peers().getPreferredReplicas(record.shard()).forEach(replica -> names.add(replica.name()));
+        return context.peers().getLiveReplicas().stream()
+                .filter(replica -> names.contains(replica.name()))
+                .toList();
+    }
+
+    private void sendFence(Replica node) {
+        var request = new PeerProtocol.Fence(record, targetEnd);
+        Duration timeout = context.options().failureTimeout();
+        context.loop()
+                .handleResult(
+                        context.rpc().call(node.address(), PeerProtocol.FENCE, request, timeout),
+                        reply -> onResponse(node, reply),
+                        _ -> onResponse(node, null));
+    }
+
+    private void onResponse(Replica node, PeerProtocol.@Nullable FenceReply reply) {
+        pendingNodes.remove(node.name());
+        contactedNodes.add(node.name());
+        if (reply != null && reply.replica().name().equals(node.name())) {
+            replies.put(node.name(), reply);
+        } else {
+            replies.remove(node.name());
+        }
+        sealIfPossible();
+    }
+
+    private void sealIfPossible() {
+        if (isStopped || isProposing) {
+            return;
+        }
+        List<String> participantNames =
+                listParticipants().stream().map(Replica::name).toList();
+        replies.keySet().retainAll(participantNames);
+        List<Replica> responders =
+                replies.values().stream().map(PeerProtocol.FenceReply::replica).toList();
+        if (!SealQuorum.isSatisfied(record.epoch(), responders)) {
+            return;
+        }
+        targetEnd = replies.values().stream()
+                .filter(reply -> record.epoch().hasNode(reply.replica().name()))
+                .mapToLong(PeerProtocol.FenceReply::acceptedEnd)
+                .max()
+                .orElseThrow();
+        List<Replica> holders = replies.values().stream()
+                .filter(reply -> reply.durableEnd() >= targetEnd)
+                .map(PeerProtocol.FenceReply::replica)
+                .toList();
+        if (holders.size() >= 2 && contactedNodes.containsAll(participantNames)) {
+            isProposing = true;
+            context.directory()
+                    .propose(
+                            record.withNextEpoch(targetEnd, holders, chooseReplicas()),
+                            () -> context.loop().schedule(ReplicationOptions.TICK_INTERVAL, () -> isProposing = false));
+        }
+    }
+
+    private List<Replica> chooseReplicas() {
+        PeerMonitor peers = context.peers();
+        String leaderName = record.epoch().getLeader().name();
+        List<Placement.Candidate> candidates = replies.values().stream()
+                .map(reply -> new Placement.Candidate(
+                        reply.replica(),
+                        peers.mayBeWritable(reply.replica()),
+                        peers.isSteady(reply.replica())
+                                || reply.replica().name().equals(leaderName),
+                        reply.missingEntryCount(),
+                        targetEnd - reply.durableEnd()))
+                .toList();
+        return Placement.chooseReplicas(peers.getPreferredReplicas(record.shard()), candidates);
+    }
+}

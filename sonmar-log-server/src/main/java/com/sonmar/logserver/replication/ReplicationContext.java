@@ -1,0 +1,21 @@
+package com.sonmar.logserver.replication;
+
+import com.sonmar.log.protocol.Replica;
+import com.sonmar.log.protocol.ShardDirectory;
+import com.sonmar.log.runtime.EventLoop;
+import com.sonmar.logserver.storage.EntryStore;
+import com.sonmar.logserver.wal.WriteAheadLog;
+import com.sonmar.rpc.RpcClient;
+import io.micrometer.core.instrument.MeterRegistry;
+
+/** What all shards on one node share. Everything here is confined to {@code loop}. */
+public record ReplicationContext(
+        Replica self,
+        EventLoop loop,
+        RpcClient rpc,
+        ShardDirectory directory,
+        WriteAheadLog wal,
+        EntryStore store,
+        PeerMonitor peers,
+        ReplicationOptions options,
+        MeterRegistry meters) {}

@@ -1,0 +1,24 @@
+package com.sonmar.logserver.replication;
+
+import java.time.Duration;
+
+/**
+ * The timeouts and limits of replication.
+ *
+ * @param failureTimeout a node that answers no heartbeat for this long is considered down
+ * @param rebalanceDelay how long the set of live nodes must be unchanged before shards move for balance
+ * @param maxKeyedRecords the idempotency records that one shard may hold
+ */
+public record ReplicationOptions(Duration failureTimeout, Duration rebalanceDelay, long maxKeyedRecords) {
+    /** The interval of heartbeats and of every periodic check. */
+    public static final Duration TICK_INTERVAL = Duration.ofMillis(100);
+
+    /** Timeouts count ticks, not time, so that a node's own pause does not make it suspect the others. */
+    long getFailureTicks() {
+        return failureTimeout.dividedBy(TICK_INTERVAL);
+    }
+
+    long getRebalanceTicks() {
+        return rebalanceDelay.dividedBy(TICK_INTERVAL);
+    }
+}

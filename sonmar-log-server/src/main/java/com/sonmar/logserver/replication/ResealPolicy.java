@@ -1,0 +1,145 @@
+package com.sonmar.logserver.replication;
+
+import com.sonmar.log.protocol.Epoch;
+import com.sonmar.log.protocol.Replica;
+import com.sonmar.log.protocol.ShardRecord;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Decides when this node claims an epoch. It affects only availability: any claim at any time is safe. */
+final class ResealPolicy {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ResealPolicy.class);
+
+    /** Writes go on with one follower, so the other gets this many more failure timeouts to come back. */
+    private static final int FOLLOWER_TIMEOUT_FACTOR = 2;
+
+    private static final int CLAIM_TIMEOUT_FACTOR = 3;
+    private static final int MAX_CLAIM_BACKOFF_SHIFT = 3;
+
+    enum Reason {
+        RESTARTED,
+        LEADER_DOWN,
+        FOLLOWER_DOWN,
+        TOO_FEW_REPLICAS,
+        DISK_FULL,
+        REBALANCE,
+        STALLED_CLAIM
+    }
+
+    private final ReplicationContext context;
+    private final PeerMonitor peers;
+    private final long failureTicks;
+    private final Map<Replica, Long> downTicksByFollower = new HashMap<>();
+    private long epochTicks;
+    private long claimTicks;
+    private int claimCount;
+    private boolean hasReportedLostDisks;
+
+    /** Creates the policy for one epoch. */
+    ResealPolicy(ReplicationContext context) {
+        this.context = context;
+        peers = context.peers();
+        failureTicks = context.options().getFailureTicks();
+    }
+
+    void onClaim() {
+        claimTicks = 0;
+        claimCount++;
+    }
+
+    /** Advances the timeouts by one tick, and returns why to claim the epoch of {@code record}, if at all. */
+    Optional<Reason> runTick(ShardRecord record) {
+        epochTicks++;
+        claimTicks++;
+        for (Replica follower : record.epoch().getFollowers()) {
+            downTicksByFollower.put(
+                    follower, peers.isLive(follower) ? 0 : downTicksByFollower.getOrDefault(follower, 0L) + 1);
+        }
+        if (!record.epoch().hasNode(context.self().name())) {
+            return Optional.empty();
+        }
+        return Optional.ofNullable(findReason(record)).filter(_ -> canSeal(record));
+    }
+
+    private @Nullable Reason findReason(ShardRecord record) {
+        Epoch epoch = record.epoch();
+        if (record.claimant() != null) {
+            return isClaimStalled(record.claimant()) ? Reason.STALLED_CLAIM : null;
+        }
+        if (!epoch.replicas().contains(context.self())) {
+            return Reason.RESTARTED;
+        }
+        // A new epoch may name an incarnation that has not answered this node's heartbeats yet.
+        if (epochTicks < failureTicks / 2) {
+            return null;
+        }
+        if (epoch.getLeader().equals(context.self())) {
+            return findLeaderReason(record);
+        }
+        return peers.isDownForTwoNodes(epoch.getLeader()) ? Reason.LEADER_DOWN : null;
+    }
+
+    private boolean isClaimStalled(Replica claimant) {
+        long timeoutTicks = (CLAIM_TIMEOUT_FACTOR * failureTicks) << Math.min(claimCount - 1, MAX_CLAIM_BACKOFF_SHIFT);
+        return !claimant.equals(context.self())
+                && (claimTicks >= timeoutTicks
+                        || (claimTicks >= failureTicks / 2 && peers.isDownForTwoNodes(claimant)));
+    }
+
+    private @Nullable Reason findLeaderReason(ShardRecord record) {
+        if (Collections.min(downTicksByFollower.values()) > 0
+                || Collections.max(downTicksByFollower.values()) >= FOLLOWER_TIMEOUT_FACTOR * failureTicks) {
+            return Reason.FOLLOWER_DOWN;
+        }
+        List<Replica> replicas = record.epoch().replicas();
+        if (replicas.size()
+                < Math.min(Placement.REPLICA_COUNT, peers.getLiveReplicas().size())) {
+            return Reason.TOO_FEW_REPLICAS;
+        }
+        boolean isWritable = peers.mayBeWritable(context.self());
+        boolean isSettled =
+                peers.isViewStable() && epochTicks >= context.options().getRebalanceTicks();
+        if (isWritable && !isSettled) {
+            return null;
+        }
+        List<Replica> nextReplicas = predictNextReplicas(record);
+        if (!isWritable && peers.mayBeWritable(nextReplicas.getFirst())) {
+            return Reason.DISK_FULL;
+        }
+        boolean isUnchanged = nextReplicas.getFirst().equals(context.self()) && nextReplicas.containsAll(replicas);
+        boolean isReplicated = replicas.stream().allMatch(replica -> peers.hasSealedEntries(replica, record));
+        return isSettled && isReplicated && !isUnchanged ? Reason.REBALANCE : null;
+    }
+
+    private List<Replica> predictNextReplicas(ShardRecord record) {
+        List<Placement.Candidate> candidates = peers.getLiveReplicas().stream()
+                .map(replica -> new Placement.Candidate(
+                        replica,
+                        peers.mayBeWritable(replica),
+                        peers.isSteady(replica) || replica.equals(context.self()),
+                        record.epoch().replicas().contains(replica) && peers.hasSealedEntries(replica, record) ? 0 : 1,
+                        0))
+                .toList();
+        return Placement.chooseReplicas(peers.getPreferredReplicas(record.shard()), candidates);
+    }
+
+    /** A claim stops writes, so a node that is cut off from the others must not make one. */
+    private boolean canSeal(ShardRecord record) {
+        List<Replica> liveReplicas = peers.getLiveReplicas();
+        List<String> lostDisks = SealQuorum.findLostDisks(record.epoch(), liveReplicas);
+        if (lostDisks.size() >= 2 && !hasReportedLostDisks) {
+            hasReportedLostDisks = true;
+            LOGGER.error(
+                    "shard {} stays unavailable: {} have all lost their disks, so acknowledged entries may be missing",
+                    record.shard(),
+                    lostDisks);
+        }
+        return liveReplicas.size() >= 2 && SealQuorum.isSatisfied(record.epoch(), liveReplicas);
+    }
+}

@@ -1,0 +1,36 @@
+package com.sonmar.logserver.replication;
+
+import com.sonmar.log.protocol.Epoch;
+import com.sonmar.log.protocol.Replica;
+import java.util.List;
+
+/** Decides whether the nodes that answered a fence are sure to include a holder of every acknowledged entry. */
+final class SealQuorum {
+    private SealQuorum() {}
+
+    /**
+     * Any two replicas may have acknowledged an entry. A restarted one may have an old disk and cannot know it, so
+     * either every pair includes an original incarnation, or all have answered and at most one disk is damaged.
+     */
+    static boolean isSatisfied(Epoch epoch, List<Replica> responders) {
+        long originalCount =
+                epoch.replicas().stream().filter(responders::contains).count();
+        long answerCount = responders.stream()
+                .filter(responder -> epoch.hasNode(responder.name()))
+                .count();
+        int replicaCount = epoch.replicas().size();
+        return originalCount >= replicaCount - 1
+                || (answerCount == replicaCount
+                        && findLostDisks(epoch, responders).size() < 2);
+    }
+
+    /** Returns the names of the replicas whose disk is known to have been replaced since the epoch opened. */
+    static List<String> findLostDisks(Epoch epoch, List<Replica> responders) {
+        return epoch.replicas().stream()
+                .filter(replica -> responders.stream()
+                        .anyMatch(responder ->
+                                responder.name().equals(replica.name()) && responder.diskId() != replica.diskId()))
+                .map(Replica::name)
+                .toList();
+    }
+}

@@ -1,0 +1,239 @@
+package com.sonmar.logserver.replication;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.error.SqlState;
+import com.sonmar.log.protocol.ClientProtocol;
+import com.sonmar.log.protocol.EntryCodec;
+import com.sonmar.log.protocol.Replica;
+import com.sonmar.log.protocol.ShardRecord;
+import com.sonmar.logserver.storage.EpochLog;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One shard on one node. The newest known {@link ShardRecord} alone determines the node's role:
+ *
+ * <ul>
+ *   <li>With no claim, the incarnations that the epoch names are its {@link Leader} and followers.
+ *   <li>With a claim, all are fenced: they accept no entry and confirm no cut. The claimant runs the {@link Recovery}.
+ *   <li>Any other incarnation, such as a restarted replica, only answers fences and serves the copies that it has.
+ * </ul>
+ */
+public final class Shard {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Shard.class);
+
+    private final ReplicationContext context;
+    private ShardRecord record;
+    private ResealPolicy policy;
+    private Backfill backfill;
+    private @Nullable Leader leader;
+    private @Nullable Trimmer trimmer;
+    private @Nullable Recovery recovery;
+    private boolean isProposing;
+
+    public Shard(ReplicationContext context, ShardRecord record) {
+        this.context = context;
+        this.record = record;
+        policy = new ResealPolicy(context);
+        backfill = new Backfill(context, record);
+        applyRecord(record);
+    }
+
+    /** Proposes the first record of a shard that has none, once enough nodes are live. */
+    public static void createFirstEpoch(ReplicationContext context, int shard, Runnable onCompletion) {
+        List<Replica> replicas = context.peers().getPreferredReplicas(shard);
+        if (replicas.size() == Placement.REPLICA_COUNT && replicas.getFirst().equals(context.self())) {
+            context.directory().propose(ShardRecord.createFirst(shard, replicas), onCompletion);
+        } else {
+            onCompletion.run();
+        }
+    }
+
+    public ShardRecord getRecord() {
+        return record;
+    }
+
+    public void applyRecord(ShardRecord newRecord) {
+        boolean isNewEpoch = newRecord.epoch().number() != record.epoch().number();
+        record = newRecord;
+        if (isNewEpoch) {
+            policy = new ResealPolicy(context);
+        }
+        if (isNewEpoch || record.claimant() != null) {
+            stop();
+        }
+        context.store().applyRecord(record, context.self().name());
+        if (record.claimant() != null) {
+            policy.onClaim();
+            if (record.claimant().equals(context.self())) {
+                recovery = new Recovery(context, record);
+                recovery.poll();
+            }
+        } else if (leader != null) {
+            leader.setRecord(record);
+        } else if (record.epoch().getLeader().equals(context.self())) {
+            LOGGER.info("leading shard {} in {}", record.shard(), record.epoch());
+            leader = new Leader(context, record);
+            trimmer = new Trimmer(context, leader);
+        }
+        backfill.stop();
+        backfill = new Backfill(context, record);
+        backfill.fetchNextGap();
+    }
+
+    /** Ends this node's leadership and recovery. */
+    public void stop() {
+        if (leader != null) {
+            leader.stop();
+        }
+        if (recovery != null) {
+            recovery.stop();
+        }
+        leader = null;
+        trimmer = null;
+        recovery = null;
+    }
+
+    public void runTick() {
+        backfill.fetchNextGap();
+        if (leader != null) {
+            // The leader's own durable end also advances when a corrupt entry is replaced.
+            leader.advanceCommit();
+        }
+        Optional<ResealPolicy.Reason> reason = policy.runTick(record);
+        if (isProposing) {
+            return;
+        }
+        if (reason.isPresent()) {
+            LOGGER.info("claiming epoch {} of shard {}: {}", record.epoch().number(), record.shard(), reason.get());
+            context.meters()
+                    .counter("sonmar.log.claims", "reason", reason.get().name().toLowerCase(Locale.ROOT))
+                    .increment();
+            propose(record.withClaimant(context.self()));
+        } else if (leader != null && !record.formerReplicas().isEmpty() && isFullyReplicated()) {
+            propose(record.withoutFormerReplicas());
+        }
+    }
+
+    private void propose(ShardRecord nextRecord) {
+        isProposing = true;
+        context.directory().propose(nextRecord, () -> isProposing = false);
+    }
+
+    /** Returns whether no seal is in progress and three live replicas have every sealed entry. */
+    public boolean isFullyReplicated() {
+        List<Replica> replicas = record.epoch().replicas();
+        return record.claimant() == null
+                && replicas.size() == Placement.REPLICA_COUNT
+                && replicas.stream().allMatch(replica -> context.peers().hasSealedEntries(replica, record));
+    }
+
+    public PeerProtocol.ShardStatus getStatus() {
+        boolean isComplete = context.store().countMissingEntries(record) == 0;
+        return new PeerProtocol.ShardStatus(
+                record.version(), isComplete ? record.epoch().number() : 0);
+    }
+
+    public boolean isLeader() {
+        return leader != null;
+    }
+
+    /** Adds this node's confirmation of the open epoch to {@code reply}, if it can give one. */
+    public void confirmCut(ClientProtocol.CutReply reply) {
+        if (leader != null && leader.isServing()) {
+            reply.leaders().add(leader.confirmCut());
+        } else if (isUnfencedFollower()) {
+            reply.followers()
+                    .add(new ClientProtocol.FollowerConfirmation(
+                            record.shard(), record.epoch().number()));
+        }
+    }
+
+    public CompletableFuture<ClientProtocol.AppendReply> append(ClientProtocol.Append request) {
+        checkEpoch(request.epoch());
+        return getLeader().append(request);
+    }
+
+    public CompletableFuture<ClientProtocol.TrimReply> trim(long position) {
+        getLeader();
+        return requireNonNull(trimmer).trim(position);
+    }
+
+    Leader getLeader() {
+        if (leader == null || !leader.isServing()) {
+            throw createRoleError(leader == null ? "is not the leader" : "is still copying sealed entries");
+        }
+        return leader;
+    }
+
+    /** Stores a leader's entries, and replies once they are fsynced. */
+    public CompletableFuture<PeerProtocol.ReplicateReply> replicate(PeerProtocol.Replicate request) {
+        checkEpoch(request.epoch());
+        if (!isUnfencedFollower()) {
+            throw createRoleError("is not an unfenced follower");
+        }
+        if (context.wal().isQueueFull()) {
+            throw createRoleError("has a full WAL queue");
+        }
+        request.entries().forEach(EntryCodec::verifyChecksum);
+        EpochLog log = getOpenLog();
+        if (request.firstPosition() <= log.getHighestEnd()) {
+            log.storeEntries(request.firstPosition(), request.entries());
+        }
+        CompletableFuture<PeerProtocol.ReplicateReply> reply = new CompletableFuture<>();
+        context.wal().runAfterSync(() -> {
+            if (log == getOpenLog()) {
+                reply.complete(new PeerProtocol.ReplicateReply(log.getHighestEnd(), log.getDurableEnd()));
+            } else {
+                reply.completeExceptionally(createRoleError("has left epoch " + request.epoch()));
+            }
+        });
+        return reply;
+    }
+
+    /** Answers a fence whose record the directory has adopted, which has fenced this node. */
+    public PeerProtocol.FenceReply answerFence(PeerProtocol.Fence request) {
+        checkEpoch(request.record().epoch().number());
+        checkState(record.claimant() != null, "fence of shard %s has no claim", record.shard());
+        backfill.copyOpenEpoch(request.targetEnd());
+        EpochLog log = getOpenLog();
+        // After a crash, entries beyond a gap may be a torn tail that no node can complete.
+        boolean isOriginal = record.epoch().replicas().contains(context.self());
+        return new PeerProtocol.FenceReply(
+                context.self(),
+                isOriginal ? log.getHighestEnd() : log.getDurableEnd(),
+                log.getDurableEnd(),
+                context.store().countMissingEntries(record));
+    }
+
+    private boolean isUnfencedFollower() {
+        return record.claimant() == null && record.epoch().getFollowers().contains(context.self());
+    }
+
+    private EpochLog getOpenLog() {
+        return context.store().getLog(record.shard(), record.epoch().number());
+    }
+
+    private void checkEpoch(long epoch) {
+        if (epoch > record.epoch().number()) {
+            context.directory().refresh(record.shard());
+        }
+        if (epoch != record.epoch().number()) {
+            throw createRoleError("got a request for epoch " + epoch);
+        }
+    }
+
+    private SonmarException createRoleError(String problem) {
+        return SqlState.CANNOT_CONNECT_NOW.toException(
+                "node %s, in epoch %d of shard %d, %s",
+                context.self().name(), record.epoch().number(), record.shard(), problem);
+    }
+}

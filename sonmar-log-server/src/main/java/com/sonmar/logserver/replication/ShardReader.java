@@ -1,0 +1,98 @@
+package com.sonmar.logserver.replication;
+
+import com.sonmar.common.error.SqlState;
+import com.sonmar.log.ReadRequest;
+import com.sonmar.log.protocol.ClientProtocol;
+import com.sonmar.log.protocol.EntryCodec;
+import com.sonmar.log.protocol.EntryHeader;
+import com.sonmar.log.protocol.SealedEpoch;
+import com.sonmar.log.protocol.ShardRecord;
+import com.sonmar.logserver.storage.EntryStore;
+import com.sonmar.logserver.storage.EpochLog;
+import com.sonmar.logserver.wal.EntryKey;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** Serves reads of committed entries: of sealed epochs on any node that has them, of the open one on its leader. */
+public final class ShardReader {
+    private static final int MAX_READ_BYTES = 4 << 20;
+    private static final int MAX_FETCH_BYTES = 1 << 20;
+    /** Bounds the memory of reads that wait for the disk. */
+    private static final int MAX_PENDING_READ_COUNT = 64;
+
+    private final EntryStore store;
+    private int pendingReadCount;
+
+    public ShardReader(EntryStore store) {
+        this.store = store;
+    }
+
+    public CompletableFuture<ClientProtocol.ReadReply> read(Shard shard, ReadRequest request) {
+        ShardRecord record = shard.getRecord();
+        long fromPosition = request.fromPosition();
+        if (fromPosition < record.trimPosition()) {
+            throw SqlState.SNAPSHOT_TOO_OLD.toException(
+                    "position %d of log shard %d is trimmed; the log starts at %d",
+                    fromPosition, record.shard(), record.trimPosition());
+        }
+        Optional<SealedEpoch> past = record.findSealedEpoch(fromPosition);
+        if (past.isPresent()) {
+            return readRange(request, past.get().number(), past.get().endPosition());
+        }
+        CommitTracker commits = shard.getLeader().getCommits();
+        return commits.awaitCommit(fromPosition + 1, request.maxWait())
+                .thenCompose(_ -> fromPosition < commits.getCommittedEnd()
+                        ? readRange(request, record.epoch().number(), commits.getCommittedEnd())
+                        : CompletableFuture.completedFuture(new ClientProtocol.ReadReply(List.of(), fromPosition)));
+    }
+
+    /** Returns whatever this node has, committed or not, for a node that knows the end up to which it counts. */
+    public CompletableFuture<PeerProtocol.FetchReply> fetch(PeerProtocol.Fetch request) {
+        EntryKey firstKey = new EntryKey(request.shard(), request.epoch(), request.fromPosition());
+        return readEntries(firstKey, request.endPosition(), MAX_FETCH_BYTES).thenApply(PeerProtocol.FetchReply::new);
+    }
+
+    private CompletableFuture<ClientProtocol.ReadReply> readRange(ReadRequest request, long epoch, long endPosition) {
+        EntryKey firstKey = new EntryKey(request.shard(), epoch, request.fromPosition());
+        return readEntries(firstKey, endPosition, Math.clamp(request.maxBytes(), 1, MAX_READ_BYTES))
+                .thenApply(entries -> {
+                    if (entries.isEmpty()) {
+                        throw SqlState.CANNOT_CONNECT_NOW.toException("this node has no copy of %s", firstKey);
+                    }
+                    return selectEntries(request, entries);
+                });
+    }
+
+    private static ClientProtocol.ReadReply selectEntries(ReadRequest request, List<byte[]> entries) {
+        List<ClientProtocol.PositionedEntry> selectedEntries = new ArrayList<>();
+        Long tableId = request.tableId();
+        long position = request.fromPosition();
+        for (byte[] entry : entries) {
+            EntryHeader header = EntryCodec.decodeHeader(entry);
+            if (header.kind() == EntryHeader.Kind.DATA && (tableId == null || tableId == header.tableId())) {
+                selectedEntries.add(new ClientProtocol.PositionedEntry(position, entry));
+            }
+            position++;
+        }
+        return new ClientProtocol.ReadReply(selectedEntries, position);
+    }
+
+    private CompletableFuture<List<byte[]>> readEntries(EntryKey firstKey, long endPosition, int maxBytes) {
+        EpochLog log = store.findLog(firstKey.shard(), firstKey.epoch());
+        if (log == null) {
+            return CompletableFuture.completedFuture(List.of());
+        }
+        if (pendingReadCount >= MAX_PENDING_READ_COUNT && !log.isInMemory(firstKey.position())) {
+            throw SqlState.CANNOT_CONNECT_NOW.toException("%d log reads are waiting for the disk", pendingReadCount);
+        }
+        pendingReadCount++;
+        CompletableFuture<List<byte[]>> result = new CompletableFuture<>();
+        log.readEntries(firstKey.position(), endPosition, maxBytes, entries -> {
+            pendingReadCount--;
+            result.complete(entries);
+        });
+        return result;
+    }
+}

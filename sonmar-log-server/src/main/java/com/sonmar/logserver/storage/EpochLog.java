@@ -1,0 +1,184 @@
+package com.sonmar.logserver.storage;
+
+import com.sonmar.log.runtime.EventLoop;
+import com.sonmar.logserver.wal.EntryKey;
+import com.sonmar.logserver.wal.EntryLocation;
+import com.sonmar.logserver.wal.WriteAheadLog;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** This node's copy of one epoch of one shard. It may have gaps, and entries past the epoch's sealed end. */
+public final class EpochLog {
+    private static final Logger LOGGER = LoggerFactory.getLogger(EpochLog.class);
+
+    private final int shard;
+    private final long epoch;
+    private final EventLoop loop;
+    private final WriteAheadLog wal;
+    private final EntryCache cache;
+    private final PositionIndex index = new PositionIndex();
+    private final Map<Long, byte[]> unsyncedEntries = new HashMap<>();
+    private final WriteHistory history = new WriteHistory();
+    private long highestEnd;
+
+    EpochLog(int shard, long epoch, EventLoop loop, WriteAheadLog wal, EntryCache cache) {
+        this.shard = shard;
+        this.epoch = epoch;
+        this.loop = loop;
+        this.wal = wal;
+        this.cache = cache;
+    }
+
+    public long getEpoch() {
+        return epoch;
+    }
+
+    public WriteHistory getHistory() {
+        return history;
+    }
+
+    public long getFirstPosition() {
+        return index.getFirstPosition();
+    }
+
+    /** Returns the end of the fsynced entries with no gap. It falls when an entry turns out to be corrupt. */
+    public long getDurableEnd() {
+        return index.getContiguousEnd();
+    }
+
+    /** Returns the end of all that was ever stored, whether or not it is fsynced and intact. */
+    public long getHighestEnd() {
+        return highestEnd;
+    }
+
+    /** Returns the first position that is neither fsynced nor about to be. */
+    public long getFirstMissingPosition() {
+        long position = getDurableEnd();
+        while (hasEntry(position)) {
+            position++;
+        }
+        return position;
+    }
+
+    public boolean hasEntry(long position) {
+        return unsyncedEntries.containsKey(position) || index.findLocation(position) != null;
+    }
+
+    public boolean isInMemory(long position) {
+        return findInMemory(position) != null;
+    }
+
+    private byte @Nullable [] findInMemory(long position) {
+        byte[] entry = unsyncedEntries.get(position);
+        return entry != null ? entry : cache.findEntry(toKey(position));
+    }
+
+    /** Stores a leader's new entry at the highest end. */
+    public void appendEntry(byte[] entry) {
+        cache.putEntry(toKey(highestEnd), entry);
+        storeEntry(highestEnd, entry);
+    }
+
+    /** Stores copies from another node, except those that are present or trimmed. */
+    public void storeEntries(long firstPosition, List<byte[]> entries) {
+        long position = firstPosition;
+        for (byte[] entry : entries) {
+            if (position >= getFirstPosition() && !hasEntry(position)) {
+                storeEntry(position, entry);
+            }
+            position++;
+        }
+    }
+
+    private void storeEntry(long position, byte[] entry) {
+        addToHistory(position, entry);
+        unsyncedEntries.put(position, entry);
+        wal.append(toKey(position), entry, location -> {
+            unsyncedEntries.remove(position);
+            index.putLocation(position, location);
+        });
+    }
+
+    void restoreEntry(long position, byte[] entry, EntryLocation location) {
+        addToHistory(position, entry);
+        index.putLocation(position, location);
+    }
+
+    private void addToHistory(long position, byte[] entry) {
+        history.addEntry(position, entry, loop.getNanos());
+        highestEnd = Math.max(highestEnd, position + 1);
+    }
+
+    void discardBefore(long position) {
+        index.discardBefore(position);
+        history.discardBarriersBefore(position);
+        highestEnd = Math.max(highestEnd, position);
+    }
+
+    /**
+     * Passes consecutive entries from {@code fromPosition} on to {@code callback}, on the loop and at once if they are
+     * in memory. They stop at {@code endPosition}, after {@code maxBytes}, or at a missing one, so there may be none.
+     */
+    public void readEntries(long fromPosition, long endPosition, int maxBytes, Consumer<List<byte[]>> callback) {
+        Map<EntryKey, byte[]> entries = new HashMap<>();
+        Map<EntryKey, EntryLocation> locations = new LinkedHashMap<>();
+        long byteCount = 0;
+        for (long position = fromPosition; position < endPosition && byteCount < maxBytes; position++) {
+            EntryKey key = toKey(position);
+            byte[] entry = findInMemory(position);
+            EntryLocation location = entry == null ? index.findLocation(position) : null;
+            if (entry != null) {
+                entries.put(key, entry);
+                byteCount += entry.length;
+            } else if (location != null) {
+                locations.put(key, location);
+                byteCount += location.entryBytes();
+            } else {
+                break;
+            }
+        }
+        if (locations.isEmpty()) {
+            callback.accept(listEntries(fromPosition, entries));
+            return;
+        }
+        loop.handleResult(
+                wal.readEntries(locations),
+                diskEntries -> {
+                    entries.putAll(diskEntries);
+                    locations.keySet().removeAll(diskEntries.keySet());
+                    locations.forEach(this::forgetCorruptEntry);
+                    callback.accept(listEntries(fromPosition, entries));
+                },
+                failure -> {
+                    throw failure;
+                });
+    }
+
+    /** The gap makes the node copy the entry again. A segment that was reclaimed during the read is not corrupt. */
+    private void forgetCorruptEntry(EntryKey key, EntryLocation location) {
+        if (location.equals(index.findLocation(key.position()))) {
+            LOGGER.warn("{} at {} is corrupt and will be copied from another replica", key, location);
+            index.removeLocation(key.position());
+        }
+    }
+
+    private List<byte[]> listEntries(long fromPosition, Map<EntryKey, byte[]> entriesByKey) {
+        List<byte[]> entries = new ArrayList<>(entriesByKey.size());
+        byte[] entry;
+        while ((entry = entriesByKey.get(toKey(fromPosition + entries.size()))) != null) {
+            entries.add(entry);
+        }
+        return entries;
+    }
+
+    private EntryKey toKey(long position) {
+        return new EntryKey(shard, epoch, position);
+    }
+}

@@ -1,0 +1,11 @@
+package com.sonmar.logserver.storage;
+
+import com.sonmar.log.protocol.WriteId;
+
+/**
+ * What a leader answers to a duplicate.
+ *
+ * @param storedNanos when the write was stored, on this process's monotonic clock; a restart only extends retention
+ * @param registration the payload of a registration entry, otherwise empty
+ */
+public record WriteRecord(WriteId id, long position, long rowCount, long storedNanos, byte[] registration) {}

@@ -1,0 +1,56 @@
+package com.sonmar.logserver.wal;
+
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** One use of a WAL file. It is confined to the event loop, except for its constants. */
+final class Segment {
+    private static final Pattern FILE_NAME = Pattern.compile("segment-(\\d{10})\\.wal");
+
+    private record EpochKey(int shard, long epoch) {}
+
+    final int id;
+    final long salt;
+    final String fileName;
+    final boolean isNewFile;
+
+    private final Map<EpochKey, EntryKey> lastKeys = new HashMap<>();
+    private long fileBytes;
+
+    Segment(int id, long salt, long fileBytes) {
+        this.id = id;
+        this.salt = salt;
+        this.fileBytes = fileBytes;
+        fileName = getFileName(id);
+        isNewFile = fileBytes == 0;
+    }
+
+    static String getFileName(int id) {
+        return String.format(Locale.ROOT, "segment-%010d.wal", id);
+    }
+
+    static OptionalInt parseId(String fileName) {
+        Matcher matcher = FILE_NAME.matcher(fileName);
+        return matcher.matches() ? OptionalInt.of(Integer.parseInt(matcher.group(1))) : OptionalInt.empty();
+    }
+
+    void addEntry(EntryKey key, EntryLocation location) {
+        lastKeys.merge(
+                new EpochKey(key.shard(), key.epoch()), key, (old, _) -> old.position() > key.position() ? old : key);
+        fileBytes = Math.max(fileBytes, location.offset() + SegmentFormat.FRAME_HEADER_BYTES + location.entryBytes());
+    }
+
+    /** Entries are discarded from the start of an epoch, so only each epoch's last one here is tested. */
+    boolean hasRetainedEntry(Predicate<EntryKey> isRetained) {
+        return lastKeys.values().stream().anyMatch(isRetained);
+    }
+
+    long getFileBytes() {
+        return fileBytes;
+    }
+}

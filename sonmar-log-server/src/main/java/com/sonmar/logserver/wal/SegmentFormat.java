@@ -1,0 +1,98 @@
+package com.sonmar.logserver.wal;
+
+import com.sonmar.common.error.SqlState;
+import com.sonmar.log.protocol.EntryCodec;
+import java.nio.ByteBuffer;
+import java.util.OptionalLong;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The bytes of a segment file: a header, then frames. Each use of a file has a random salt, which is part of every
+ * frame's checksum, so that frames left from an earlier use are invalid.
+ */
+final class SegmentFormat {
+    static final int HEADER_BYTES = 20;
+    static final int FRAME_HEADER_BYTES = 28;
+
+    private static final int MAGIC = 0x534E574C;
+    private static final int FORMAT_VERSION = 1;
+    private static final int FRAME_FIELD_BYTES = FRAME_HEADER_BYTES - Integer.BYTES;
+
+    record FrameHeader(EntryKey key, int entryBytes) {}
+
+    private SegmentFormat() {}
+
+    static byte[] encodeHeader(long salt) {
+        ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
+        return appendChecksum(header.putInt(MAGIC).putInt(FORMAT_VERSION).putLong(salt))
+                .array();
+    }
+
+    /** Returns the salt, or nothing for a file that is unused or whose header is corrupt. */
+    static OptionalLong decodeSalt(String fileName, ByteBuffer content) {
+        if (!hasTrailingChecksum(content, HEADER_BYTES - Integer.BYTES) || content.getInt(0) != MAGIC) {
+            return OptionalLong.empty();
+        }
+        checkVersion(fileName, content.getInt(Integer.BYTES), FORMAT_VERSION);
+        return OptionalLong.of(content.getLong(2 * Integer.BYTES));
+    }
+
+    static byte[] encodeFrameHeader(long salt, EntryKey key, byte[] entry) {
+        ByteBuffer header = ByteBuffer.allocate(FRAME_HEADER_BYTES);
+        header.putInt(entry.length).putInt(key.shard()).putLong(key.epoch()).putLong(key.position());
+        return header.putInt(computeFrameChecksum(salt, header, 0, EntryCodec.getStoredChecksum(entry)))
+                .array();
+    }
+
+    /** Returns null unless a complete frame of this salt starts at {@code offset}. Its entry may still be corrupt. */
+    static @Nullable FrameHeader decodeFrameHeader(long salt, ByteBuffer content, int offset) {
+        int availableBytes = content.limit() - offset - FRAME_HEADER_BYTES;
+        if (availableBytes < EntryCodec.HEADER_BYTES) {
+            return null;
+        }
+        ByteBuffer header = content.slice(offset, FRAME_HEADER_BYTES + Integer.BYTES);
+        int entryBytes = header.getInt();
+        EntryKey key = new EntryKey(header.getInt(), header.getLong(), header.getLong());
+        int checksum = header.getInt();
+        boolean isValid = entryBytes >= EntryCodec.HEADER_BYTES
+                && entryBytes <= availableBytes
+                && checksum == computeFrameChecksum(salt, content, offset, header.getInt());
+        return isValid ? new FrameHeader(key, entryBytes) : null;
+    }
+
+    /** Returns the entry of the frame at {@code offset}, or null if it is corrupt. */
+    static byte @Nullable [] copyEntry(ByteBuffer content, int offset, FrameHeader header) {
+        byte[] entry = new byte[header.entryBytes()];
+        content.get(offset + FRAME_HEADER_BYTES, entry);
+        return EntryCodec.hasValidChecksum(entry) ? entry : null;
+    }
+
+    static ByteBuffer appendChecksum(ByteBuffer buffer) {
+        return buffer.putInt(computeChecksum(buffer, buffer.position()));
+    }
+
+    static boolean hasTrailingChecksum(ByteBuffer buffer, int contentBytes) {
+        return buffer.limit() >= contentBytes + Integer.BYTES
+                && buffer.getInt(contentBytes) == computeChecksum(buffer, contentBytes);
+    }
+
+    static void checkVersion(String fileName, int version, int expectedVersion) {
+        if (version != expectedVersion) {
+            throw SqlState.DATA_CORRUPTED.toException(
+                    "log file %s has format version %d, expected %d", fileName, version, expectedVersion);
+        }
+    }
+
+    private static int computeFrameChecksum(long salt, ByteBuffer content, int offset, int entryChecksum) {
+        ByteBuffer input = ByteBuffer.allocate(Long.BYTES + FRAME_FIELD_BYTES + Integer.BYTES);
+        input.putLong(salt).put(content.slice(offset, FRAME_FIELD_BYTES)).putInt(entryChecksum);
+        return computeChecksum(input, input.position());
+    }
+
+    private static int computeChecksum(ByteBuffer buffer, int byteCount) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(buffer.slice(0, byteCount));
+        return (int) checksum.getValue();
+    }
+}

@@ -1,0 +1,116 @@
+package com.sonmar.logserver.wal;
+
+import com.sonmar.log.runtime.EventLoop;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Executor;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The unused segment files. An fdatasync of a file that does not grow writes no file system metadata, so files are
+ * zero-filled ahead of time and reused. The writer never waits for one: without a spare it starts a growing file.
+ */
+final class SegmentPool {
+    private static final Logger LOGGER = LoggerFactory.getLogger(SegmentPool.class);
+    private static final int PREALLOCATED_COUNT = 2;
+    private static final int ZERO_FILL_BYTES = 1 << 20;
+    private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(100);
+
+    record SegmentFile(int id, long byteCount) {}
+
+    private final EventLoop loop;
+    private final Executor executor;
+    private final Disk disk;
+    private final WalOptions options;
+    private final Deque<SegmentFile> spareFiles = new ArrayDeque<>();
+    private final Deque<Integer> idsToDelete = new ArrayDeque<>();
+    private long spareBytes;
+    private long usableBytes;
+    private int nextId = 1;
+
+    SegmentPool(EventLoop loop, Executor executor, Disk disk, WalOptions options) throws IOException {
+        this.loop = loop;
+        this.executor = executor;
+        this.disk = disk;
+        this.options = options;
+        usableBytes = disk.getUsableBytes();
+    }
+
+    void reserveId(int id) {
+        nextId = Math.max(nextId, id + 1);
+    }
+
+    /** Returns a spare file, or else one of 0 bytes that the caller creates. */
+    SegmentFile acquireFile() {
+        SegmentFile file = spareFiles.poll();
+        if (file == null) {
+            return new SegmentFile(nextId++, 0);
+        }
+        spareBytes -= file.byteCount();
+        return file;
+    }
+
+    void releaseFile(SegmentFile file) {
+        if (file.byteCount() >= options.segmentBytes() / 2
+                && (spareFiles.size() < PREALLOCATED_COUNT
+                        || spareBytes + file.byteCount() <= options.maxSpareBytes())) {
+            spareFiles.add(file);
+            spareBytes += file.byteCount();
+        } else {
+            idsToDelete.add(file.id());
+        }
+    }
+
+    long getFreeBytes() {
+        return usableBytes + spareBytes;
+    }
+
+    /** Deletes and preallocates files, and measures the free space, from now on. */
+    void runMaintenance() {
+        List<Integer> deletedIds = List.copyOf(idsToDelete);
+        idsToDelete.clear();
+        boolean needsSpare = spareFiles.size() < PREALLOCATED_COUNT
+                && usableBytes >= options.minFreeBytes() + options.segmentBytes();
+        Optional<Integer> spareId = needsSpare ? Optional.of(nextId++) : Optional.empty();
+        loop.handleResult(
+                DiskTask.submit(executor, () -> maintainFiles(deletedIds, spareId)),
+                measuredBytes -> {
+                    usableBytes = measuredBytes;
+                    spareId.ifPresent(id -> releaseFile(new SegmentFile(id, options.segmentBytes())));
+                    loop.schedule(MAINTENANCE_INTERVAL, this::runMaintenance);
+                },
+                failure -> {
+                    LOGGER.warn("cannot maintain the spare WAL segments: {}", failure.getMessage());
+                    usableBytes = 0;
+                    idsToDelete.addAll(deletedIds);
+                    spareId.ifPresent(idsToDelete::add);
+                    loop.schedule(MAINTENANCE_INTERVAL, this::runMaintenance);
+                });
+    }
+
+    private long maintainFiles(List<Integer> deletedIds, Optional<Integer> spareId) throws IOException {
+        for (int id : deletedIds) {
+            disk.deleteFile(Segment.getFileName(id));
+        }
+        if (spareId.isPresent()) {
+            fillWithZeros(Segment.getFileName(spareId.get()));
+        }
+        return disk.getUsableBytes();
+    }
+
+    private void fillWithZeros(String fileName) throws IOException {
+        disk.createFile(fileName);
+        ByteBuffer zeros = ByteBuffer.allocate(Math.min(ZERO_FILL_BYTES, options.segmentBytes()));
+        for (int offset = 0; offset < options.segmentBytes(); offset += zeros.capacity()) {
+            disk.write(fileName, offset, zeros.clear());
+            // One large flush would delay the WAL's own fdatasync.
+            disk.force(fileName);
+        }
+    }
+}

@@ -1,0 +1,255 @@
+package com.sonmar.logserver.wal;
+
+import static java.util.Objects.requireNonNull;
+
+import com.sonmar.common.error.SonmarException;
+import com.sonmar.log.runtime.EventLoop;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A node's one log file sequence for all its shards. Whatever is appended during one fdatasync goes into the next.
+ * Frames name their entry, so the order of segments has no meaning. It is confined to the event loop.
+ */
+public final class WriteAheadLog {
+    private static final Logger LOGGER = LoggerFactory.getLogger(WriteAheadLog.class);
+    private static final long MAX_QUEUED_BYTES = 64 << 20;
+    private static final Duration WRITE_RETRY_DELAY = Duration.ofMillis(250);
+
+    /** Receives the intact entries that were on the disk at start. */
+    public interface ReplayVisitor {
+        void visitEntry(EntryKey key, byte[] entry, EntryLocation location);
+    }
+
+    record Frame(EntryKey key, byte[] entry, List<Consumer<EntryLocation>> syncCallbacks) {
+        int getByteCount() {
+            return SegmentFormat.FRAME_HEADER_BYTES + entry.length;
+        }
+    }
+
+    private final EventLoop loop;
+    private final Disk disk;
+    private final Executor writeExecutor;
+    private final Executor readExecutor;
+    private final RandomGenerator random;
+    private final WalOptions options;
+    private final SegmentPool pool;
+    private final SegmentWriter writer;
+    private final Map<Integer, Segment> segments = new TreeMap<>();
+    /** The frames that are not durable yet, including the batch being written. */
+    private final Deque<Frame> queue = new ArrayDeque<>();
+
+    private @Nullable Segment activeSegment;
+    private int activeOffset;
+    private long queuedBytes;
+    private boolean isWriting;
+    private boolean hasWriteFailure;
+
+    /** {@code writeExecutor} needs two threads, one for batches and one for preallocation. */
+    public WriteAheadLog(
+            EventLoop loop,
+            Disk disk,
+            Executor writeExecutor,
+            Executor readExecutor,
+            RandomGenerator random,
+            WalOptions options)
+            throws IOException {
+        this.loop = loop;
+        this.disk = disk;
+        this.writeExecutor = writeExecutor;
+        this.readExecutor = readExecutor;
+        this.random = random;
+        this.options = options;
+        pool = new SegmentPool(loop, writeExecutor, disk, options);
+        writer = new SegmentWriter(disk, options.segmentBytes());
+    }
+
+    /** Reads every segment, blocking, before any other call. Appends never continue a replayed segment. */
+    public void replay(ReplayVisitor visitor) throws IOException {
+        for (String fileName : disk.listFiles()) {
+            OptionalInt id = Segment.parseId(fileName);
+            if (id.isPresent()) {
+                pool.reserveId(id.getAsInt());
+                // After a process crash the page cache still shows writes that were never forced.
+                disk.force(fileName);
+                replaySegment(id.getAsInt(), ByteBuffer.wrap(disk.readFile(fileName)), visitor);
+            }
+        }
+        loop.execute(pool::runMaintenance);
+    }
+
+    private void replaySegment(int id, ByteBuffer content, ReplayVisitor visitor) {
+        OptionalLong salt = SegmentFormat.decodeSalt(Segment.getFileName(id), content);
+        if (salt.isEmpty()) {
+            pool.releaseFile(new SegmentPool.SegmentFile(id, content.limit()));
+            return;
+        }
+        Segment segment = new Segment(id, salt.getAsLong(), content.limit());
+        segments.put(id, segment);
+        int offset = SegmentFormat.HEADER_BYTES;
+        SegmentFormat.FrameHeader header;
+        while ((header = SegmentFormat.decodeFrameHeader(segment.salt, content, offset)) != null) {
+            byte[] entry = SegmentFormat.copyEntry(content, offset, header);
+            if (entry == null) {
+                LOGGER.warn("skipping torn or corrupt {} at offset {} of {}", header.key(), offset, segment.fileName);
+            } else {
+                EntryLocation location = new EntryLocation(id, offset, entry.length);
+                segment.addEntry(header.key(), location);
+                visitor.visitEntry(header.key(), entry, location);
+            }
+            offset += SegmentFormat.FRAME_HEADER_BYTES + header.entryBytes();
+        }
+    }
+
+    /** Queues an entry. Callers test {@link #isQueueFull} first. Callbacks run in the order of the appends. */
+    public void append(EntryKey key, byte[] entry, Consumer<EntryLocation> onDurable) {
+        Frame frame = new Frame(key, entry, new ArrayList<>(List.of(onDurable)));
+        queue.add(frame);
+        queuedBytes += frame.getByteCount();
+        if (!isWriting) {
+            isWriting = true;
+            loop.execute(this::writeNextBatch);
+        }
+    }
+
+    /** Runs {@code callback} once all that has been appended so far is durable. */
+    public void runAfterSync(Runnable callback) {
+        if (queue.isEmpty()) {
+            callback.run();
+        } else {
+            queue.getLast().syncCallbacks().add(_ -> callback.run());
+        }
+    }
+
+    public boolean isQueueFull() {
+        return queuedBytes >= MAX_QUEUED_BYTES;
+    }
+
+    public boolean isQueueHalfFull() {
+        return queuedBytes >= MAX_QUEUED_BYTES / 2;
+    }
+
+    /** Returns false while the disk is full, except for its reserve, or failing. */
+    public boolean isWritable() {
+        return !hasWriteFailure && pool.getFreeBytes() - queuedBytes >= options.minFreeBytes();
+    }
+
+    private void writeNextBatch() {
+        if (queue.isEmpty()) {
+            isWriting = false;
+            return;
+        }
+        if (activeSegment == null || activeOffset + queue.getFirst().getByteCount() > options.segmentBytes()) {
+            SegmentPool.SegmentFile file = pool.acquireFile();
+            activeSegment = new Segment(file.id(), random.nextLong(), file.byteCount());
+            activeOffset = SegmentFormat.HEADER_BYTES;
+            segments.put(file.id(), activeSegment);
+        }
+        Segment segment = activeSegment;
+        int offset = activeOffset;
+        List<Frame> batch = new ArrayList<>();
+        for (Frame frame : queue) {
+            if (!batch.isEmpty() && activeOffset + frame.getByteCount() > options.segmentBytes()) {
+                break;
+            }
+            batch.add(frame);
+            activeOffset += frame.getByteCount();
+        }
+        loop.handleResult(
+                DiskTask.submit(writeExecutor, () -> writer.writeBatch(segment, offset, batch)),
+                locations -> onBatchDurable(segment, locations),
+                failure -> onBatchFailure(segment, offset, failure));
+    }
+
+    private void onBatchDurable(Segment segment, List<EntryLocation> locations) {
+        hasWriteFailure = false;
+        for (EntryLocation location : locations) {
+            Frame frame = queue.removeFirst();
+            queuedBytes -= frame.getByteCount();
+            segment.addEntry(frame.key(), location);
+            frame.syncCallbacks().forEach(callback -> callback.accept(location));
+        }
+        writeNextBatch();
+    }
+
+    /** After a failed fdatasync the file's pages are undefined, so the batch is written again to another file. */
+    private void onBatchFailure(Segment segment, int offset, SonmarException failure) {
+        if (!hasWriteFailure) {
+            LOGGER.error("cannot write {}; retrying: {}", segment.fileName, failure.getMessage());
+        }
+        hasWriteFailure = true;
+        activeSegment = null;
+        if (offset == SegmentFormat.HEADER_BYTES) {
+            segments.remove(segment.id);
+            pool.releaseFile(new SegmentPool.SegmentFile(segment.id, 0));
+        }
+        loop.schedule(WRITE_RETRY_DELAY, this::writeNextBatch);
+    }
+
+    /** Reads entries from the disk. A corrupt or unreadable one is absent from the result. */
+    public CompletableFuture<Map<EntryKey, byte[]>> readEntries(Map<EntryKey, EntryLocation> locations) {
+        Map<Integer, Segment> readSegments = new HashMap<>();
+        for (EntryLocation location : locations.values()) {
+            readSegments.put(location.segmentId(), requireNonNull(segments.get(location.segmentId())));
+        }
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    Map<EntryKey, byte[]> entries = new HashMap<>();
+                    locations.forEach((key, location) -> {
+                        byte[] entry = readEntry(requireNonNull(readSegments.get(location.segmentId())), key, location);
+                        if (entry != null) {
+                            entries.put(key, entry);
+                        }
+                    });
+                    return entries;
+                },
+                readExecutor);
+    }
+
+    private byte @Nullable [] readEntry(Segment segment, EntryKey key, EntryLocation location) {
+        ByteBuffer frame = ByteBuffer.allocate(SegmentFormat.FRAME_HEADER_BYTES + location.entryBytes());
+        try {
+            disk.read(segment.fileName, location.offset(), frame);
+        } catch (IOException e) {
+            LOGGER.warn("cannot read {} from {}: {}", key, segment.fileName, e.toString());
+            return null;
+        }
+        SegmentFormat.FrameHeader header = SegmentFormat.decodeFrameHeader(segment.salt, frame, 0);
+        return header != null && header.key().equals(key) ? SegmentFormat.copyEntry(frame, 0, header) : null;
+    }
+
+    /** Frees the segments that have no retained entry. */
+    public void reclaimSegments(Predicate<EntryKey> isRetained) {
+        Iterator<Segment> iterator = segments.values().iterator();
+        while (iterator.hasNext()) {
+            Segment segment = iterator.next();
+            if (segment != activeSegment && !segment.hasRetainedEntry(isRetained)) {
+                iterator.remove();
+                pool.releaseFile(new SegmentPool.SegmentFile(segment.id, segment.getFileBytes()));
+            }
+        }
+    }
+
+    public long getUsedBytes() {
+        return segments.values().stream().mapToLong(Segment::getFileBytes).sum();
+    }
+}
