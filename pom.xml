@@ -40,6 +40,7 @@
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <test.heap>2g</test.heap>
+    <trino.version>483</trino.version>
   </properties>
 
   <dependencyManagement>
@@ -119,7 +120,24 @@
       <dependency>
         <groupId>io.trino</groupId>
         <artifactId>trino-parquet</artifactId>
-        <version>483</version>
+        <version>${trino.version}</version>
+      </dependency>
+      <!-- The Parquet decoders use only its timestamp helpers. Its dependencies are a server's, with an SLF4J provider. -->
+      <dependency>
+        <groupId>io.trino</groupId>
+        <artifactId>trino-plugin-toolkit</artifactId>
+        <version>${trino.version}</version>
+        <exclusions>
+          <exclusion>
+            <groupId>*</groupId>
+            <artifactId>*</artifactId>
+          </exclusion>
+        </exclusions>
+      </dependency>
+      <dependency>
+        <groupId>io.trino</groupId>
+        <artifactId>trino-spi</artifactId>
+        <version>${trino.version}</version>
       </dependency>
       <dependency>
         <groupId>io.zonky.test</groupId>

@@ -67,9 +67,13 @@ public final class ArchiveReader {
     }
 
     public ArchiveReader(ObjectStore store, Settings settings) {
+        this(store, settings.get(ArchiveSettings.CHUNK_CACHE_FRACTION));
+    }
+
+    /** Creates a reader whose column chunks take at most {@code chunkCacheFraction} of the heap. */
+    public ArchiveReader(ObjectStore store, double chunkCacheFraction) {
         this.store = store;
-        chunks = Caches.create(
-                settings.get(ArchiveSettings.CHUNK_CACHE_FRACTION), bytes -> (long) CACHE_ENTRY_BYTES + bytes.length);
+        chunks = Caches.create(chunkCacheFraction, bytes -> (long) CACHE_ENTRY_BYTES + bytes.length);
     }
 
     /** Returns, in file order, the row groups that may have a row within {@code bounds}. */
