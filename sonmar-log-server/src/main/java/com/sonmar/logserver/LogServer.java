@@ -40,7 +40,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A log node's protocol: routes requests to its shards and drives their periodic work, all on one event loop. */
-final class LogServer {
+public final class LogServer {
     private static final Logger LOGGER = LoggerFactory.getLogger(LogServer.class);
     private static final Duration EXPIRY_INTERVAL = Duration.ofMinutes(1);
 
@@ -59,7 +59,8 @@ final class LogServer {
     private boolean isStopped;
 
     /** Replays the write-ahead log, blocking. */
-    LogServer(ServerEnvironment environment, Member member, ClusterInfo cluster, Settings settings) throws IOException {
+    public LogServer(ServerEnvironment environment, Member member, ClusterInfo cluster, Settings settings)
+            throws IOException {
         this.environment = environment;
         shardCount = cluster.shardCount();
         idempotencyRetention = settings.get(LogServerSettings.IDEMPOTENCY_RETENTION);
@@ -88,7 +89,7 @@ final class LogServer {
         reader = new ShardReader(store);
     }
 
-    void start() {
+    public void start() {
         context.loop().execute(() -> {
             context.directory().start(this::applyRecord);
             runTick();
@@ -114,7 +115,7 @@ final class LogServer {
      * Returns whether, at some time since this start, every shard was open on three live replicas that had all its
      * sealed entries. By then no epoch depends on this node's earlier incarnations. It is thread-safe.
      */
-    boolean isReady() {
+    public boolean isReady() {
         return isReady;
     }
 

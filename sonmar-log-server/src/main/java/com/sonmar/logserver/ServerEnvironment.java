@@ -19,7 +19,7 @@ import java.util.random.RandomGenerator;
  * @param readExecutor runs blocking disk reads
  * @param memberAddresses returns the registered log nodes, without blocking
  */
-record ServerEnvironment(
+public record ServerEnvironment(
         EventLoop loop,
         RandomGenerator random,
         RpcClient rpcClient,

@@ -1,0 +1,166 @@
+package com.sonmar.logserver.simulation;
+
+import com.sonmar.logserver.simulation.SimulatedCluster.LogHost;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** Injects random, overlapping faults. The only limit is the fault model's: one damaged disk until its node is ready. */
+final class FaultInjector {
+    static final Duration MAX_FAULT_DURATION = Duration.ofSeconds(5);
+
+    private static final Duration MAX_FAULT_GAP = Duration.ofSeconds(4);
+
+    private final SimulatedCluster cluster;
+    private final Scheduler scheduler;
+    private final double duplicationRate;
+    private final Map<String, Map<String, byte[]>> snapshotsByHost = new HashMap<>();
+    private final List<Consumer<LogHost>> faults = List.of(
+            host -> crashHost(host, host::kill),
+            host -> crashHost(host, host::losePower),
+            host -> host.disk.setNextForceFault(() -> crashHost(host, host::losePower)),
+            host -> host.disk.setNextForceFault(() -> crashHost(host, host::kill)),
+            host -> host.disk.setNextForceFault(() -> {}),
+            host -> host.pause(drawDuration()),
+            this::slowDisk,
+            this::fillDisk,
+            this::isolateHost,
+            this::cutRandomLinks,
+            host -> damageDisk(host, host::wipeDisk),
+            host -> damageDisk(host, () -> host.disk.restoreSnapshot(snapshotsByHost.get(host.name))),
+            host -> damageDisk(host, () -> host.disk.corruptFiles(0.5)),
+            this::corruptRunningDisk,
+            _ -> cutMetadata(),
+            _ -> degradeNetwork(),
+            _ -> pauseClient(),
+            _ -> cutAllPower());
+    private LogHost damagedHost;
+    private boolean hasLatentCorruption;
+    private boolean isStopped;
+
+    FaultInjector(SimulatedCluster cluster, double duplicationRate) {
+        this.cluster = cluster;
+        this.duplicationRate = duplicationRate;
+        scheduler = cluster.scheduler;
+        cluster.hosts.forEach(host -> snapshotsByHost.put(host.name, host.disk.takeSnapshot()));
+    }
+
+    void injectFaults() {
+        if (isStopped) {
+            return;
+        }
+        LogHost host = scheduler.drawElement(cluster.hosts);
+        if (host.isRunning()) {
+            scheduler.drawElement(faults).accept(host);
+        }
+        LogHost snapshotHost = scheduler.drawElement(cluster.hosts);
+        snapshotsByHost.put(snapshotHost.name, snapshotHost.disk.takeSnapshot());
+        // Short gaps put the next fault inside the recovery from this one.
+        Duration maxGap = scheduler.drawChance(0.5) ? MAX_FAULT_GAP : Duration.ofMillis(500);
+        scheduler.schedule(scheduler.drawDelay(maxGap), this::injectFaults);
+    }
+
+    /** Every fault ends by itself within {@link #MAX_FAULT_DURATION}. */
+    void stop() {
+        isStopped = true;
+        cluster.hosts.forEach(host -> host.disk.setNextForceFault(null));
+    }
+
+    private Duration drawDuration() {
+        return scheduler.drawDelay(scheduler.drawChance(0.3) ? Duration.ofMillis(100) : MAX_FAULT_DURATION);
+    }
+
+    private void crashHost(LogHost host, Runnable crash) {
+        if (host.isRunning()) {
+            crash.run();
+            scheduler.schedule(drawDuration(), host::start);
+        }
+    }
+
+    private void cutAllPower() {
+        cluster.hosts.forEach(host -> crashHost(host, host::losePower));
+    }
+
+    private boolean canDamageDisk() {
+        return !hasLatentCorruption && (damagedHost == null || damagedHost.isReady());
+    }
+
+    private void damageDisk(LogHost host, Runnable damage) {
+        if (canDamageDisk()) {
+            damagedHost = host;
+            crashHost(host, host::losePower);
+            damage.run();
+        }
+    }
+
+    /** The node finds only the corrupt entries that it reads, so the damage lasts until a restart has replayed all. */
+    private void corruptRunningDisk(LogHost host) {
+        if (canDamageDisk()) {
+            damagedHost = host;
+            hasLatentCorruption = true;
+            host.disk.corruptFiles(1);
+            scheduler.schedule(drawDuration(), () -> {
+                hasLatentCorruption = false;
+                crashHost(host, host::kill);
+            });
+        }
+    }
+
+    private void slowDisk(LogHost host) {
+        host.setMaxDiskDelay(Duration.ofSeconds(2));
+        scheduler.schedule(drawDuration(), () -> host.setMaxDiskDelay(Duration.ofMillis(2)));
+    }
+
+    /** It leaves room for the identity file of a node that starts meanwhile. */
+    private void fillDisk(LogHost host) {
+        host.disk.setCapacityBytes(host.disk.getUsedBytes() + scheduler.random.nextInt(SimulatedCluster.SEGMENT_BYTES));
+        scheduler.schedule(drawDuration(), () -> host.disk.setCapacityBytes(Long.MAX_VALUE / 2));
+    }
+
+    /** Cuts a node off from the other log nodes, while clients and the metadata still reach it. */
+    private void isolateHost(LogHost host) {
+        Duration duration = drawDuration();
+        for (LogHost other : cluster.hosts) {
+            if (other != host) {
+                cluster.network.cutLink(host.name, other.name, duration);
+                cluster.network.cutLink(other.name, host.name, duration);
+            }
+        }
+        if (scheduler.drawChance(0.5)) {
+            cluster.network.cutLink(SimulatedEpochStore.HOST, host.name, duration);
+        }
+    }
+
+    private void cutRandomLinks(LogHost host) {
+        for (String other : listProcessNames()) {
+            if (!other.equals(host.name) && scheduler.drawChance(0.4)) {
+                boolean isOutbound = scheduler.drawChance(0.5);
+                cluster.network.cutLink(isOutbound ? host.name : other, isOutbound ? other : host.name, drawDuration());
+            }
+        }
+    }
+
+    private void cutMetadata() {
+        listProcessNames().forEach(name -> cluster.network.cutLink(SimulatedEpochStore.HOST, name, drawDuration()));
+    }
+
+    private List<String> listProcessNames() {
+        return Stream.concat(
+                        cluster.hosts.stream().map(host -> host.name),
+                        cluster.clientProcesses.stream().map(process -> process.name))
+                .toList();
+    }
+
+    private void degradeNetwork() {
+        cluster.network.setConditions(new SimulatedNetwork.Conditions(
+                scheduler.drawDelay(Duration.ofMillis(100)), scheduler.random.nextDouble(0.2), duplicationRate, 0.05));
+        scheduler.schedule(drawDuration(), () -> cluster.network.setConditions(SimulatedNetwork.Conditions.HEALTHY));
+    }
+
+    private void pauseClient() {
+        scheduler.drawElement(cluster.clientProcesses).pause(drawDuration());
+    }
+}

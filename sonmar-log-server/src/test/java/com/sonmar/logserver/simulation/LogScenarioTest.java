@@ -1,0 +1,262 @@
+package com.sonmar.logserver.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sonmar.log.AppendRequest;
+import com.sonmar.log.AppendResult;
+import com.sonmar.log.IdempotentPart;
+import com.sonmar.log.LogClient;
+import com.sonmar.log.ReadRequest;
+import com.sonmar.log.ReadResult;
+import com.sonmar.log.RefusalReason;
+import com.sonmar.log.protocol.Epoch;
+import com.sonmar.log.protocol.Replica;
+import com.sonmar.log.protocol.ShardRecord;
+import com.sonmar.logserver.simulation.SimulatedCluster.LogHost;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Scripted faults in the simulation. All durations are simulated time. */
+class LogScenarioTest {
+    private static final int SHARD_COUNT = 6;
+    private static final byte[] PAYLOAD = new byte[1000];
+
+    private final Scheduler scheduler = new Scheduler(7);
+    private final SimulatedCluster cluster = new SimulatedCluster(scheduler, 3, SHARD_COUNT);
+    private final LogClient client = cluster.startClient();
+
+    @BeforeEach
+    void startCluster() {
+        cluster.waitUntilReady();
+        scheduler.runFor(Duration.ofSeconds(10));
+    }
+
+    @Test
+    void resumesWritesWithinTwoSecondsOfAPausedLeader() {
+        cluster.getLeader(0).pause(Duration.ofMinutes(1));
+
+        assertThat(scheduler.runUntil(client.append(createRequest())::isDone, Duration.ofSeconds(2)))
+                .isTrue();
+        assertThat(getEnd()).isEqualTo(1);
+    }
+
+    @Test
+    void resumesWritesWithinOneSecondOfAKilledLeader() {
+        cluster.getLeader(0).kill();
+
+        assertThat(scheduler.runUntil(client.append(createRequest())::isDone, Duration.ofSeconds(1)))
+                .isTrue();
+        assertThat(getEnd()).isEqualTo(1);
+    }
+
+    @Test
+    void keepsEpochsThroughShortPausesAndPausesOfTheWholeMachine() {
+        List<ShardRecord> records = cluster.getRecords();
+        for (int round = 0; round < 20; round++) {
+            scheduler.drawElement(cluster.hosts).pause(Duration.ofMillis(700));
+            scheduler.runFor(Duration.ofSeconds(1));
+            cluster.hosts.forEach(host -> host.pause(Duration.ofSeconds(3)));
+            scheduler.runFor(Duration.ofSeconds(4));
+        }
+
+        assertThat(cluster.getRecords()).isEqualTo(records);
+    }
+
+    @Test
+    void keepsLeadershipOffANodeThatPausesRepeatedly() {
+        LogHost host = cluster.getLeader(0);
+        for (int round = 0; round < 10; round++) {
+            host.pause(Duration.ofMillis(1800));
+            scheduler.runFor(Duration.ofSeconds(4));
+            assertThat(cluster.getLeader(0)).isNotSameAs(host);
+        }
+
+        scheduler.runFor(Duration.ofSeconds(10));
+        assertThat(cluster.getLeader(0)).isSameAs(host);
+    }
+
+    @Test
+    void settlesWhileOneLinkIsCut() {
+        cluster.network.cutLink("log-0", "log-1", Duration.ofHours(1));
+        scheduler.runFor(Duration.ofSeconds(30));
+        List<ShardRecord> records = cluster.getRecords();
+        scheduler.runFor(Duration.ofSeconds(30));
+
+        assertThat(cluster.getRecords()).isEqualTo(records);
+        assertThat(append(createRequest())).isEqualTo(new AppendResult.Committed(0, 1));
+    }
+
+    @Test
+    void servesAppendsAndCutRoundsWithoutTheMetadata() {
+        Stream.of("log-0", "log-1", "log-2", "client-0")
+                .forEach(name -> cluster.network.cutLink(name, SimulatedEpochStore.HOST, Duration.ofHours(1)));
+
+        assertThat(append(createRequest())).isEqualTo(new AppendResult.Committed(0, 1));
+        assertThat(getEnd()).isEqualTo(1);
+    }
+
+    @Test
+    void movesShardsToNewNodesInDistinctZones() {
+        appendEntries(20);
+        for (int count = 0; count < 3; count++) {
+            cluster.addHost();
+        }
+        scheduler.runFor(Duration.ofSeconds(30));
+
+        List<ShardRecord> records = cluster.getRecords();
+        assertThat(records).extracting(record -> record.epoch().getLeader()).doesNotHaveDuplicates();
+        assertThat(records).allSatisfy(record -> {
+            assertThat(record.epoch().replicas())
+                    .extracting(Replica::zone)
+                    .hasSize(3)
+                    .doesNotHaveDuplicates();
+            assertThat(record.formerReplicas()).isEmpty();
+        });
+        assertThat(countReadableEntries()).isEqualTo(20);
+    }
+
+    @Test
+    void survivesTheLossOfEveryDiskInTurn() {
+        appendEntries(20);
+        for (LogHost host : cluster.hosts) {
+            host.wipeDisk();
+            host.start();
+            cluster.waitUntilReady();
+        }
+
+        assertThat(countReadableEntries()).isEqualTo(20);
+    }
+
+    @Test
+    void waitsForTheOnlyIntactCopyInsteadOfSealingShort() {
+        Epoch epoch = cluster.epochStore.getRecord(0).epoch();
+        LogHost leader = cluster.getLeader(0);
+        LogHost follower = cluster.getHost(epoch.getFollowers().getFirst());
+        Map<String, byte[]> oldDisk = follower.disk.takeSnapshot();
+        cluster.network.cutLink(leader.name, epoch.getFollowers().getLast().name(), Duration.ofSeconds(1));
+        append(createRequest());
+        leader.kill();
+        follower.kill();
+        follower.disk.restoreSnapshot(oldDisk);
+        follower.start();
+
+        assertThatThrownBy(this::getEnd).hasMessageContaining("no confirmed leader");
+        assertThat(follower.isReady()).isFalse();
+        leader.start();
+        cluster.waitUntilReady();
+        assertThat(countReadableEntries()).isEqualTo(1);
+    }
+
+    @Test
+    void refusesToServeAfterLosingTwoDisks() {
+        append(createRequest());
+        List<LogHost> wipedHosts = cluster.hosts.subList(0, 2);
+        wipedHosts.forEach(LogHost::wipeDisk);
+        wipedHosts.forEach(LogHost::start);
+
+        assertThatThrownBy(this::getEnd).hasMessageContaining("no confirmed leader");
+        assertThat(wipedHosts).noneMatch(LogHost::isReady);
+    }
+
+    @Test
+    void remembersKeysAndBarriersForAnHourThroughTrimmingAndRestart() {
+        AppendRequest request = createRequest().withIdempotentPart(new IdempotentPart("load-17", 0));
+        AppendResult original = append(request);
+        scheduler.getResult(client.writeBarrier(5));
+        for (int round = 0; round < 3; round++) {
+            append(AppendRequest.of(0, 1, 5, new byte[2 * SimulatedCluster.SEGMENT_BYTES], 1));
+            scheduler.getResult(client.trim(0, getEnd()));
+            scheduler.runFor(Duration.ofSeconds(1));
+            cluster.hosts.forEach(LogHost::losePower);
+            cluster.hosts.forEach(LogHost::start);
+            cluster.waitUntilReady();
+        }
+        scheduler.runFor(Duration.ofHours(1));
+
+        assertThat(append(request)).isEqualTo(original);
+        assertThat(cluster.epochStore.getRecord(0).sealedEpochs()).hasSize(1);
+        assertThatThrownBy(this::countReadableEntries).hasMessageContaining("is trimmed");
+        scheduler.runFor(Duration.ofMinutes(10));
+        assertRefused(append(request), RefusalReason.STALE_CATALOG);
+    }
+
+    @Test
+    void stopsGrowingWhenAnIdleLogIsTrimmedRepeatedly() {
+        appendEntries(3);
+        for (int round = 0; round < 5; round++) {
+            scheduler.getResult(client.trim(0, getEnd()));
+        }
+
+        assertThat(getEnd()).isEqualTo(4);
+    }
+
+    @Test
+    void refusesAppendsOnFullDisksUntilTheLogIsTrimmed() {
+        cluster.hosts.forEach(host -> host.disk.setCapacityBytes(100 << 10));
+        for (int round = 0; round < 3; round++) {
+            AppendResult result = append(createRequest());
+            assertThat(result).isInstanceOf(AppendResult.Committed.class);
+            while (result instanceof AppendResult.Committed) {
+                scheduler.runFor(Duration.ofMillis(50));
+                result = append(createRequest());
+            }
+            assertRefused(result, RefusalReason.DISK_FULL);
+            scheduler.getResult(client.trim(0, getEnd()));
+            scheduler.runFor(Duration.ofSeconds(1));
+        }
+    }
+
+    @Test
+    void answersARepeatedConditionalAppendWithItsOwnResult() {
+        AppendRequest update = createRequest().withKeyHashes(new long[] {7}).withUnchangedSincePosition(0);
+        AppendRequest keyedUpdate = update.withIdempotentPart(new IdempotentPart("update", 0));
+
+        assertThat(append(keyedUpdate)).isEqualTo(new AppendResult.Committed(0, 1));
+        assertThat(append(keyedUpdate)).isEqualTo(new AppendResult.Committed(0, 1));
+        assertRefused(append(update), RefusalReason.CONFLICT);
+        assertThat(append(update.withKeyHashes(new long[] {8}))).isEqualTo(new AppendResult.Committed(1, 1));
+        assertThat(append(update.withUnchangedSincePosition(1))).isEqualTo(new AppendResult.Committed(2, 1));
+    }
+
+    private static AppendRequest createRequest() {
+        return AppendRequest.of(0, 1, 0, PAYLOAD, 1);
+    }
+
+    private static void assertRefused(AppendResult result, RefusalReason reason) {
+        assertThat(result)
+                .isInstanceOfSatisfying(
+                        AppendResult.Refused.class,
+                        refusal -> assertThat(refusal.reason()).isEqualTo(reason));
+    }
+
+    private AppendResult append(AppendRequest request) {
+        return scheduler.getResult(client.append(request));
+    }
+
+    private void appendEntries(int count) {
+        for (int index = 0; index < count; index++) {
+            assertThat(append(createRequest())).isInstanceOf(AppendResult.Committed.class);
+        }
+    }
+
+    private long getEnd() {
+        return scheduler.getResult(client.runCutRound()).positions().getFirst();
+    }
+
+    private int countReadableEntries() {
+        int entryCount = 0;
+        long end = getEnd();
+        for (long position = 0; position < end; ) {
+            ReadResult result =
+                    scheduler.getResult(client.read(new ReadRequest(0, position, null, 5000, Duration.ZERO)));
+            entryCount += result.entries().size();
+            position = result.nextPosition();
+        }
+        return entryCount;
+    }
+}

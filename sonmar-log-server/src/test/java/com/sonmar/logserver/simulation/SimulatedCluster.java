@@ -1,0 +1,186 @@
+package com.sonmar.logserver.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sonmar.common.settings.Settings;
+import com.sonmar.log.LogClient;
+import com.sonmar.log.LogSettings;
+import com.sonmar.log.client.RemoteLogClient;
+import com.sonmar.log.protocol.Replica;
+import com.sonmar.log.protocol.ShardRecord;
+import com.sonmar.logserver.LogServer;
+import com.sonmar.logserver.LogServerSettings;
+import com.sonmar.logserver.ServerEnvironment;
+import com.sonmar.metadata.ClusterInfo;
+import com.sonmar.metadata.Member;
+import com.sonmar.metadata.Role;
+import com.sonmar.rpc.NodeAddress;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** The production log servers and clients on a simulated clock, network, metadata store and disks. */
+final class SimulatedCluster {
+    static final int SEGMENT_BYTES = 4 << 10;
+
+    private static final Settings SETTINGS = new Settings(Map.of(
+            LogServerSettings.SEGMENT_SIZE.key(), SEGMENT_BYTES + "B",
+            LogServerSettings.MAX_SPARE_SIZE.key(), "16KiB",
+            LogServerSettings.MIN_FREE_SIZE.key(), "32KiB",
+            LogServerSettings.CACHE_SIZE.key(), "2KiB",
+            LogServerSettings.REBALANCE_DELAY.key(), "4s",
+            LogSettings.REQUEST_TIMEOUT.key(), "8s"));
+
+    final Scheduler scheduler;
+    final SimulatedNetwork network;
+    final SimulatedEpochStore epochStore;
+    final int shardCount;
+    final List<LogHost> hosts = new ArrayList<>();
+    final List<SimulatedProcess> clientProcesses = new ArrayList<>();
+
+    private final MeterRegistry meters = new SimpleMeterRegistry();
+
+    SimulatedCluster(Scheduler scheduler, int nodeCount, int shardCount) {
+        this.scheduler = scheduler;
+        this.shardCount = shardCount;
+        network = new SimulatedNetwork(scheduler);
+        epochStore = new SimulatedEpochStore(scheduler, network);
+        for (int index = 0; index < nodeCount; index++) {
+            addHost();
+        }
+    }
+
+    LogHost addHost() {
+        LogHost host = new LogHost("log-" + hosts.size(), "zone-" + hosts.size() % 3);
+        hosts.add(host);
+        host.start();
+        return host;
+    }
+
+    LogClient startClient() {
+        SimulatedProcess process = new SimulatedProcess("client-" + clientProcesses.size(), scheduler);
+        clientProcesses.add(process);
+        return new RemoteLogClient(
+                process,
+                network.connect(process),
+                epochStore.connect(process),
+                shardCount,
+                scheduler.random.nextLong(),
+                SETTINGS);
+    }
+
+    boolean isReady() {
+        return hosts.stream().allMatch(LogHost::isReady);
+    }
+
+    void waitUntilReady() {
+        assertThat(scheduler.runUntil(this::isReady, Duration.ofMinutes(1)))
+                .as(() -> "every node becomes ready; records: " + getRecords())
+                .isTrue();
+    }
+
+    List<ShardRecord> getRecords() {
+        return IntStream.range(0, shardCount).mapToObj(epochStore::getRecord).toList();
+    }
+
+    LogHost getHost(Replica replica) {
+        return hosts.stream()
+                .filter(host -> host.name.equals(replica.name()))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    LogHost getLeader(int shard) {
+        return getHost(epochStore.getRecord(shard).epoch().getLeader());
+    }
+
+    /** Returns the number of claims by their reason. */
+    Map<String, Double> getClaimCounts() {
+        return meters.find("sonmar.log.claims").counters().stream()
+                .collect(Collectors.toMap(counter -> counter.getId().getTag("reason"), Counter::count));
+    }
+
+    /** A machine, whose disk outlives its processes. */
+    final class LogHost {
+        final String name;
+        final SimulatedDisk disk = new SimulatedDisk(scheduler.random);
+
+        private final String zone;
+        private final NodeAddress address;
+        private Duration maxDiskDelay = Duration.ofMillis(2);
+        private SimulatedProcess process;
+        private LogServer server;
+
+        private LogHost(String name, String zone) {
+            this.name = name;
+            this.zone = zone;
+            address = new NodeAddress(name, 1);
+        }
+
+        void start() {
+            SimulatedProcess newProcess = new SimulatedProcess(name, scheduler);
+            process = newProcess;
+            SimulatedNetwork.Endpoint endpoint = network.connect(newProcess);
+            Executor diskExecutor = task -> newProcess.schedule(scheduler.drawDelay(maxDiskDelay), task);
+            ServerEnvironment environment = new ServerEnvironment(
+                    newProcess,
+                    scheduler.random,
+                    endpoint,
+                    endpoint,
+                    epochStore.connect(newProcess),
+                    disk,
+                    diskExecutor,
+                    diskExecutor,
+                    () -> hosts.stream().map(host -> host.address).toList(),
+                    meters);
+            Member member = new Member(name, Role.LOG, scheduler.random.nextLong(), zone, address, address);
+            try {
+                server = new LogServer(environment, member, new ClusterInfo("simulation", shardCount), SETTINGS);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+            server.start();
+        }
+
+        /** Kills the process. Its unforced writes stay in the page cache. */
+        void kill() {
+            process.crash();
+            disk.setNextForceFault(null);
+        }
+
+        void losePower() {
+            kill();
+            disk.losePower();
+        }
+
+        void wipeDisk() {
+            kill();
+            disk.restoreSnapshot(Map.of());
+        }
+
+        void pause(Duration duration) {
+            process.pause(duration);
+        }
+
+        void setMaxDiskDelay(Duration delay) {
+            maxDiskDelay = delay;
+        }
+
+        boolean isRunning() {
+            return !process.isCrashed();
+        }
+
+        boolean isReady() {
+            return isRunning() && server.isReady();
+        }
+    }
+}
