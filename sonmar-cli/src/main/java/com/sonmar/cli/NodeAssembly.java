@@ -10,6 +10,8 @@ import com.sonmar.node.NodeContext;
 import com.sonmar.node.RoleService;
 import com.sonmar.objectstore.ObjectStoreNode;
 import com.sonmar.objectstore.ObjectStoreSettings;
+import com.sonmar.tiering.TieringNode;
+import com.sonmar.tiering.TieringSettings;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -22,6 +24,7 @@ final class NodeAssembly {
         settings.addAll(ArchiveSettings.ALL);
         settings.addAll(MemorySettings.ALL);
         settings.addAll(ObjectStoreSettings.ALL);
+        settings.addAll(TieringSettings.ALL);
         return settings;
     }
 
@@ -35,7 +38,7 @@ final class NodeAssembly {
 
             case GATEWAY -> throw createUnsupportedRole(context);
 
-            case TIERING -> throw createUnsupportedRole(context);
+            case TIERING -> TieringNode.start(context);
 
             case OBJECT_STORE -> ObjectStoreNode.start(context);
         };

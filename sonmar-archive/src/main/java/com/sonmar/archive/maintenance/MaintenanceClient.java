@@ -53,7 +53,7 @@ public final class MaintenanceClient {
     }
 
     private void runProcedure(MaintenanceRequest request) {
-        String taskName = MaintenanceRequest.getTaskName(request.tableId());
+        String taskName = TaskNames.getTieringTask(request.tableId());
         Duration waitedTime = Duration.ZERO;
         while (true) {
             Optional<Member> holder = metadata.getTaskLeases().findHolder(taskName);

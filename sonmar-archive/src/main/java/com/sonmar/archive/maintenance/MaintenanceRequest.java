@@ -11,11 +11,6 @@ public sealed interface MaintenanceRequest {
 
     long tableId();
 
-    /** Returns the name of the lease of a table's tiering task. */
-    static String getTaskName(long tableId) {
-        return "tiering-" + tableId;
-    }
-
     /** Archives the log up to at least {@code positions}, which has an exclusive end for each shard. */
     record Tier(long tableId, List<Long> positions) implements MaintenanceRequest {}
 

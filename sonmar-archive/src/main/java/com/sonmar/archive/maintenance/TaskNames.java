@@ -1,0 +1,14 @@
+package com.sonmar.archive.maintenance;
+
+/** The names of the leases under which a table's archive is written. */
+public final class TaskNames {
+    private TaskNames() {}
+
+    public static String getTieringTask(long tableId) {
+        return "tiering-" + tableId;
+    }
+
+    public static String getImportTask(long tableId) {
+        return "import-" + tableId;
+    }
+}

@@ -1,0 +1,261 @@
+package com.sonmar.tiering;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.sonmar.archive.ArchiveCommitter;
+import com.sonmar.archive.ArchiveFile;
+import com.sonmar.archive.ObjectLocations;
+import com.sonmar.archive.SnapshotChange;
+import com.sonmar.archive.maintenance.MaintenanceRequest;
+import com.sonmar.common.concurrent.Futures;
+import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.ScanBounds;
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.metadata.Pin;
+import com.sonmar.metadata.TableEntry;
+import com.sonmar.metadata.TaskLease;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * Tiers, compacts and expires one table under one lease.
+ *
+ * <p>Tiering rounds and compaction passes take turns on a fair lock, and each has a bounded size. So neither starves
+ * the other, and no deletion vector is ever aimed at a file that is being rewritten.
+ */
+final class TableTask implements AutoCloseable {
+    private final TieringContext context;
+    private final long tableId;
+    private final TaskLease lease;
+    private final ObjectLocations locations;
+    private final ArchiveCommitter committer;
+    private final Compactor compactor;
+    private final Expiry expiry;
+    private final ReentrantLock writeLock = new ReentrantLock(true);
+    private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+    private final Counter tieredRows;
+    private final Counter compactedFiles;
+    private final Gauge lag;
+    private long lastTieringCommitNanos = System.nanoTime();
+    private volatile long caughtUpNanos = System.nanoTime();
+    /** A new lease starts with a deletion pass, for what the previous lease left uncommitted. */
+    private volatile boolean hasDeletedOrphans;
+
+    /** Whether a round that finds no rows commits its positions. */
+    private enum EmptyRound {
+        COMMIT,
+        COMMIT_IF_DUE
+    }
+
+    private enum RoundResult {
+        CAUGHT_UP,
+        BEHIND,
+        PAUSED
+    }
+
+    TableTask(TieringContext context, TableDefinition table, TaskLease lease) {
+        this.context = context;
+        this.lease = lease;
+        tableId = table.id();
+        locations = new ObjectLocations(context.getTableLocation(tableId), lease.getId());
+        committer = new ArchiveCommitter(context.archive(), context.metadata().getCatalogStore(), lease, locations);
+        compactor = new Compactor(context, locations);
+        expiry = new Expiry(context);
+        tieredRows = context.meterRegistry().counter("sonmar.tiering.rows");
+        compactedFiles = context.meterRegistry().counter("sonmar.compaction.files");
+        lag = Gauge.builder("sonmar.tiering.lag", () -> (System.nanoTime() - caughtUpNanos) / 1e9)
+                .description("Age of the newest cut that the archive covers")
+                .baseUnit("seconds")
+                .tag("table", table.name())
+                .register(context.meterRegistry());
+    }
+
+    void startJobs() {
+        Duration interval = context.settings().get(TieringSettings.INTERVAL);
+        executor.execute(new PeriodicJob("Tiering of table " + tableId, interval, this::tierNewRows));
+        executor.execute(new PeriodicJob("Compaction of table " + tableId, interval, this::compactIncrementally));
+        executor.execute(
+                new PeriodicJob("Expiry of table " + tableId, TieringNode.getExpiryInterval(context.settings()), () -> {
+                    if (!hasDeletedOrphans || expiry.hasExpiredEntries(tableId)) {
+                        deleteUnreferencedObjects();
+                    }
+                }));
+    }
+
+    boolean isRunning() {
+        return lease.isHeld() && !executor.isShutdown();
+    }
+
+    /** Runs a procedure. The result is false if the task ended first. */
+    CompletableFuture<Boolean> submitProcedure(MaintenanceRequest request) {
+        try {
+            return CompletableFuture.supplyAsync(() -> runProcedure(request), executor);
+        } catch (RejectedExecutionException e) {
+            return CompletableFuture.completedFuture(false);
+        }
+    }
+
+    @Override
+    public void close() {
+        executor.shutdownNow();
+        lease.close();
+        context.meterRegistry().remove(lag);
+    }
+
+    private boolean runProcedure(MaintenanceRequest request) {
+        try {
+            switch (request) {
+                case MaintenanceRequest.Tier tier -> tierUpTo(tier.positions());
+                case MaintenanceRequest.Compact _ -> compactFully();
+                case MaintenanceRequest.Expire _ -> {
+                    expiry.expireSharedState();
+                    deleteUnreferencedObjects();
+                }
+            }
+            return true;
+        } catch (RuntimeException e) {
+            if (isRunning()) {
+                throw e;
+            }
+            return false;
+        }
+    }
+
+    private void tierNewRows() {
+        long startNanos = System.nanoTime();
+        if (runRounds(Futures.getResult(context.log().runCutRound()).positions(), EmptyRound.COMMIT_IF_DUE)
+                == RoundResult.CAUGHT_UP) {
+            caughtUpNanos = startNanos;
+        }
+    }
+
+    private void tierUpTo(List<Long> positions) {
+        if (runRounds(positions, EmptyRound.COMMIT) == RoundResult.PAUSED) {
+            throw SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.toException(
+                    "tiering of table \"%s\" is paused; call sonmar.resume_tiering first",
+                    readHead().definition().name());
+        }
+    }
+
+    /** Each round reads the pause flag after {@code positions} were taken, so no row written after a pause is tiered. */
+    private RoundResult runRounds(List<Long> positions, EmptyRound emptyRound) {
+        RoundResult result = RoundResult.BEHIND;
+        while (result == RoundResult.BEHIND) {
+            result = runOnHead(head -> runRound(head, positions, emptyRound));
+        }
+        return result;
+    }
+
+    private RoundResult runRound(TableEntry head, List<Long> positions, EmptyRound emptyRound) {
+        if (head.tieringPaused()) {
+            return RoundResult.PAUSED;
+        }
+        SnapshotChange.Tiering change = new TieringRound(context, locations, head).writeChange(positions);
+        long rowCount = Arrays.stream(change.end().offsets()).sum()
+                - Arrays.stream(change.start().offsets()).sum();
+        boolean isIdleCommitDue = System.nanoTime() - lastTieringCommitNanos
+                >= context.settings().get(TieringSettings.IDLE_INTERVAL).toNanos();
+        if (change.end().equals(change.start())
+                || (rowCount == 0 && emptyRound == EmptyRound.COMMIT_IF_DUE && !isIdleCommitDue)) {
+            return RoundResult.CAUGHT_UP;
+        }
+        if (readHead().tieringPaused()) {
+            return RoundResult.PAUSED;
+        }
+        try {
+            committer.commitChange(head, change);
+        } catch (SonmarException e) {
+            if (e.getState() == SqlState.SERIALIZATION_FAILURE) {
+                return RoundResult.BEHIND;
+            }
+            throw e;
+        }
+        lastTieringCommitNanos = System.nanoTime();
+        tieredRows.increment((double) rowCount);
+        boolean isBehind = IntStream.range(0, positions.size())
+                .anyMatch(shard -> change.end().positions().get(shard) < positions.get(shard));
+        return isBehind ? RoundResult.BEHIND : RoundResult.CAUGHT_UP;
+    }
+
+    private void compactIncrementally() {
+        boolean hasCompacted = true;
+        while (hasCompacted) {
+            hasCompacted = runOnHead(head ->
+                    !head.tieringPaused() && runCompactionPass(head, CompactionPlanner.INCREMENTAL, file -> true));
+        }
+    }
+
+    /** Rewrites only files that exist now, so that it ends although tiering keeps adding more. */
+    private void compactFully() {
+        Set<String> paths = runOnHead(head -> context.archive().loadSnapshot(head).planFiles(ScanBounds.ALL).stream()
+                .map(ArchiveFile::path)
+                .collect(Collectors.toSet()));
+        boolean hasCompacted = true;
+        while (hasCompacted) {
+            hasCompacted = runOnHead(
+                    head -> runCompactionPass(head, CompactionPlanner.FULL, file -> paths.contains(file.path())));
+        }
+    }
+
+    private boolean runCompactionPass(TableEntry head, CompactionPlanner planner, Predicate<ArchiveFile> isEligible) {
+        Optional<SnapshotChange.Compaction> change = compactor.writeChange(head, planner, isEligible);
+        change.ifPresent(compaction -> {
+            committer.commitChange(head, compaction);
+            compactedFiles.increment(compaction.removedFiles().size());
+        });
+        return change.isPresent();
+    }
+
+    private void deleteUnreferencedObjects() {
+        expiry.deleteUnreferencedObjects(
+                tableId, () -> runLocked(() -> lease.isHeld() ? Optional.of(lease.getId()) : Optional.empty()));
+        hasDeletedOrphans = true;
+    }
+
+    private TableEntry readHead() {
+        return context.metadata().getCatalogStore().readLatest().getTable(tableId);
+    }
+
+    /** Runs a step on the table's latest entry, under the write lock and a pin. */
+    private <T> T runOnHead(Function<TableEntry, T> step) {
+        return runLocked(() -> {
+            try (Pin pin = LatestPins.pinLatestVersion(context.metadata())) {
+                return step.apply(context.metadata()
+                        .getCatalogStore()
+                        .getVersion(pin.getVersion())
+                        .getTable(tableId));
+            }
+        });
+    }
+
+    private <T> T runLocked(Supplier<T> action) {
+        try {
+            writeLock.lockInterruptibly();
+        } catch (InterruptedException e) {
+            throw Futures.toCancellation(e);
+        }
+        try {
+            // Closing interrupts a commit, whose outcome then stays unknown: nothing may run after that.
+            checkState(!executor.isShutdown(), "the task of table %s is closed", tableId);
+            return action.get();
+        } finally {
+            writeLock.unlock();
+        }
+    }
+}

@@ -1,0 +1,34 @@
+package com.sonmar.tiering;
+
+import com.sonmar.archive.Archive;
+import com.sonmar.archive.ArchiveReader;
+import com.sonmar.archive.DataFileWriter;
+import com.sonmar.archive.ObjectLocations;
+import com.sonmar.common.memory.SpillableMemory;
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.common.settings.Settings;
+import com.sonmar.keyed.KeyLocator;
+import com.sonmar.log.LogClient;
+import com.sonmar.metadata.MetadataClient;
+import io.micrometer.core.instrument.MeterRegistry;
+
+/** What the tasks of one tiering node share. */
+record TieringContext(
+        Settings settings,
+        MetadataClient metadata,
+        LogClient log,
+        Archive archive,
+        ArchiveReader reader,
+        SpillableMemory memory,
+        KeyLocator keyLocator,
+        WriterPool writerPool,
+        MeterRegistry meterRegistry) {
+    String getTableLocation(long tableId) {
+        return ObjectLocations.getTableLocation(
+                archive.getStore(), metadata.getClusterInfo().clusterId(), tableId);
+    }
+
+    DataFileWriter createWriter(ObjectLocations locations, TableDefinition table, int shard) {
+        return new DataFileWriter(archive.getStore(), locations, table, shard, writerPool.getBufferBytes());
+    }
+}

@@ -1,0 +1,146 @@
+package com.sonmar.tiering;
+
+import com.sonmar.archive.Archive;
+import com.sonmar.archive.ArchiveReader;
+import com.sonmar.archive.ObjectStore;
+import com.sonmar.archive.maintenance.MaintenanceRequest;
+import com.sonmar.archive.maintenance.TaskNames;
+import com.sonmar.common.batch.VectorHashes;
+import com.sonmar.common.memory.SpillableMemory;
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.common.settings.Settings;
+import com.sonmar.keyed.KeyLocator;
+import com.sonmar.log.LogClient;
+import com.sonmar.log.client.RemoteLogClient;
+import com.sonmar.metadata.Catalog;
+import com.sonmar.metadata.Member;
+import com.sonmar.metadata.MetadataSettings;
+import com.sonmar.metadata.Role;
+import com.sonmar.metadata.TableEntry;
+import com.sonmar.node.NodeContext;
+import com.sonmar.node.RoleService;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
+/**
+ * The tiering role. Rendezvous hashing over the tiering nodes says which one applies for a table's lease; a holder keeps
+ * its lease until its session ends or the table is dropped.
+ */
+public final class TieringNode implements RoleService {
+    private static final Duration ASSIGNMENT_INTERVAL = Duration.ofMillis(250);
+    private static final Duration MIN_EXPIRY_INTERVAL = Duration.ofSeconds(1);
+    /** No table has this ID; the node that it is assigned to trims the log and deletes dropped tables. */
+    private static final long SHARED_EXPIRY_ID = 0;
+    /** Compaction reads a chunk once, so the heap is better spent on writers. */
+    private static final double CHUNK_CACHE_FRACTION = 0.05;
+
+    private final Member self;
+    private final TieringContext context;
+    private final Runnable closeLog;
+    private final Map<Long, TableTask> tasks = new ConcurrentHashMap<>();
+    private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+
+    private TieringNode(NodeContext node, LogClient log, Runnable closeLog) {
+        this.closeLog = closeLog;
+        self = node.self();
+        Settings settings = node.settings();
+        ObjectStore store = new ObjectStore(settings);
+        ArchiveReader reader = new ArchiveReader(store, CHUNK_CACHE_FRACTION);
+        SpillableMemory memory =
+                SpillableMemory.create(settings, node.dataDirectory().resolve("spill"));
+        context = new TieringContext(
+                settings,
+                node.metadata(),
+                log,
+                new Archive(store),
+                reader,
+                memory,
+                new KeyLocator(reader, memory),
+                new WriterPool(settings.get(TieringSettings.THREAD_COUNT)),
+                node.meterRegistry());
+    }
+
+    public static TieringNode start(NodeContext node) {
+        RemoteLogClient log = RemoteLogClient.start(node.rpcClient(), node.metadata(), node.settings());
+        return new TieringNode(node, log, log::close).startJobs(node);
+    }
+
+    /** Starts the role on a log client that the caller closes. */
+    public static TieringNode startWithLog(NodeContext node, LogClient log) {
+        return new TieringNode(node, log, () -> {}).startJobs(node);
+    }
+
+    static Duration getExpiryInterval(Settings settings) {
+        Duration retention =
+                Collections.max(List.of(MIN_EXPIRY_INTERVAL, settings.get(MetadataSettings.CUT_RETENTION)));
+        return Collections.min(List.of(retention, settings.get(TieringSettings.EXPIRY_INTERVAL)));
+    }
+
+    @Override
+    public boolean isReady() {
+        return !executor.isShutdown();
+    }
+
+    @Override
+    public void close() {
+        executor.shutdownNow();
+        executor.close();
+        tasks.values().forEach(TableTask::close);
+        context.writerPool().close();
+        context.archive().getStore().close();
+        closeLog.run();
+    }
+
+    private TieringNode startJobs(NodeContext node) {
+        node.rpcServer().register(MaintenanceRequest.METHOD, request -> {
+            TableTask task = tasks.get(request.tableId());
+            return task == null ? CompletableFuture.completedFuture(false) : task.submitProcedure(request);
+        });
+        executor.execute(new PeriodicJob("Task assignment", ASSIGNMENT_INTERVAL, this::updateTasks));
+        executor.execute(new PeriodicJob("Log retention", getExpiryInterval(context.settings()), () -> {
+            if (isAssignedHere(SHARED_EXPIRY_ID)) {
+                new Expiry(context).expireSharedState();
+            }
+        }));
+        return this;
+    }
+
+    private void updateTasks() {
+        Catalog catalog = context.metadata().getCatalogStore().getCached();
+        tasks.forEach((tableId, task) -> {
+            if (!task.isRunning() || catalog.findTable(tableId).isEmpty()) {
+                tasks.remove(tableId);
+                task.close();
+            }
+        });
+        for (TableEntry entry : catalog.getTables()) {
+            TableDefinition table = entry.definition();
+            if (!tasks.containsKey(table.id()) && isAssignedHere(table.id())) {
+                context.metadata()
+                        .getTaskLeases()
+                        .tryAcquire(TaskNames.getTieringTask(table.id()))
+                        .ifPresent(lease -> {
+                            TableTask task = new TableTask(context, table, lease);
+                            tasks.put(table.id(), task);
+                            task.startJobs();
+                        });
+            }
+        }
+    }
+
+    private boolean isAssignedHere(long tableId) {
+        return context.metadata().getMembership().getMembers(Role.TIERING).stream()
+                .map(Member::name)
+                .max(Comparator.comparingLong(
+                        name -> VectorHashes.hashLong(VectorHashes.hashLong(tableId) + name.hashCode())))
+                .filter(self.name()::equals)
+                .isPresent();
+    }
+}

@@ -1,0 +1,35 @@
+package com.sonmar.tiering;
+
+import com.sonmar.common.settings.Setting;
+import java.time.Duration;
+import java.util.List;
+
+/** Settings of the tiering role. */
+public final class TieringSettings {
+    public static final Setting<Duration> INTERVAL =
+            Setting.ofDuration("tiering.interval", "30s", "Time between the starts of a table's tiering rounds.");
+    public static final Setting<Duration> IDLE_INTERVAL = Setting.ofDuration(
+            "tiering.idle-interval",
+            "1m",
+            "Minimum time between commits that only advance the log positions of a table with no new rows, so that the log can be trimmed.");
+    public static final Setting<Integer> ROUND_ROWS_PER_SHARD = Setting.ofInteger(
+            "tiering.round-rows-per-shard",
+            1_500_000,
+            1,
+            100_000_000,
+            "Number of rows after which a tiering round stops reading a shard.");
+    public static final Setting<Integer> THREAD_COUNT = Setting.ofInteger(
+            "tiering.threads",
+            8,
+            1,
+            256,
+            "Most threads that write Parquet files on a tiering node. Each needs 512 MiB of heap.");
+    public static final Setting<Duration> EXPIRY_INTERVAL = Setting.ofDuration(
+            "tiering.expiry-interval",
+            "30s",
+            "Time between runs of snapshot expiry and log retention, unless cut.retention is shorter.");
+    public static final List<Setting<?>> ALL =
+            List.of(INTERVAL, IDLE_INTERVAL, ROUND_ROWS_PER_SHARD, THREAD_COUNT, EXPIRY_INTERVAL);
+
+    private TieringSettings() {}
+}

@@ -1,0 +1,67 @@
+package com.sonmar.tiering;
+
+import com.sonmar.common.concurrent.Futures;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** The threads that sort and encode rows. Their number and their buffers are sized to the heap. */
+public final class WriterPool implements AutoCloseable {
+    private static final long HEAP_BYTES_PER_THREAD = 512L << 20;
+    private static final long MAX_BUFFER_BYTES = 256L << 20;
+    /** A writer holds its buffer twice while it sorts, and the writers may use half of the heap. */
+    private static final int HEAP_BYTES_PER_BUFFER_BYTE = 4;
+
+    private final ExecutorService executor;
+    private final int threadCount;
+    private final long bufferBytes;
+
+    public WriterPool(int maxThreadCount) {
+        long heapBytes = Runtime.getRuntime().maxMemory();
+        threadCount = Math.clamp(
+                heapBytes / HEAP_BYTES_PER_THREAD,
+                1,
+                Math.min(maxThreadCount, Runtime.getRuntime().availableProcessors()));
+        bufferBytes = Math.min(MAX_BUFFER_BYTES, heapBytes / threadCount / HEAP_BYTES_PER_BUFFER_BYTE);
+        executor = Executors.newFixedThreadPool(
+                threadCount,
+                Thread.ofPlatform().daemon().name("archive-writer-", 0).factory());
+    }
+
+    public int getThreadCount() {
+        return threadCount;
+    }
+
+    /** Returns the size of the rows that one thread may buffer. */
+    public long getBufferBytes() {
+        return bufferBytes;
+    }
+
+    /** Applies {@code job} to the inputs in parallel, and returns the results in the same order. */
+    public <T, R> List<R> runJobs(List<T> inputs, Function<T, R> job) {
+        List<R> results = new ArrayList<>();
+        runJobs(inputs, job, results::add);
+        return results;
+    }
+
+    /** Passes each result to {@code consumer}, in order and on the calling thread. A failure cancels the other jobs. */
+    public <T, R> void runJobs(List<T> inputs, Function<T, R> job, Consumer<R> consumer) {
+        List<Future<R>> futures = inputs.stream()
+                .map(input -> executor.submit(() -> job.apply(input)))
+                .toList();
+        try {
+            futures.forEach(future -> consumer.accept(Futures.getResult(future)));
+        } finally {
+            futures.forEach(future -> future.cancel(true));
+        }
+    }
+
+    @Override
+    public void close() {
+        executor.shutdownNow();
+    }
+}

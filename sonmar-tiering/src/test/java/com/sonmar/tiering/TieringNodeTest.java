@@ -1,0 +1,208 @@
+package com.sonmar.tiering;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.LongVector;
+import com.sonmar.common.concurrent.Futures;
+import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.Column;
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.common.type.DataType;
+import com.sonmar.common.type.Interval;
+import com.sonmar.log.ReadRequest;
+import com.sonmar.log.ReadResult;
+import com.sonmar.metadata.ArchivePointer;
+import com.sonmar.metadata.Pin;
+import com.sonmar.metadata.TableEntry;
+import com.sonmar.metadata.TaskLease;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class TieringNodeTest {
+    private static final Duration TIMEOUT = Duration.ofSeconds(60);
+    private static final List<Column> COLUMNS =
+            List.of(new Column(1, "id", DataType.BIGINT, false), new Column(2, "time", DataType.TIMESTAMPTZ, true));
+    private static final List<Integer> TABLE_COLUMNS = List.of(0, 1);
+
+    @TempDir
+    private Path directory;
+
+    private TieringFixture fixture;
+
+    @AfterEach
+    void stopCluster() {
+        fixture.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"0", "0.2"})
+    void keyedSnapshotsEqualModelThroughCompactionAndExpiry(String failureRate) {
+        fixture = new TieringFixture(
+                directory,
+                Map.of("tiering.interval", "200ms", "cut.retention", "0", "object-store.failure-rate", failureRate));
+        TableDefinition table = fixture.createTable(COLUMNS, List.of(0), 1);
+        Random random = new Random(7);
+        Map<Long, Long> timesById = new HashMap<>();
+        for (int step = 0; step < 12; step++) {
+            long[] ids = random.longs(100, 0, 300).toArray();
+            long[] times = random.longs(ids.length, 0, (1 + step % 3) * Interval.MICROS_PER_DAY)
+                    .toArray();
+            boolean[] deletes = new boolean[ids.length];
+            for (int row = 0; row < ids.length; row++) {
+                deletes[row] = random.nextInt(4) == 0;
+                timesById.put(ids[row], deletes[row] ? null : times[row]);
+            }
+            fixture.appendChanges(
+                    table, Batch.of(LongVector.of(ids), new LongVector(times, deletes, ids.length)), deletes);
+            fixture.tierTable(table);
+            switch (random.nextInt(4)) {
+                case 0 -> fixture.maintenance.compact(table.id());
+                case 1 -> fixture.maintenance.expire(table.id());
+                default -> {}
+            }
+            try (Pin pin = LatestPins.pinLatestVersion(fixture.metadata)) {
+                TableEntry entry = fixture.metadata
+                        .getCatalogStore()
+                        .getVersion(pin.getVersion())
+                        .getTable(table.id());
+                assertThat(fixture.readRows(entry, TABLE_COLUMNS))
+                        .containsExactlyInAnyOrderElementsOf(timesById.entrySet().stream()
+                                .filter(row -> row.getValue() != null)
+                                .map(row -> List.<Object>of(row.getKey(), row.getValue()))
+                                .toList());
+                assertThat(Arrays.stream(fixture.archive.loadCoverage(entry).offsets())
+                                .sum())
+                        .isEqualTo(100L * (step + 1));
+            }
+        }
+        fixture.maintenance.compact(table.id());
+        assertThat(fixture.listFiles(fixture.readHead(table)))
+                .allMatch(file -> file.deletionVector() == null && file.shard() >= 0);
+    }
+
+    @Test
+    void tiersEachRowOnceAcrossFailoverAndKeepsFileCountBounded() {
+        fixture = new TieringFixture(directory, Map.of("tiering.interval", "100ms"));
+        TableDefinition table = fixture.createTable(COLUMNS, List.of(), 1);
+        for (int step = 0; step < 20; step++) {
+            appendEvents(table, step * 10, 10);
+            if (step == 10) {
+                fixture.startTieringNode("tiering-2");
+                fixture.stopNode("tiering-1");
+            }
+            fixture.tierTable(table);
+        }
+        appendEvents(table, 200, 10);
+
+        await().atMost(TIMEOUT).untilAsserted(() -> {
+            TableEntry head = fixture.readHead(table);
+            assertThat(fixture.readRows(head, List.of(0))).hasSize(210).doesNotHaveDuplicates();
+            assertThat(fixture.listFiles(head)).hasSizeLessThan(5);
+        });
+    }
+
+    @Test
+    void expiryKeepsWhatPinsAndLeasesNeedAndThenDeletesIt() {
+        fixture = new TieringFixture(directory, Map.of("cut.retention", "0"));
+        TableDefinition table = fixture.createTable(COLUMNS, List.of(), 1);
+        TaskLease importLease =
+                fixture.metadata.getTaskLeases().tryAcquire("other-writer").orElseThrow();
+        String uncommittedLocation =
+                fixture.getTableLocation(table) + "/" + importLease.getId() + "/uncommitted.parquet";
+        fixture.store.write(uncommittedLocation, new byte[1]);
+        appendEvents(table, 0, 100);
+        fixture.tierTable(table);
+        Pin pin = LatestPins.pinLatestVersion(fixture.metadata);
+        TableEntry pinnedEntry = fixture.readHead(table);
+        long pinnedPosition = fixture.getEndPositions().getFirst();
+        appendEvents(table, 100, 100);
+        fixture.tierTable(table);
+        fixture.maintenance.compact(table.id());
+
+        fixture.maintenance.expire(table.id());
+
+        assertThat(fixture.readRows(pinnedEntry, TABLE_COLUMNS)).hasSize(100);
+        assertThat(readLog(pinnedPosition).entries()).isNotEmpty();
+        assertThat(fixture.listObjects(table)).contains(uncommittedLocation);
+
+        pin.close();
+        importLease.close();
+
+        await().atMost(TIMEOUT).untilAsserted(() -> {
+            fixture.maintenance.expire(table.id());
+            assertThat(fixture.listObjects(table))
+                    .containsExactlyInAnyOrderElementsOf(
+                            fixture.archive.findReferencedLocations(List.of(fixture.readHead(table))));
+            assertThatThrownBy(() -> readLog(pinnedPosition))
+                    .hasFieldOrPropertyWithValue("state", SqlState.SNAPSHOT_TOO_OLD);
+        });
+        assertThat(fixture.readRows(fixture.readHead(table), TABLE_COLUMNS)).hasSize(200);
+
+        fixture.metadata.getCatalogStore().dropTable(table.id());
+
+        await().atMost(TIMEOUT).until(() -> fixture.listObjects(table).isEmpty());
+    }
+
+    @Test
+    void pausedTableRefusesTierAndHoldsItsLog() {
+        fixture = new TieringFixture(directory, Map.of("tiering.interval", "100ms", "cut.retention", "0"));
+        TableDefinition pausedTable = fixture.createTable(COLUMNS, List.of(), 1);
+        TableDefinition activeTable = fixture.createTable(COLUMNS, List.of(), 1);
+        fixture.metadata.getCatalogStore().setTieringPaused(pausedTable.id(), true);
+        appendEvents(pausedTable, 0, 100);
+        appendEvents(activeTable, 0, 100);
+        fixture.tierTable(activeTable);
+        fixture.maintenance.expire(activeTable.id());
+
+        assertThatThrownBy(() -> fixture.tierTable(pausedTable))
+                .hasFieldOrPropertyWithValue("state", SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE);
+        assertThat(fixture.readHead(pausedTable).archive()).isNull();
+
+        fixture.metadata.getCatalogStore().setTieringPaused(pausedTable.id(), false);
+        fixture.tierTable(pausedTable);
+
+        assertThat(fixture.readRows(fixture.readHead(pausedTable), TABLE_COLUMNS))
+                .hasSize(100);
+    }
+
+    @Test
+    void idleTableAdvancesOnlyWhenTheLogDoes() {
+        fixture = new TieringFixture(directory, Map.of("tiering.interval", "50ms", "tiering.idle-interval", "0"));
+        TableDefinition idleTable = fixture.createTable(COLUMNS, List.of(), 1);
+        appendEvents(fixture.createTable(COLUMNS, List.of(), 1), 0, 100);
+
+        await().atMost(TIMEOUT)
+                .until(() -> fixture.archive
+                        .loadCoverage(fixture.readHead(idleTable))
+                        .positions()
+                        .equals(fixture.getEndPositions()));
+        ArchivePointer pointer = fixture.readHead(idleTable).archive();
+        fixture.tierTable(idleTable);
+
+        assertThat(fixture.readHead(idleTable).archive()).isEqualTo(pointer);
+    }
+
+    private void appendEvents(TableDefinition table, long firstId, int count) {
+        LongVector ids =
+                LongVector.of(LongStream.range(firstId, firstId + count).toArray());
+        fixture.appendChanges(table, Batch.of(ids, ids), null);
+    }
+
+    private ReadResult readLog(long position) {
+        return Futures.getResult(fixture.log.read(new ReadRequest(0, position, null, 1 << 20, Duration.ZERO)));
+    }
+}
