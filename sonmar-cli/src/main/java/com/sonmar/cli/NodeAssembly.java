@@ -5,6 +5,9 @@ import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.memory.MemorySettings;
 import com.sonmar.common.settings.Setting;
+import com.sonmar.log.LogSettings;
+import com.sonmar.logserver.LogNode;
+import com.sonmar.logserver.LogServerSettings;
 import com.sonmar.node.Node;
 import com.sonmar.node.NodeContext;
 import com.sonmar.node.RoleService;
@@ -22,6 +25,8 @@ final class NodeAssembly {
     static List<Setting<?>> listSettings() {
         List<Setting<?>> settings = new ArrayList<>(Node.SETTINGS);
         settings.addAll(ArchiveSettings.ALL);
+        settings.addAll(LogServerSettings.ALL);
+        settings.addAll(LogSettings.ALL);
         settings.addAll(MemorySettings.ALL);
         settings.addAll(ObjectStoreSettings.ALL);
         settings.addAll(TieringSettings.ALL);
@@ -32,7 +37,7 @@ final class NodeAssembly {
         return switch (context.self().role()) {
             case METADATA -> Node.NO_SERVICE;
 
-            case LOG -> throw createUnsupportedRole(context);
+            case LOG -> LogNode.start(context);
 
             case WORKER -> throw createUnsupportedRole(context);
 
