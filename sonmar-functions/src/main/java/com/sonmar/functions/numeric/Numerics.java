@@ -17,7 +17,7 @@ import java.util.stream.LongStream;
 public final class Numerics {
     public static final int MAX_SCALE = 16_383;
 
-    private static final int MAX_INTEGER_DIGITS = 131_072;
+    static final int MAX_INTEGER_DIGITS = 131_072;
     private static final int MAX_RESULT_SCALE = 1000;
     private static final int MIN_SIGNIFICANT_DIGITS = 16;
     /** PostgreSQL stores a numeric in base 10,000, and its scale rules count in those digits. */

@@ -1,0 +1,155 @@
+package com.sonmar.functions.evaluate;
+
+import com.sonmar.common.batch.Vector;
+import com.sonmar.common.error.SqlState;
+import com.sonmar.common.type.DataType;
+import com.sonmar.common.type.Representation;
+import com.sonmar.common.type.Value;
+import com.sonmar.functions.expression.EvaluationContext;
+import com.sonmar.functions.expression.Expression;
+import com.sonmar.functions.expression.Expression.Call;
+import com.sonmar.functions.expression.Expression.Cast;
+import com.sonmar.functions.expression.Expression.ColumnReference;
+import com.sonmar.functions.expression.Expression.Constant;
+import com.sonmar.functions.expression.Expression.In;
+import com.sonmar.functions.expression.Expression.Logical;
+import com.sonmar.functions.expression.Expressions;
+import com.sonmar.functions.resolve.FunctionResolver;
+import com.sonmar.functions.scalar.CallSite;
+import com.sonmar.functions.scalar.Casts;
+import com.sonmar.functions.scalar.ComparisonOperator;
+import com.sonmar.functions.scalar.Kernel;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Compiles expressions without parameters into vectorized evaluators and filters. */
+public final class ExpressionCompiler {
+    private final EvaluationContext context;
+    /** False below a {@link DictionaryEvaluator}, whose input has no dictionary that is worth using. */
+    private final boolean usesDictionaries;
+
+    private ExpressionCompiler(EvaluationContext context, boolean usesDictionaries) {
+        this.context = context;
+        this.usesDictionaries = usesDictionaries;
+    }
+
+    public static Evaluator compile(Expression expression, EvaluationContext context) {
+        return compileFolded(ConstantFolder.fold(expression, context), context);
+    }
+
+    public static RowFilter compileFilter(Expression predicate, EvaluationContext context) {
+        ExpressionCompiler compiler = new ExpressionCompiler(context, true);
+        return RowFilters.intersect(Expressions.splitConjuncts(ConstantFolder.fold(predicate, context)).stream()
+                .map(compiler::createFilter)
+                .toList());
+    }
+
+    static Evaluator compileFolded(Expression expression, EvaluationContext context) {
+        return new ExpressionCompiler(context, true).createEvaluator(expression);
+    }
+
+    private RowFilter createFilter(Expression predicate) {
+        ComparisonOperator operator = ComparisonOperator.find(predicate);
+        List<Expression> operands = Expressions.getChildren(predicate);
+        if (operator != null
+                && operands.get(0) instanceof ColumnReference column
+                && operands.get(1) instanceof Constant(Value(DataType type, Long bound))
+                && type.scale() == column.type().scale()
+                && column.type().getRepresentation() == Representation.LONG) {
+            return RowFilters.compareColumn(column.index(), operator, bound);
+        }
+        Evaluator evaluator = createEvaluator(predicate);
+        return evaluator instanceof DictionaryEvaluator dictionaryEvaluator && !FunctionResolver.canFail(predicate)
+                ? dictionaryEvaluator::selectRows
+                : RowFilters.selectTrue(evaluator);
+    }
+
+    private Evaluator createEvaluator(Expression expression) {
+        ColumnReference column = usesDictionaries ? DictionaryEvaluator.findOnlyColumn(expression) : null;
+        if (column != null) {
+            Evaluator evaluator = new ExpressionCompiler(context, false)
+                    .createEvaluator(Expressions.remapColumns(expression, _ -> 0));
+            return new DictionaryEvaluator(column.index(), evaluator);
+        }
+        return switch (expression) {
+            case ColumnReference(int index, DataType _) ->
+                (batch, rows, count) -> rows == null
+                        ? batch.getColumn(index)
+                        : batch.getColumn(index).select(rows, count);
+            case Constant(Value value) -> new ConstantEvaluator(value);
+            case Expression.Parameter(int index, DataType _) ->
+                throw SqlState.UNDEFINED_PARAMETER.toException("no value is bound to parameter $%d", index + 1);
+            case Call call -> createCallEvaluator(call);
+            case Cast cast ->
+                applyKernel(
+                        Casts.createKernel(cast.operand().type(), cast.type(), cast.context(), context),
+                        List.of(cast.operand()));
+            case Logical logical -> createLogicalEvaluator(logical);
+            case Expression.IsNull(Expression operand) -> applyKernel(LogicalEvaluator::testNull, List.of(operand));
+            case In in -> createInEvaluator(in);
+            case Expression.Case branches ->
+                new CaseEvaluator(
+                        branches.type(),
+                        createEvaluators(branches.conditions(), DataType.BOOLEAN),
+                        createEvaluators(branches.results(), branches.type()),
+                        createEvaluator(branches.otherwise()));
+            case Expression.Coalesce coalesce ->
+                new CoalesceEvaluator(coalesce.type(), createEvaluators(coalesce.operands(), coalesce.type()));
+        };
+    }
+
+    private Evaluator createCallEvaluator(Call call) {
+        Call resolved = (Call) FunctionResolver.createCall(call.function(), call.arguments());
+        if (!resolved.type().equals(call.type())) {
+            return createEvaluator(Expressions.cast(resolved, call.type()));
+        }
+        CallSite site = new CallSite(resolved.arguments(), resolved.type(), context);
+        return applyKernel(
+                FunctionResolver.getFunction(resolved).kernelFactory().apply(site), resolved.arguments());
+    }
+
+    private Evaluator createLogicalEvaluator(Logical logical) {
+        if (logical.operator() == Expression.LogicalOperator.NOT) {
+            return applyKernel(LogicalEvaluator::negate, logical.operands());
+        }
+        return new LogicalEvaluator(logical.operator(), createEvaluators(logical.operands(), DataType.BOOLEAN));
+    }
+
+    private Evaluator createInEvaluator(In in) {
+        List<Value> values = new ArrayList<>();
+        List<Expression> alternatives = new ArrayList<>();
+        for (Expression candidate : in.candidates()) {
+            if (candidate instanceof Constant(Value value)
+                    && value.type().equals(in.operand().type())) {
+                values.add(value);
+            } else {
+                alternatives.add(Expressions.compare("=", in.operand(), candidate));
+            }
+        }
+        if (alternatives.isEmpty()) {
+            return applyKernel(new InListKernel(values), List.of(in.operand()));
+        }
+        if (!values.isEmpty()) {
+            alternatives.addFirst(new In(
+                    in.operand(), values.stream().<Expression>map(Constant::new).toList()));
+        }
+        return createEvaluator(Expressions.or(alternatives));
+    }
+
+    private List<Evaluator> createEvaluators(List<Expression> expressions, DataType type) {
+        return expressions.stream()
+                .map(expression -> createEvaluator(Expressions.cast(expression, type)))
+                .toList();
+    }
+
+    private Evaluator applyKernel(Kernel kernel, List<Expression> arguments) {
+        Evaluator[] evaluators = arguments.stream().map(this::createEvaluator).toArray(Evaluator[]::new);
+        return (batch, rows, count) -> {
+            Vector[] values = new Vector[evaluators.length];
+            for (int i = 0; i < values.length; i++) {
+                values[i] = evaluators[i].evaluate(batch, rows, count);
+            }
+            return kernel.apply(values, count);
+        };
+    }
+}

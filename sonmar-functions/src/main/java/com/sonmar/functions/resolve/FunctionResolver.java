@@ -1,0 +1,122 @@
+package com.sonmar.functions.resolve;
+
+import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.error.SqlState;
+import com.sonmar.common.type.DataType;
+import com.sonmar.functions.expression.Expression;
+import com.sonmar.functions.expression.Expressions;
+import com.sonmar.functions.scalar.Casts;
+import com.sonmar.functions.scalar.FunctionRegistry;
+import com.sonmar.functions.scalar.ScalarFunction;
+import com.sonmar.functions.scalar.ScalarFunction.Signature;
+import com.sonmar.functions.scalar.ScalarFunction.Trait;
+import com.sonmar.functions.time.DateField;
+import java.util.List;
+
+/** Resolves calls of scalar functions and operators, and reports the properties of expressions. */
+public final class FunctionResolver {
+    private FunctionResolver() {}
+
+    /** Resolves {@code name}, a lower-case function name or an operator symbol. */
+    public static ResolvedFunction resolve(String name, List<DataType> argumentTypes) {
+        Signature signature = selectOverload(name, argumentTypes).typeRule().derive(argumentTypes);
+        if (signature == null) {
+            throw createUndefinedError(name, argumentTypes);
+        }
+        return new ResolvedFunction(name, signature.argumentTypes(), signature.resultType());
+    }
+
+    /** Resolves {@code EXTRACT(field FROM source)} to a function of one argument, whose type depends on {@code field}. */
+    public static ResolvedFunction resolveExtract(String field, DataType sourceType) {
+        return resolve(DateField.parse(field).getExtractFunction(), List.of(sourceType));
+    }
+
+    /** Resolves {@code name} and returns its call, with the casts that {@code arguments} need. */
+    public static Expression createCall(String name, List<Expression> arguments) {
+        return resolve(name, getTypes(arguments)).createCall(arguments);
+    }
+
+    /** Returns the overload that {@code call} invokes. */
+    public static ScalarFunction getFunction(Expression.Call call) {
+        return selectOverload(call.function(), getTypes(call.arguments()));
+    }
+
+    public static Volatility getVolatility(Expression expression) {
+        if (hasTrait(expression, Trait.VOLATILE)) {
+            return Volatility.VOLATILE;
+        }
+        boolean isStable = usesCut(expression)
+                || hasTrait(expression, Trait.USES_TIME_ZONE)
+                || Expressions.anyMatch(
+                        expression,
+                        node -> node instanceof Expression.Cast cast
+                                && Casts.usesContext(cast.operand().type(), cast.type()));
+        return isStable ? Volatility.STABLE : Volatility.IMMUTABLE;
+    }
+
+    /** Returns whether {@code expression} calls a function of the cut's timestamp or token, such as {@code now()}. */
+    public static boolean usesCut(Expression expression) {
+        return hasTrait(expression, Trait.USES_CUT);
+    }
+
+    /** Returns whether some input row could make {@code expression}, once its constants are folded, raise an error. */
+    public static boolean canFail(Expression expression) {
+        return Expressions.anyMatch(expression, node -> switch (node) {
+            case Expression.Call call -> !getFunction(call).traits().contains(Trait.NEVER_FAILS);
+            case Expression.Cast cast -> Casts.canFail(cast.operand().type(), cast.type());
+            default -> false;
+        });
+    }
+
+    private static boolean hasTrait(Expression expression, Trait trait) {
+        return Expressions.anyMatch(
+                expression,
+                node -> node instanceof Expression.Call call
+                        && getFunction(call).traits().contains(trait));
+    }
+
+    private static ScalarFunction selectOverload(String name, List<DataType> types) {
+        List<ScalarFunction> overloads = FunctionRegistry.getOverloads(name);
+        List<ScalarFunction> candidates = OverloadSelector.select(
+                overloads, types.stream().map(DataType::kind).toList(), isOperator(name));
+        if (candidates.size() == 1) {
+            return candidates.getFirst();
+        }
+        if (candidates.size() > 1) {
+            throw SqlState.AMBIGUOUS_FUNCTION.toException(
+                    isOperator(name) ? "operator is not unique: %s" : "function %s is not unique",
+                    describeCall(name, types));
+        }
+        for (ScalarFunction overload : overloads) {
+            if (overload.parameterKinds() == null && overload.typeRule().derive(types) != null) {
+                return overload;
+            }
+        }
+        throw createUndefinedError(name, types);
+    }
+
+    private static SonmarException createUndefinedError(String name, List<DataType> types) {
+        String call = describeCall(name, types);
+        if (UnsupportedFunctions.contains(name, types)) {
+            return SqlState.FEATURE_NOT_SUPPORTED.toException(
+                    "%s %s is not supported", isOperator(name) ? "operator" : "function", call);
+        }
+        return SqlState.UNDEFINED_FUNCTION.toException(
+                isOperator(name) ? "operator does not exist: %s" : "function %s does not exist", call);
+    }
+
+    private static String describeCall(String name, List<DataType> types) {
+        if (!isOperator(name)) {
+            return name + "(" + TypeCoercion.joinNames(types, ", ") + ")";
+        }
+        return (types.size() == 1 ? name + " " : "") + TypeCoercion.joinNames(types, " " + name + " ");
+    }
+
+    private static boolean isOperator(String name) {
+        return !name.isEmpty() && "+-*/<>=~!@#%^&|`?".indexOf(name.charAt(0)) >= 0;
+    }
+
+    private static List<DataType> getTypes(List<Expression> expressions) {
+        return expressions.stream().map(Expression::type).toList();
+    }
+}

@@ -1,0 +1,172 @@
+package com.sonmar.functions.scalar;
+
+import static com.sonmar.common.type.DataType.BOOLEAN;
+import static com.sonmar.common.type.DataType.INTEGER;
+import static com.sonmar.common.type.DataType.TEXT;
+import static java.util.Objects.requireNonNull;
+
+import com.sonmar.common.batch.Vector;
+import com.sonmar.common.batch.VectorBuilder;
+import com.sonmar.common.error.SqlState;
+import com.sonmar.common.type.DataType;
+import com.sonmar.common.type.TypeKind;
+import com.sonmar.common.type.Value;
+import com.sonmar.functions.expression.Expression;
+import com.sonmar.functions.format.TextFormat;
+import com.sonmar.functions.resolve.TypeCoercion;
+import com.sonmar.functions.scalar.ScalarFunction.Signature;
+import com.sonmar.functions.scalar.ScalarFunction.Trait;
+import com.sonmar.functions.scalar.ScalarFunction.TypeRule;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Functions of one-dimensional arrays, whose lower bound is 1. */
+final class ArrayFunctions {
+    private ArrayFunctions() {}
+
+    static void register(FunctionRegistry registry) {
+        registry.define("array")
+                .withTypeRule(ArrayFunctions::deriveConstructor)
+                .withTraits(Trait.NEVER_FAILS, Trait.ACCEPTS_NULL)
+                .implementBoxed(row -> IntStream.range(0, row.getArgumentCount())
+                        .mapToObj(row::findObject)
+                        .toList());
+        registry.define("subscript")
+                .withTraits(Trait.NEVER_FAILS)
+                .withTypeRule(types -> types.size() == 2
+                                && types.getFirst().elementType() instanceof DataType elementType
+                                && TypeCoercion.canCast(types.get(1), INTEGER, Expression.CastContext.ASSIGNMENT)
+                        ? new Signature(List.of(types.getFirst(), INTEGER), elementType)
+                        : null)
+                .implementBoxed(row ->
+                        row.getInt(1) < 1 || row.getInt(1) > row.getList(0).size()
+                                ? null
+                                : row.getList(0).get(row.getInt(1) - 1));
+        registry.define("cardinality")
+                .withTypeRule(acceptArrayAnd(List.of(), INTEGER))
+                .implementBoxed(row -> row.getList(0).size());
+        registry.define("array_length", "array_upper")
+                .withTypeRule(acceptArrayAnd(List.of(INTEGER), INTEGER))
+                .implementBoxed(row -> row.getInt(1) != 1 || row.getList(0).isEmpty()
+                        ? null
+                        : row.getList(0).size());
+        registry.define("array_lower")
+                .withTypeRule(acceptArrayAnd(List.of(INTEGER), INTEGER))
+                .implementBoxed(row -> row.getInt(1) != 1 || row.getList(0).isEmpty() ? null : 1);
+        registry.define("array_to_string")
+                .withTypeRule(acceptArrayAnd(List.of(TEXT), TEXT))
+                .withTraits(Trait.USES_TIME_ZONE)
+                .implement(site -> {
+                    TextFormat format = new TextFormat(site.context());
+                    DataType elementType = requireNonNull(site.getType(0).elementType());
+                    return Kernels.mapRows(
+                            TEXT,
+                            row -> row.getList(0).stream()
+                                    .filter(Objects::nonNull)
+                                    .map(element -> format.format(new Value(elementType, element)))
+                                    .collect(Collectors.joining(row.getText(1))));
+                });
+        registry.define("@>")
+                .withTypeRule(ArrayFunctions::deriveSetOperator)
+                .implementBoxed(row -> row.getList(1).stream().allMatch(element -> contains(row.getList(0), element)));
+        registry.define("<@")
+                .withTypeRule(ArrayFunctions::deriveSetOperator)
+                .implementBoxed(row -> row.getList(0).stream().allMatch(element -> contains(row.getList(1), element)));
+        registry.define("&&")
+                .withTypeRule(ArrayFunctions::deriveSetOperator)
+                .implementBoxed(row -> row.getList(0).stream().anyMatch(element -> contains(row.getList(1), element)));
+        for (ComparisonOperator operator : ComparisonOperator.values()) {
+            registry.define(operator.getSymbol() + " any")
+                    .withTypeRule(ArrayFunctions::deriveQuantified)
+                    .withTraits(Trait.NEVER_FAILS, Trait.ACCEPTS_NULL)
+                    .implementBoxed(row -> testAny(operator, row));
+            registry.define(operator.getSymbol() + " all")
+                    .withTypeRule(ArrayFunctions::deriveQuantified)
+                    .withTraits(Trait.NEVER_FAILS, Trait.ACCEPTS_NULL)
+                    .implementBoxed(
+                            row -> testAny(operator.negate(), row) instanceof Boolean isViolated ? !isViolated : null);
+        }
+    }
+
+    static Vector toVector(DataType elementType, List<?> elements) {
+        VectorBuilder builder = new VectorBuilder(elementType, elements.size());
+        elements.forEach(builder::appendObject);
+        return builder.build();
+    }
+
+    static List<?> toList(Vector elements) {
+        return IntStream.range(0, elements.size()).mapToObj(elements::getObject).toList();
+    }
+
+    private static @Nullable Signature deriveConstructor(List<DataType> types) {
+        DataType elementType = TypeCoercion.getCommonType("ARRAY", types);
+        if (elementType.kind() == TypeKind.ARRAY) {
+            throw SqlState.FEATURE_NOT_SUPPORTED.toException("arrays with several dimensions are not supported");
+        }
+        return types.isEmpty()
+                ? null
+                : new Signature(Collections.nCopies(types.size(), elementType), DataType.ofArray(elementType));
+    }
+
+    /** Returns the rule of a function whose parameters are any array and then {@code otherTypes}. */
+    private static TypeRule acceptArrayAnd(List<DataType> otherTypes, DataType resultType) {
+        return types -> {
+            boolean isAccepted = types.size() == otherTypes.size() + 1
+                    && types.getFirst().kind() == TypeKind.ARRAY
+                    && IntStream.range(1, types.size())
+                            .allMatch(i -> TypeCoercion.canCast(
+                                    types.get(i), otherTypes.get(i - 1), Expression.CastContext.IMPLICIT));
+            return isAccepted
+                    ? new Signature(
+                            Stream.concat(Stream.of(types.getFirst()), otherTypes.stream())
+                                    .toList(),
+                            resultType)
+                    : null;
+        };
+    }
+
+    private static @Nullable Signature deriveSetOperator(List<DataType> types) {
+        DataType common = types.size() == 2 ? TypeCoercion.findCommonType(types) : null;
+        return common == null || common.kind() != TypeKind.ARRAY
+                ? null
+                : new Signature(List.of(common, common), BOOLEAN);
+    }
+
+    private static @Nullable Signature deriveQuantified(List<DataType> types) {
+        DataType elementType = types.getLast().kind() == TypeKind.UNKNOWN
+                ? DataType.UNKNOWN
+                : types.getLast().elementType();
+        if (elementType == null) {
+            throw SqlState.WRONG_OBJECT_TYPE.toException(
+                    "op ANY/ALL (array) requires array on right side, not %s", types.getLast());
+        }
+        DataType common = TypeCoercion.getComparisonType(List.of(types.getFirst(), elementType));
+        return new Signature(List.of(common, DataType.ofArray(common)), BOOLEAN);
+    }
+
+    private static boolean contains(List<?> elements, @Nullable Object value) {
+        return value != null
+                && elements.stream().anyMatch(element -> element != null && Value.compare(element, value) == 0);
+    }
+
+    private static @Nullable Boolean testAny(ComparisonOperator operator, Row row) {
+        if (!(row.findObject(1) instanceof List<?> elements)) {
+            return null;
+        }
+        Object value = row.findObject(0);
+        boolean sawNull = false;
+        for (Object element : elements) {
+            if (value == null || element == null) {
+                sawNull = true;
+            } else if (operator.test(Value.compare(value, element)) != 0) {
+                return true;
+            }
+        }
+        return sawNull ? null : false;
+    }
+}

@@ -1,0 +1,186 @@
+package com.sonmar.functions.scalar;
+
+import com.sonmar.common.batch.BinaryVector;
+import com.sonmar.common.batch.BytesVector;
+import com.sonmar.common.batch.DictionaryVector;
+import com.sonmar.common.batch.DoubleVector;
+import com.sonmar.common.batch.LongVector;
+import com.sonmar.common.batch.ObjectVector;
+import com.sonmar.common.batch.Vector;
+import com.sonmar.common.error.SqlState;
+import com.sonmar.common.type.DataType;
+import com.sonmar.common.type.TypeKind;
+import com.sonmar.common.type.Value;
+import com.sonmar.functions.expression.Expression;
+import com.sonmar.functions.format.Jsonb;
+import com.sonmar.functions.numeric.Numerics;
+import com.sonmar.functions.resolve.TypeCoercion;
+import com.sonmar.functions.scalar.ScalarFunction.Signature;
+import com.sonmar.functions.scalar.ScalarFunction.Trait;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** Comparisons of any type: the operators, IS DISTINCT FROM, NULLIF, GREATEST and LEAST. */
+final class ComparisonFunctions {
+    private ComparisonFunctions() {}
+
+    static void register(FunctionRegistry registry) {
+        for (ComparisonOperator operator : ComparisonOperator.values()) {
+            registry.define(operator.getSymbol())
+                    .withTypeRule(ComparisonFunctions::deriveComparison)
+                    .withTraits(Trait.NEVER_FAILS)
+                    .implement(site -> createKernel(operator, site.getType(0)));
+        }
+        defineDistinct(registry, "is distinct from", ComparisonOperator.NOT_EQUAL);
+        defineDistinct(registry, "is not distinct from", ComparisonOperator.EQUAL);
+        registry.define("nullif")
+                .withTypeRule(ComparisonFunctions::deriveNullIf)
+                .withTraits(Trait.NEVER_FAILS, Trait.ACCEPTS_NULL)
+                .implement(ComparisonFunctions::createNullIfKernel);
+        defineExtreme(registry, "greatest", ComparisonOperator.GREATER);
+        defineExtreme(registry, "least", ComparisonOperator.LESS);
+    }
+
+    private static @Nullable Signature deriveComparison(List<DataType> types) {
+        DataType common = types.size() == 2 ? TypeCoercion.findComparisonType(types) : null;
+        return common == null ? null : new Signature(List.of(common, common), DataType.BOOLEAN);
+    }
+
+    /** The result has the type that the first argument has as an operand of PostgreSQL's {@code =}. */
+    private static @Nullable Signature deriveNullIf(List<DataType> types) {
+        Signature comparison = deriveComparison(types);
+        if (comparison == null) {
+            return null;
+        }
+        DataType common = comparison.argumentTypes().getFirst();
+        DataType first = types.getFirst();
+        boolean isPromoted = first.kind() == TypeKind.UNKNOWN
+                || first.kind() == TypeKind.VARCHAR
+                || (Numerics.isExact(first.kind())
+                        && first.kind() != common.kind()
+                        && !Numerics.isInteger(common.kind()));
+        DataType result =
+                isPromoted ? DataType.of(first.kind() == TypeKind.VARCHAR ? TypeKind.TEXT : common.kind()) : first;
+        if (first.kind() == TypeKind.UNKNOWN) {
+            result = TypeCoercion.removeModifiers(common);
+        }
+        return new Signature(List.of(result, TypeCoercion.getComparisonType(List.of(result, types.get(1)))), result);
+    }
+
+    private static Kernel createNullIfKernel(CallSite site) {
+        Kernel conversion =
+                Casts.createKernel(site.getType(0), site.getType(1), Expression.CastContext.IMPLICIT, site.context());
+        Kernel equality = createKernel(ComparisonOperator.EQUAL, site.getType(1));
+        return (arguments, count) -> {
+            Vector converted = conversion.apply(new Vector[] {arguments[0]}, count);
+            LongVector equal = (LongVector) equality.apply(new Vector[] {converted, arguments[1]}, count);
+            boolean[] nulls = new boolean[count];
+            for (int i = 0; i < count; i++) {
+                nulls[i] = arguments[0].isNull(i) || (!equal.isNull(i) && equal.values()[i] != 0);
+            }
+            return switch (arguments[0]) {
+                case LongVector vector -> new LongVector(vector.values(), nulls, count);
+                case DoubleVector vector -> new DoubleVector(vector.values(), nulls, count);
+                case BytesVector vector -> new BytesVector(vector.data(), vector.offsets(), nulls, count);
+                case DictionaryVector vector ->
+                    new DictionaryVector(vector.dictionary(), vector.indexes(), nulls, count);
+                case ObjectVector vector -> new ObjectVector(vector.values(), nulls, count);
+            };
+        };
+    }
+
+    private static void defineDistinct(FunctionRegistry registry, String name, ComparisonOperator operator) {
+        registry.define(name)
+                .withTypeRule(ComparisonFunctions::deriveComparison)
+                .withTraits(Trait.NEVER_FAILS, Trait.ACCEPTS_NULL)
+                .implement(site -> {
+                    Kernel comparison = createKernel(operator, site.getType(0));
+                    return (arguments, count) -> {
+                        LongVector compared = (LongVector) comparison.apply(arguments, count);
+                        long[] results = compared.values();
+                        for (int i = 0; i < count; i++) {
+                            if (compared.isNull(i)) {
+                                results[i] =
+                                        operator.test(Boolean.compare(arguments[0].isNull(i), arguments[1].isNull(i)));
+                            }
+                        }
+                        return new LongVector(results, null, count);
+                    };
+                });
+    }
+
+    private static void defineExtreme(FunctionRegistry registry, String name, ComparisonOperator operator) {
+        registry.define(name)
+                .withTypeRule(types -> {
+                    DataType common = TypeCoercion.getCommonType(name.toUpperCase(Locale.ROOT), types);
+                    return types.isEmpty() ? null : new Signature(Collections.nCopies(types.size(), common), common);
+                })
+                .withTraits(Trait.NEVER_FAILS, Trait.ACCEPTS_NULL)
+                .implementBoxed(row -> {
+                    Object extreme = null;
+                    for (int i = 0; i < row.getArgumentCount(); i++) {
+                        Object value = row.findObject(i);
+                        if (value != null && (extreme == null || operator.test(Value.compare(value, extreme)) != 0)) {
+                            extreme = value;
+                        }
+                    }
+                    return extreme;
+                });
+    }
+
+    private static Kernel createKernel(ComparisonOperator operator, DataType type) {
+        if (type.kind() == TypeKind.JSONB) {
+            if (operator.test(-1) != operator.test(1)) {
+                throw SqlState.FEATURE_NOT_SUPPORTED.toException(
+                        "operator jsonb %s jsonb is not supported", operator.getSymbol());
+            }
+            return Kernels.mapRows(
+                    DataType.BOOLEAN,
+                    row -> operator.test(
+                            Jsonb.areEqual(Jsonb.parse(row.getText(0)), Jsonb.parse(row.getText(1))) ? 0 : 1));
+        }
+        return switch (type.getRepresentation()) {
+            case LONG -> (arguments, count) -> compareLongs(operator, arguments, count);
+            case DOUBLE -> (arguments, count) -> compareDoubles(operator, arguments, count);
+            case BYTES -> (arguments, count) -> compareBytes(operator, arguments, count);
+            case OBJECT ->
+                Kernels.mapRows(
+                        DataType.BOOLEAN, row -> operator.test(Value.compare(row.getObject(0), row.getObject(1))));
+        };
+    }
+
+    private static Vector compareLongs(ComparisonOperator operator, Vector[] arguments, int count) {
+        long[] left = Kernels.getLongs(arguments[0]);
+        long[] right = Kernels.getLongs(arguments[1]);
+        long[] results = new long[count];
+        for (int i = 0; i < count; i++) {
+            results[i] = operator.test(Long.compare(left[i], right[i]));
+        }
+        return new LongVector(results, Kernels.combineNulls(arguments, count), count);
+    }
+
+    private static Vector compareDoubles(ComparisonOperator operator, Vector[] arguments, int count) {
+        double[] left = Kernels.getDoubles(arguments[0]);
+        double[] right = Kernels.getDoubles(arguments[1]);
+        long[] results = new long[count];
+        for (int i = 0; i < count; i++) {
+            // Adding zero turns -0.0 into 0.0.
+            results[i] = operator.test(Double.compare(left[i] + 0.0, right[i] + 0.0));
+        }
+        return new LongVector(results, Kernels.combineNulls(arguments, count), count);
+    }
+
+    private static Vector compareBytes(ComparisonOperator operator, Vector[] arguments, int count) {
+        BinaryVector left = (BinaryVector) arguments[0];
+        BinaryVector right = (BinaryVector) arguments[1];
+        long[] results = new long[count];
+        for (int i = 0; i < count; i++) {
+            results[i] = operator.test(Arrays.compareUnsigned(
+                    left.data(), left.getStart(i), left.getEnd(i), right.data(), right.getStart(i), right.getEnd(i)));
+        }
+        return new LongVector(results, Kernels.combineNulls(arguments, count), count);
+    }
+}

@@ -1,0 +1,281 @@
+package com.sonmar.functions.scalar;
+
+import static com.sonmar.common.type.DataType.INTEGER;
+import static com.sonmar.common.type.DataType.NUMERIC;
+
+import com.sonmar.common.batch.LongVector;
+import com.sonmar.common.batch.Vector;
+import com.sonmar.common.type.DataType;
+import com.sonmar.common.type.Representation;
+import com.sonmar.functions.numeric.NumericMath;
+import com.sonmar.functions.numeric.Numerics;
+import com.sonmar.functions.scalar.ScalarFunction.Signature;
+import com.sonmar.functions.scalar.ScalarFunction.Trait;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BinaryOperator;
+import java.util.function.Function;
+import java.util.function.IntBinaryOperator;
+import java.util.function.IntFunction;
+import java.util.function.LongBinaryOperator;
+import java.util.function.LongUnaryOperator;
+import java.util.function.UnaryOperator;
+
+/** Arithmetic on {@code numeric}: on unscaled longs where the operand types prove that the result fits, and otherwise on BigDecimal. */
+public final class NumericFunctions {
+    /** The function {@code floor(dividend / divisor)}, whose result has a fixed scale although the quotient has none. */
+    public static final String FLOOR_OF_QUOTIENT = "floor of quotient";
+
+    private static final int MAX_ROUNDING_SCALE = 2000;
+
+    private NumericFunctions() {}
+
+    static void register(FunctionRegistry registry) {
+        defineBinary(registry, NumericFunctions::deriveSumType, site -> addLongs(site, 1), BigDecimal::add, "+");
+        defineBinary(registry, NumericFunctions::deriveSumType, site -> addLongs(site, -1), BigDecimal::subtract, "-");
+        defineBinary(
+                registry,
+                (left, right) ->
+                        Numerics.deriveType(left.precision() + right.precision(), left.scale() + right.scale()),
+                _ -> NumericFunctions::multiplyLongs,
+                NumericFunctions::multiply,
+                "*");
+        registry.define("%", "mod")
+                .withParameters(NUMERIC, NUMERIC)
+                .withTypeRule(types -> deriveBinary(types, NumericFunctions::deriveSumType))
+                .implement(site -> isLong(site)
+                        ? combineAligned(site, (dividend, divisor) -> dividend % IntegerFunctions.checkDivisor(divisor))
+                        : combineDecimals((dividend, divisor) -> dividend.remainder(checkDivisor(divisor))
+                                .setScale(Math.max(dividend.scale(), divisor.scale()))));
+        registry.define(FLOOR_OF_QUOTIENT)
+                .withParameters(NUMERIC, NUMERIC)
+                .withTypeRule(types -> deriveBinary(types, NumericFunctions::deriveQuotientType))
+                .implement(
+                        site -> isLong(site) ? floorQuotients(site) : combineDecimals(NumericFunctions::floorQuotient));
+        defineDecimal(registry, Numerics::divide, "/");
+        defineDecimal(
+                registry, (dividend, divisor) -> dividend.divide(checkDivisor(divisor), 0, RoundingMode.DOWN), "div");
+        defineDecimal(registry, NumericMath::computePower, "power", "pow", "^");
+        defineDecimal(registry, NumericMath::computeLogarithm, "log");
+        defineUnary(registry, (precision, _) -> precision, false, _ -> value -> value, number -> number, "+");
+        defineUnary(registry, (precision, _) -> precision, false, _ -> value -> -value, BigDecimal::negate, "-");
+        defineUnary(registry, (precision, _) -> precision, false, _ -> Math::abs, BigDecimal::abs, "abs", "@");
+        defineUnary(
+                registry, (_, _) -> 1, true, _ -> Long::signum, number -> BigDecimal.valueOf(number.signum()), "sign");
+        defineRounding(registry, RoundingMode.FLOOR, Math::floorDiv, "floor");
+        defineRounding(registry, RoundingMode.CEILING, Math::ceilDiv, "ceil", "ceiling");
+        defineRounding(registry, RoundingMode.HALF_UP, Numerics::divideRounding, "round");
+        defineRounding(registry, RoundingMode.DOWN, (value, unit) -> value / unit, "trunc");
+        Map.of("round", RoundingMode.HALF_UP, "trunc", RoundingMode.DOWN)
+                .forEach((name, mode) -> registry.define(name)
+                        .withParameters(NUMERIC, INTEGER)
+                        .withResult(NUMERIC)
+                        .implementBoxed(row -> Numerics.normalize(row.getDecimal(0)
+                                .setScale(Math.clamp(row.getLong(1), -MAX_ROUNDING_SCALE, MAX_ROUNDING_SCALE), mode))));
+        registry.define("sqrt")
+                .withParameters(NUMERIC)
+                .withResult(NUMERIC)
+                .implementBoxed(row -> Numerics.sqrt(row.getDecimal(0)));
+        registry.define("exp")
+                .withParameters(NUMERIC)
+                .withResult(NUMERIC)
+                .implementBoxed(row -> NumericMath.computeExponential(row.getDecimal(0)));
+        registry.define("ln")
+                .withParameters(NUMERIC)
+                .withResult(NUMERIC)
+                .implementBoxed(row -> NumericMath.computeNaturalLogarithm(row.getDecimal(0)));
+        registry.define("log", "log10")
+                .withParameters(NUMERIC)
+                .withResult(NUMERIC)
+                .implementBoxed(row -> NumericMath.computeLogarithm(BigDecimal.TEN, row.getDecimal(0)));
+        registry.define("scale")
+                .withParameters(NUMERIC)
+                .withResult(INTEGER)
+                .implementBoxed(row -> row.getDecimal(0).scale());
+        registry.define("trim_scale")
+                .withParameters(NUMERIC)
+                .withResult(NUMERIC)
+                .implementBoxed(row -> Numerics.normalize(row.getDecimal(0).stripTrailingZeros()));
+        registry.define("width_bucket")
+                .withParameters(NUMERIC, NUMERIC, NUMERIC, INTEGER)
+                .withResult(INTEGER)
+                .implementBoxed(row ->
+                        computeWidthBucket(row.getDecimal(0), row.getDecimal(1), row.getDecimal(2), row.getLong(3)));
+    }
+
+    private static void defineBinary(
+            FunctionRegistry registry,
+            BinaryOperator<DataType> resultRule,
+            Function<CallSite, Kernel> longKernel,
+            BinaryOperator<BigDecimal> operator,
+            String name) {
+        registry.define(name)
+                .withParameters(NUMERIC, NUMERIC)
+                .withTypeRule(types -> deriveBinary(types, resultRule))
+                .implement(site -> isLong(site) ? longKernel.apply(site) : combineDecimals(operator));
+    }
+
+    private static void defineDecimal(FunctionRegistry registry, BinaryOperator<BigDecimal> operator, String... names) {
+        registry.define(names)
+                .withParameters(NUMERIC, NUMERIC)
+                .withResult(NUMERIC)
+                .implement(_ -> combineDecimals(operator));
+    }
+
+    /** {@code divide} divides an unscaled value by a power of ten, rounding as {@code mode} does. */
+    private static void defineRounding(
+            FunctionRegistry registry, RoundingMode mode, LongBinaryOperator divide, String... names) {
+        defineUnary(
+                registry,
+                (precision, scale) -> scale == 0 ? precision : precision - scale + 1,
+                true,
+                scale -> {
+                    long unit = Numerics.getPowerOfTen(scale);
+                    return value -> divide.applyAsLong(value, unit);
+                },
+                number -> number.setScale(0, mode),
+                names);
+    }
+
+    /** {@code precisionRule} maps the operand's precision and scale to the result's precision, and {@code longOperator} takes the operand's scale. */
+    private static void defineUnary(
+            FunctionRegistry registry,
+            IntBinaryOperator precisionRule,
+            boolean isIntegerResult,
+            IntFunction<LongUnaryOperator> longOperator,
+            UnaryOperator<BigDecimal> operator,
+            String... names) {
+        registry.define(names)
+                .withParameters(NUMERIC)
+                .withTraits(Trait.NEVER_FAILS)
+                .withTypeRule(types -> {
+                    DataType type = Numerics.toNumericType(types.getFirst());
+                    return type.getRepresentation() == Representation.LONG
+                            ? new Signature(
+                                    List.of(type),
+                                    DataType.ofNumeric(
+                                            precisionRule.applyAsInt(type.precision(), type.scale()),
+                                            isIntegerResult ? 0 : type.scale()))
+                            : new Signature(List.of(NUMERIC), NUMERIC);
+                })
+                .implement(site -> isLong(site)
+                        ? Kernels.mapLongs(longOperator.apply(site.getType(0).scale()))
+                        : Kernels.mapRows(NUMERIC, row -> operator.apply(row.getDecimal(0))));
+    }
+
+    private static Signature deriveBinary(List<DataType> types, BinaryOperator<DataType> resultRule) {
+        List<DataType> operands = types.stream().map(Numerics::toNumericType).toList();
+        boolean areLongs = operands.stream().allMatch(type -> type.getRepresentation() == Representation.LONG);
+        DataType result = areLongs ? resultRule.apply(operands.get(0), operands.get(1)) : NUMERIC;
+        return new Signature(result.equals(NUMERIC) ? List.of(NUMERIC, NUMERIC) : operands, result);
+    }
+
+    private static DataType deriveSumType(DataType left, DataType right) {
+        int scale = Math.max(left.scale(), right.scale());
+        return Numerics.deriveType(getIntegerDigits(left, right) + scale + 1, scale);
+    }
+
+    private static DataType deriveQuotientType(DataType dividend, DataType divisor) {
+        boolean canAlign = getIntegerDigits(dividend, divisor) + Math.max(dividend.scale(), divisor.scale())
+                <= DataType.MAX_LONG_PRECISION;
+        return canAlign
+                ? Numerics.deriveType(dividend.precision() - dividend.scale() + divisor.scale() + 1, 0)
+                : NUMERIC;
+    }
+
+    private static int getIntegerDigits(DataType left, DataType right) {
+        return Math.max(left.precision() - left.scale(), right.precision() - right.scale());
+    }
+
+    private static boolean isLong(CallSite site) {
+        return site.resultType().getRepresentation() == Representation.LONG;
+    }
+
+    /** Returns the factor that brings the operand at {@code index} to the larger scale of the two operands. */
+    private static long getAlignmentFactor(CallSite site, int index) {
+        return Numerics.getPowerOfTen(
+                Math.max(site.getType(1 - index).scale() - site.getType(index).scale(), 0));
+    }
+
+    private static Kernel addLongs(CallSite site, int rightSign) {
+        long leftFactor = getAlignmentFactor(site, 0);
+        long rightFactor = rightSign * getAlignmentFactor(site, 1);
+        return (arguments, count) -> {
+            long[] left = Kernels.getLongs(arguments[0]);
+            long[] right = Kernels.getLongs(arguments[1]);
+            long[] results = new long[count];
+            for (int i = 0; i < count; i++) {
+                results[i] = left[i] * leftFactor + right[i] * rightFactor;
+            }
+            return new LongVector(results, Kernels.combineNulls(arguments, count), count);
+        };
+    }
+
+    private static Vector multiplyLongs(Vector[] arguments, int count) {
+        long[] left = Kernels.getLongs(arguments[0]);
+        long[] right = Kernels.getLongs(arguments[1]);
+        long[] results = new long[count];
+        for (int i = 0; i < count; i++) {
+            results[i] = left[i] * right[i];
+        }
+        return new LongVector(results, Kernels.combineNulls(arguments, count), count);
+    }
+
+    private static Kernel combineAligned(CallSite site, LongBinaryOperator operator) {
+        long leftFactor = getAlignmentFactor(site, 0);
+        long rightFactor = getAlignmentFactor(site, 1);
+        return Kernels.combineLongs((left, right) -> operator.applyAsLong(left * leftFactor, right * rightFactor));
+    }
+
+    /**
+     * PostgreSQL rounds the quotient to at least 16 significant digits before the floor. That can reach an integer only
+     * if the dividend is within about 1 part in 10^15 of a multiple of the divisor, so such rows take the general path.
+     */
+    private static Kernel floorQuotients(CallSite site) {
+        long leftFactor = getAlignmentFactor(site, 0);
+        long rightFactor = getAlignmentFactor(site, 1);
+        return combineAligned(site, (dividend, divisor) -> {
+            long quotient = Math.floorDiv(dividend, IntegerFunctions.checkDivisor(divisor));
+            long distanceToNextMultiple = Math.abs((quotient + 1) * divisor - dividend);
+            if (distanceToNextMultiple > Math.abs(dividend) >> 46) {
+                return quotient;
+            }
+            return floorQuotient(
+                            BigDecimal.valueOf(
+                                    dividend / leftFactor, site.getType(0).scale()),
+                            BigDecimal.valueOf(
+                                    divisor / rightFactor, site.getType(1).scale()))
+                    .longValueExact();
+        });
+    }
+
+    private static Kernel combineDecimals(BinaryOperator<BigDecimal> operator) {
+        return Kernels.mapRows(
+                NUMERIC, row -> Numerics.normalize(operator.apply(row.getDecimal(0), row.getDecimal(1))));
+    }
+
+    private static BigDecimal multiply(BigDecimal left, BigDecimal right) {
+        BigDecimal product = left.multiply(right);
+        return product.scale() > Numerics.MAX_SCALE
+                ? product.setScale(Numerics.MAX_SCALE, RoundingMode.HALF_UP)
+                : product;
+    }
+
+    private static BigDecimal floorQuotient(BigDecimal dividend, BigDecimal divisor) {
+        return Numerics.divide(dividend, divisor).setScale(0, RoundingMode.FLOOR);
+    }
+
+    private static BigDecimal checkDivisor(BigDecimal divisor) {
+        IntegerFunctions.checkDivisor(divisor.signum());
+        return divisor;
+    }
+
+    private static long computeWidthBucket(BigDecimal value, BigDecimal first, BigDecimal last, long bucketCount) {
+        FloatingPointFunctions.checkWidthBucketArguments(bucketCount, first.compareTo(last) != 0);
+        BigDecimal count = BigDecimal.valueOf(bucketCount);
+        BigDecimal index = floorQuotient(value.subtract(first).multiply(count), last.subtract(first));
+        return Numerics.checkRange(index.min(count).max(BigDecimal.ONE.negate()).longValue() + 1, INTEGER);
+    }
+}
