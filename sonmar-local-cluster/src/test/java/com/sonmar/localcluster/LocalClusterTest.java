@@ -1,0 +1,61 @@
+package com.sonmar.localcluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sonmar.common.net.PortRange;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class LocalClusterTest {
+    @TempDir
+    Path path;
+
+    @Test
+    void portInUseIsReportedBeforeAnythingIsStored() throws IOException {
+        try (PortRange ports = PortRange.reserve();
+                ServerSocket occupant =
+                        new ServerSocket(ports.getBasePort() + 1, 1, InetAddress.getLoopbackAddress())) {
+            assertThatThrownBy(
+                            () -> LocalCluster.startOwned(path, new ClusterOptions().setBasePort(ports.getBasePort())))
+                    .hasMessageStartingWith("port %d, which node gateway-1 needs, is in use", occupant.getLocalPort());
+            assertThatThrownBy(() -> LocalCluster.open(path)).hasMessageStartingWith("there is no cluster in");
+        }
+    }
+
+    @Test
+    void nodeThatExitsIsReportedWithItsOutputAndNoProcessIsLeft() {
+        try (PortRange ports = PortRange.reserve()) {
+            // This module's class path lacks the nodes' main class.
+            assertThatThrownBy(
+                            () -> LocalCluster.startOwned(path, new ClusterOptions().setBasePort(ports.getBasePort())))
+                    .hasMessageContaining("exited with status 1 while starting")
+                    .hasMessageContaining("ClassNotFoundException");
+            assertThat(ProcessHandle.current().children()).isEmpty();
+        }
+    }
+
+    @Test
+    void reusedPidIsNeitherListedNorSignaled() throws IOException {
+        ClusterDirectory directory = ClusterDirectory.create(path);
+        Process foreign = new ProcessBuilder("sleep", "60").start();
+        try (PortRange ports = PortRange.reserve()) {
+            ClusterSpec spec = ClusterSpec.create(new ClusterOptions().setBasePort(ports.getBasePort()));
+            directory.writeSpec(spec);
+            ClusterDirectory.replaceFile(directory.getPidFile(spec.getNode("log-1")), foreign.pid() + "\n");
+
+            LocalCluster cluster = LocalCluster.open(path);
+            cluster.killNode("log-1");
+            cluster.close();
+
+            assertThat(cluster.getNodes()).noneMatch(NodeStatus::isRunning);
+            assertThat(foreign.isAlive()).isTrue();
+        } finally {
+            foreign.destroyForcibly().onExit().join();
+        }
+    }
+}

@@ -1,0 +1,48 @@
+package com.sonmar.metadata.zookeeper;
+
+import static com.sonmar.metadata.zookeeper.RestartGuard.Decision.INITIALIZE;
+import static com.sonmar.metadata.zookeeper.RestartGuard.Decision.JOIN_AFTER_WRITE;
+import static com.sonmar.metadata.zookeeper.RestartGuard.Decision.START;
+import static com.sonmar.metadata.zookeeper.RestartGuard.Decision.WAIT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sonmar.metadata.zookeeper.PeerStatus.State;
+import com.sonmar.metadata.zookeeper.RestartGuard.Decision;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class RestartGuardTest {
+    private static final PeerStatus EMPTY = new PeerStatus(State.WAITING, 0, -1);
+    private static final PeerStatus OLD = new PeerStatus(State.WAITING, 1, 90);
+    private static final PeerStatus NEW = new PeerStatus(State.WAITING, 2, 50);
+    private static final PeerStatus ELECTING = new PeerStatus(State.ELECTING, 1, 10);
+    private static final PeerStatus SERVING = new PeerStatus(State.SERVING, 2, 10);
+
+    @Test
+    void onlyANewEnsembleIsInitialized() {
+        assertThat(decideForWaiting(EMPTY, EMPTY, EMPTY)).containsExactly(INITIALIZE, INITIALIZE, WAIT);
+        assertThat(decideForWaiting(new PeerStatus(State.ELECTING, 0, -1), EMPTY, EMPTY))
+                .containsExactly(INITIALIZE, WAIT);
+        assertThat(decideForWaiting(EMPTY, EMPTY, NEW)).containsExactly(START, WAIT, START);
+    }
+
+    @Test
+    void withoutAQuorumExactlyTwoPeersRunAndOneIsTheNewest() {
+        assertThat(decideForWaiting(EMPTY, OLD, NEW)).containsExactly(WAIT, START, START);
+        assertThat(decideForWaiting(ELECTING, OLD, NEW)).containsExactly(WAIT, START);
+        assertThat(decideForWaiting(ELECTING, ELECTING, NEW)).containsExactly(WAIT);
+    }
+
+    @Test
+    void thirdPeerJoinsAfterAWriteThroughTheOthers() {
+        assertThat(decideForWaiting(SERVING, OLD, SERVING)).containsExactly(JOIN_AFTER_WRITE);
+    }
+
+    private static List<Decision> decideForWaiting(PeerStatus... statuses) {
+        return IntStream.range(0, statuses.length)
+                .filter(index -> statuses[index].state() == State.WAITING)
+                .mapToObj(index -> RestartGuard.decide(List.of(statuses), index))
+                .toList();
+    }
+}
