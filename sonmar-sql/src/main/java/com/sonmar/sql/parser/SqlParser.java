@@ -1,15 +1,163 @@
 package com.sonmar.sql.parser;
 
+import com.sonmar.common.error.SqlState;
+import com.sonmar.sql.statement.DataStatement.Kind;
+import com.sonmar.sql.statement.DataStatement;
 import com.sonmar.sql.statement.Statement;
+import com.sonmar.sql.syntax.QueryNode;
 import com.sonmar.sql.syntax.SqlException;
+import com.sonmar.sql.syntax.StatementNode.CreateTableNode;
+import com.sonmar.sql.syntax.StatementNode.CallNode;
+import com.sonmar.sql.syntax.StatementNode.InsertNode;
+import com.sonmar.sql.syntax.StatementNode.DeleteNode;
+import com.sonmar.sql.syntax.StatementNode.CopyFromNode;
+import com.sonmar.sql.syntax.StatementNode.UpdateNode;
+import com.sonmar.sql.syntax.StatementNode.CopyToNode;
+import com.sonmar.sql.syntax.StatementNode;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
-/** Parses PostgreSQL's dialect. */
+/** Parses PostgreSQL 15's dialect. Malformed SQL is SQLSTATE 42601, and valid SQL that is not implemented is 0A000. */
 public final class SqlParser {
-    private SqlParser() {}
+    private static final Pattern CUT_HINT_START = Pattern.compile("(?i)\\bcut\\b");
+    private static final Pattern CUT_HINT = Pattern.compile("(?i)\\bcut\\s*\\(\\s*'((?:[^']++|'')*+)'\\s*\\)");
+    private static final Set<String> UNSUPPORTED_STATEMENTS = Keywords.toSet("""
+            alter analyse analyze checkpoint close cluster comment declare do execute explain fetch grant import listen
+            load lock merge move notify prepare reassign refresh reindex release revoke savepoint security truncate
+            unlisten vacuum""");
+    private static final Set<String> OBJECT_KEYWORDS = Keywords.toSet("""
+            access aggregate cast collation constraint conversion database default domain event extension foreign
+            function global group index language local materialized operator or owned policy procedure publication
+            recursive role routine rule schema sequence server statistics subscription tablespace temp temporary text
+            transform trigger type unique unlogged user view""");
+
+    private final TokenStream tokens;
+    private final NavigableMap<Integer, String> hints;
+
+    private SqlParser(String text) {
+        Lexer lexer = new Lexer(text);
+        tokens = new TokenStream(text, lexer.readTokens());
+        hints = lexer.getHints();
+    }
 
     /** Returns the statements of {@code text}; none if it has only comments and semicolons. */
     public static List<Statement> parse(String text) {
-        throw SqlException.forUnsupported(0, "SQL");
+        return new SqlParser(text).parseStatements();
+    }
+
+    private List<Statement> parseStatements() {
+        List<Statement> statements = new ArrayList<>();
+        int startOffset = 0;
+        while (tokens.peek().kind() != Token.Kind.END) {
+            if (tokens.isAt(";")) {
+                startOffset = tokens.next().end();
+                continue;
+            }
+            statements.add(parseStatement(startOffset));
+            if (!tokens.isAtStatementEnd()) {
+                throw tokens.createSyntaxError();
+            }
+        }
+        return statements;
+    }
+
+    private Statement parseStatement(int startOffset) {
+        CommandParser commands = new CommandParser(tokens);
+        if (commands.isAtCommand()) {
+            return commands.parseCommand();
+        }
+        ShapeBuilder shape = new ShapeBuilder();
+        QueryParser queries = new QueryParser(tokens, shape);
+        if (tokens.acceptSequence("drop", "table")) {
+            return new DefinitionParser(tokens, queries).parseDropTable();
+        }
+        int startIndex = tokens.getIndex();
+        StatementNode syntax = parseSyntax(queries, shape);
+        Kind kind = getKind(syntax);
+        String cutHint = findCutHint(startOffset, tokens.getOffset());
+        if (cutHint != null && kind != Kind.QUERY && kind != Kind.COPY_TO) {
+            throw SqlException.forUnsupported(startOffset, "a cut hint in a statement that is not a query");
+        }
+        return new DataStatement(
+                kind, cutHint, shape.getParameterCount(), syntax, shape.build(tokens.getTokensSince(startIndex)));
+    }
+
+    private StatementNode parseSyntax(QueryParser queries, ShapeBuilder shape) {
+        WriteParser writes = new WriteParser(tokens, queries);
+        if (tokens.acceptSequence("create", "table")) {
+            shape.disable();
+            return new DefinitionParser(tokens, queries).parseCreateTable();
+        }
+        if (tokens.accept("copy")) {
+            shape.disable();
+            return writes.parseCopy();
+        }
+        if (tokens.accept("call")) {
+            shape.disable();
+            return new CallNode(queries.getExpressionParser().parseFunctionCall());
+        }
+        refuseUnsupportedStatement();
+        List<QueryNode.CommonTable> commonTables = queries.parseCommonTables();
+        if (tokens.accept("insert")) {
+            shape.disable();
+            return writes.parseInsert(commonTables);
+        }
+        if (tokens.accept("update")) {
+            return writes.parseUpdate(commonTables);
+        }
+        return tokens.accept("delete") ? writes.parseDelete(commonTables) : queries.parseQuery(commonTables);
+    }
+
+    private void refuseUnsupportedStatement() {
+        Token first = tokens.peek();
+        if (first.isKeywordIn(UNSUPPORTED_STATEMENTS)) {
+            throw tokens.createUnsupportedError(first.text().toUpperCase(Locale.ROOT));
+        }
+        if (tokens.acceptAny("create", "drop")) {
+            throw tokens.peek().isKeywordIn(OBJECT_KEYWORDS)
+                    ? SqlException.forUnsupported(
+                            first.start(), (first.text() + " " + tokens.peek().text()).toUpperCase(Locale.ROOT))
+                    : tokens.createSyntaxError();
+        }
+    }
+
+    private static Kind getKind(StatementNode syntax) {
+        return switch (syntax) {
+            case QueryNode _ -> Kind.QUERY;
+            case InsertNode _ -> Kind.INSERT;
+            case UpdateNode _ -> Kind.UPDATE;
+            case DeleteNode _ -> Kind.DELETE;
+            case CopyFromNode _ -> Kind.COPY_FROM;
+            case CopyToNode _ -> Kind.COPY_TO;
+            case CreateTableNode _ -> Kind.CREATE_TABLE;
+            case CallNode _ -> Kind.CALL;
+        };
+    }
+
+    /** A malformed cut hint is an error, because ignoring it would answer at another cut. Other hints are comments. */
+    private @Nullable String findCutHint(int startOffset, int endOffset) {
+        String token = null;
+        for (Map.Entry<Integer, String> hint : hints.subMap(startOffset, endOffset).entrySet()) {
+            Matcher start = CUT_HINT_START.matcher(hint.getValue());
+            Matcher cut = CUT_HINT.matcher(hint.getValue());
+            for (int index = 0; start.find(index); index = cut.end()) {
+                if (!cut.region(start.start(), hint.getValue().length()).lookingAt()) {
+                    throw new SqlException(SqlState.SYNTAX_ERROR, hint.getKey(), "a cut hint must be cut('<token>')");
+                }
+                String argument = cut.group(1).replace("''", "'");
+                if (token != null && !token.equals(argument)) {
+                    throw new SqlException(SqlState.SYNTAX_ERROR, hint.getKey(), "statement has conflicting cut hints");
+                }
+                token = argument;
+            }
+        }
+        return token;
     }
 }

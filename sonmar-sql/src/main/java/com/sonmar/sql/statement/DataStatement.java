@@ -9,8 +9,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param cutHint the argument of the {@code cut('token')} hint, which selects the catalog to plan with
  * @param parameterCount the highest {@code $n} in the text
+ * @param shape null for statements whose plans are not cached
  */
-public record DataStatement(Kind kind, @Nullable String cutHint, int parameterCount, StatementNode syntax, Shape shape)
+public record DataStatement(Kind kind, @Nullable String cutHint, int parameterCount, StatementNode syntax, @Nullable Shape shape)
         implements Statement {
     public enum Kind {
         QUERY,

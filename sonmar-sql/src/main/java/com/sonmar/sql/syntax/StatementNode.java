@@ -1,4 +1,62 @@
 package com.sonmar.sql.syntax;
 
-/** The syntax tree of a statement that needs planning. */
-public interface StatementNode {}
+import com.sonmar.common.type.DataType;
+import com.sonmar.sql.syntax.FromItem.TableReference;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The syntax tree of a statement that needs planning. An empty column list means all columns. */
+public sealed interface StatementNode
+        permits QueryNode,
+                StatementNode.InsertNode,
+                StatementNode.UpdateNode,
+                StatementNode.DeleteNode,
+                StatementNode.CreateTableNode,
+                StatementNode.CopyFromNode,
+                StatementNode.CopyToNode,
+                StatementNode.CallNode {
+    record InsertNode(
+            List<QueryNode.CommonTable> commonTables,
+            TableReference table,
+            List<Identifier> columns,
+            QueryNode source,
+            @Nullable ConflictClause onConflict)
+            implements StatementNode {}
+
+    record UpdateNode(
+            List<QueryNode.CommonTable> commonTables,
+            TableReference table,
+            List<Assignment> assignments,
+            @Nullable ExpressionNode where)
+            implements StatementNode {}
+
+    record DeleteNode(List<QueryNode.CommonTable> commonTables, TableReference table, @Nullable ExpressionNode where)
+            implements StatementNode {}
+
+    /** {@code primaryKey} is empty if none is declared. */
+    record CreateTableNode(
+            String name,
+            boolean ifNotExists,
+            List<ColumnDefinition> columns,
+            List<Identifier> primaryKey,
+            List<Option> options)
+            implements StatementNode {}
+
+    record CopyFromNode(TableReference table, List<Identifier> columns, List<Option> options)
+            implements StatementNode {}
+
+    record CopyToNode(QueryNode query, List<Option> options) implements StatementNode {}
+
+    record CallNode(ExpressionNode.FunctionCall call) implements StatementNode {}
+
+    /** {@code assignments} is empty for DO NOTHING. */
+    record ConflictClause(
+            int offset, List<Identifier> target, List<Assignment> assignments, @Nullable ExpressionNode where) {}
+
+    record Assignment(Identifier column, ExpressionNode value) {}
+
+    record ColumnDefinition(Identifier name, DataType type, boolean notNull) {}
+
+    /** An option of CREATE TABLE or COPY; one without a value has the value {@code true}. */
+    record Option(int offset, String name, String value) {}
+}

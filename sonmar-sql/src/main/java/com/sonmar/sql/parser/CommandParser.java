@@ -1,0 +1,158 @@
+package com.sonmar.sql.parser;
+
+import com.sonmar.sql.statement.Command.SetSessionCharacteristics;
+import com.sonmar.sql.statement.Command.Rollback;
+import com.sonmar.sql.statement.Command.ShowAll;
+import com.sonmar.sql.statement.Command.TransactionModes;
+import com.sonmar.sql.statement.Command.IsolationLevel;
+import com.sonmar.sql.statement.Command.DiscardTarget;
+import com.sonmar.sql.statement.Command.Deallocate;
+import com.sonmar.sql.statement.Command.SetTransaction;
+import com.sonmar.sql.statement.Command.ShowSetting;
+import com.sonmar.sql.statement.Command.ResetAll;
+import com.sonmar.sql.statement.Command.ResetSetting;
+import com.sonmar.sql.statement.Command.Begin;
+import com.sonmar.sql.statement.Command.SetSetting;
+import com.sonmar.sql.statement.Command.Commit;
+import com.sonmar.sql.statement.Command.Discard;
+import com.sonmar.sql.statement.Command;
+import java.util.Locale;
+import java.util.Set;
+
+/** Parses the statements that act on the session. */
+final class CommandParser {
+    private static final Set<String> FIRST_KEYWORDS =
+            Keywords.toSet("set reset show begin start commit end rollback abort deallocate discard");
+
+    private final TokenStream tokens;
+
+    CommandParser(TokenStream tokens) {
+        this.tokens = tokens;
+    }
+
+    boolean isAtCommand() {
+        return tokens.peek().isKeywordIn(FIRST_KEYWORDS);
+    }
+
+    Command parseCommand() {
+        return switch (tokens.next().text()) {
+            case "set" -> parseSet();
+            case "reset" -> tokens.accept("all") ? new ResetAll() : new ResetSetting(parseSettingName());
+            case "show" -> tokens.accept("all") ? new ShowAll() : new ShowSetting(parseSettingName());
+            case "begin" -> {
+                tokens.acceptAny("work", "transaction");
+                yield new Begin(parseTransactionModes(), "BEGIN");
+            }
+            case "start" -> {
+                tokens.expect("transaction");
+                yield new Begin(parseTransactionModes(), "START TRANSACTION");
+            }
+            case "commit", "end" -> parseTransactionEnd(new Commit());
+            case "rollback", "abort" -> parseTransactionEnd(new Rollback());
+            case "deallocate" -> {
+                tokens.accept("prepare");
+                yield new Deallocate(tokens.accept("all") ? null : tokens.parseIdentifier().name());
+            }
+            default -> new Discard(tokens.accept("temporary") ? DiscardTarget.TEMP : parseEnum(DiscardTarget.values()));
+        };
+    }
+
+    private Command parseSet() {
+        if (tokens.acceptSequence("session", "characteristics", "as", "transaction")) {
+            return new SetSessionCharacteristics(parseRequiredTransactionModes());
+        }
+        boolean local = tokens.accept("local");
+        if (!local) {
+            tokens.accept("session");
+        }
+        tokens.refuse("authorization", "SET SESSION AUTHORIZATION");
+        tokens.refuse("role", "SET ROLE");
+        tokens.refuse("constraints", "SET CONSTRAINTS");
+        if (tokens.accept("transaction")) {
+            tokens.refuse("snapshot", "SET TRANSACTION SNAPSHOT");
+            return new SetTransaction(parseRequiredTransactionModes());
+        }
+        if (tokens.acceptSequence("time", "zone")) {
+            tokens.refuse("interval", "SET TIME ZONE INTERVAL");
+            return new SetSetting(
+                    "timezone", tokens.acceptAny("default", "local") ? null : tokens.parseOptionValue(), local);
+        }
+        String name;
+        if (tokens.accept("names")) {
+            name = "client_encoding";
+        } else if (tokens.accept("schema")) {
+            name = "search_path";
+        } else {
+            name = parseSettingName();
+            if (!tokens.accept("to")) {
+                tokens.expect("=");
+            }
+        }
+        String value = tokens.accept("default") ? null : String.join(", ", tokens.parseList(tokens::parseOptionValue));
+        return new SetSetting(name, value, local);
+    }
+
+    private String parseSettingName() {
+        if (tokens.acceptSequence("time", "zone")) {
+            return "timezone";
+        }
+        if (tokens.acceptSequence("transaction", "isolation", "level")) {
+            return "transaction_isolation";
+        }
+        if (tokens.acceptSequence("session", "authorization")) {
+            return "session_authorization";
+        }
+        StringBuilder name = new StringBuilder(tokens.parseIdentifier().name());
+        while (tokens.accept(".")) {
+            name.append('.').append(tokens.parseLabel());
+        }
+        return name.toString().toLowerCase(Locale.ROOT);
+    }
+
+    private Command parseTransactionEnd(Command command) {
+        tokens.refuse("prepared", "two-phase commit");
+        tokens.acceptAny("work", "transaction");
+        tokens.refuse("to", "ROLLBACK TO SAVEPOINT");
+        if (!tokens.acceptSequence("and", "no", "chain")) {
+            tokens.refuse("and", "AND CHAIN");
+        }
+        return command;
+    }
+
+    private TransactionModes parseRequiredTransactionModes() {
+        if (tokens.isAtStatementEnd()) {
+            throw tokens.createSyntaxError();
+        }
+        return parseTransactionModes();
+    }
+
+    /** DEFERRABLE only affects when a serializable transaction takes its snapshot, so it is dropped. */
+    private TransactionModes parseTransactionModes() {
+        IsolationLevel isolationLevel = null;
+        Boolean readOnly = null;
+        while (!tokens.isAtStatementEnd()) {
+            if (tokens.acceptSequence("isolation", "level")) {
+                isolationLevel = parseEnum(IsolationLevel.values());
+            } else if (tokens.acceptSequence("read", "only")) {
+                readOnly = true;
+            } else if (tokens.acceptSequence("read", "write")) {
+                readOnly = false;
+            } else {
+                tokens.accept("not");
+                tokens.expect("deferrable");
+            }
+            tokens.accept(",");
+        }
+        return new TransactionModes(isolationLevel, readOnly);
+    }
+
+    /** Parses the keywords that spell the name of one of {@code constants}. */
+    private <E extends Enum<E>> E parseEnum(E[] constants) {
+        for (E constant : constants) {
+            if (tokens.acceptSequence(constant.name().toLowerCase(Locale.ROOT).split("_"))) {
+                return constant;
+            }
+        }
+        throw tokens.createSyntaxError();
+    }
+}

@@ -1,0 +1,133 @@
+package com.sonmar.sql.parser;
+
+import com.sonmar.common.error.SqlState;
+import com.sonmar.common.type.DataType;
+import com.sonmar.sql.statement.Command;
+import com.sonmar.sql.syntax.FromItem.TableReference;
+import com.sonmar.sql.syntax.Identifier;
+import com.sonmar.sql.syntax.SqlException;
+import com.sonmar.sql.syntax.StatementNode.Option;
+import com.sonmar.sql.syntax.StatementNode.CreateTableNode;
+import com.sonmar.sql.syntax.StatementNode.ColumnDefinition;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+
+/** Parses one CREATE TABLE or DROP TABLE after its first two keywords. */
+final class DefinitionParser {
+    private static final Set<String> UNSUPPORTED_TABLE_ELEMENTS = Set.of("unique", "check", "foreign", "like");
+    private static final Set<String> UNSUPPORTED_COLUMN_CLAUSES =
+            Keywords.toSet("default unique check references generated collate compression deferrable initially");
+    private static final Set<String> UNSUPPORTED_TABLE_CLAUSES =
+            Keywords.toSet("as of partition inherits using tablespace on without");
+
+    private final TokenStream tokens;
+    private final QueryParser queries;
+    private final List<ColumnDefinition> columns = new ArrayList<>();
+    private List<Identifier> primaryKey = List.of();
+
+    DefinitionParser(TokenStream tokens, QueryParser queries) {
+        this.tokens = tokens;
+        this.queries = queries;
+    }
+
+    CreateTableNode parseCreateTable() {
+        boolean ifNotExists = tokens.acceptSequence("if", "not", "exists");
+        String name = parsePublicTableName();
+        refuseKeywords(UNSUPPORTED_TABLE_CLAUSES);
+        tokens.expect("(");
+        tokens.refuse(")", "a table without columns");
+        do {
+            parseTableElement();
+        } while (tokens.accept(","));
+        tokens.expect(")");
+        List<Option> options = tokens.accept("with") ? tokens.parseParenthesizedList(this::parseOption) : List.of();
+        refuseKeywords(UNSUPPORTED_TABLE_CLAUSES);
+        return new CreateTableNode(name, ifNotExists, columns, primaryKey, options);
+    }
+
+    Command parseDropTable() {
+        boolean ifExists = tokens.acceptSequence("if", "exists");
+        List<String> names = tokens.parseList(this::parsePublicTableName);
+        tokens.acceptAny("cascade", "restrict");
+        return new Command.DropTable(names.stream().distinct().toList(), ifExists);
+    }
+
+    private String parsePublicTableName() {
+        TableReference table = queries.parseTableName();
+        if (!table.isInPublicSchema()) {
+            throw new SqlException(
+                    SqlState.INVALID_SCHEMA_NAME, table.offset(), "schema \"%s\" does not exist", table.schema());
+        }
+        return table.name();
+    }
+
+    private void parseTableElement() {
+        boolean isNamedConstraint = skipConstraintName();
+        refuseKeywords(UNSUPPORTED_TABLE_ELEMENTS);
+        if (isNamedConstraint || tokens.isAt("primary")) {
+            tokens.expect("primary");
+            tokens.expect("key");
+            setPrimaryKey(tokens.parseParenthesizedList(tokens::parseIdentifier));
+            refuseKeywords(Set.of("deferrable", "initially", "include", "using", "with"));
+        } else {
+            parseColumn();
+        }
+    }
+
+    private void parseColumn() {
+        Identifier name = tokens.parseIdentifier();
+        DataType type = new TypeParser(tokens).parseType();
+        boolean notNull = false;
+        boolean nullable = false;
+        while (!tokens.isAt(",") && !tokens.isAt(")")) {
+            skipConstraintName();
+            if (tokens.acceptSequence("not", "null")) {
+                notNull = true;
+            } else if (tokens.acceptSequence("primary", "key")) {
+                setPrimaryKey(List.of(name));
+            } else if (!tokens.acceptSequence("default", "null")) {
+                refuseKeywords(UNSUPPORTED_COLUMN_CLAUSES);
+                tokens.expect("null");
+                nullable = true;
+            }
+        }
+        if (notNull && nullable) {
+            throw new SqlException(
+                    SqlState.SYNTAX_ERROR,
+                    name.offset(),
+                    "conflicting NULL/NOT NULL declarations for column \"%s\"",
+                    name.name());
+        }
+        columns.add(new ColumnDefinition(name, type, notNull));
+    }
+
+    private boolean skipConstraintName() {
+        boolean isNamed = tokens.accept("constraint");
+        if (isNamed) {
+            tokens.parseIdentifier();
+        }
+        return isNamed;
+    }
+
+    private void setPrimaryKey(List<Identifier> keyColumns) {
+        if (!primaryKey.isEmpty()) {
+            throw new SqlException(
+                    SqlState.INVALID_TABLE_DEFINITION,
+                    keyColumns.getFirst().offset(),
+                    "multiple primary keys are not allowed");
+        }
+        primaryKey = keyColumns;
+    }
+
+    private Option parseOption() {
+        return new Option(tokens.getOffset(), tokens.parseLabel(), tokens.accept("=") ? tokens.parseOptionValue() : "true");
+    }
+
+    private void refuseKeywords(Set<String> keywords) {
+        if (tokens.peek().isKeywordIn(keywords)) {
+            throw tokens.createUnsupportedError(tokens.peek().text().toUpperCase(Locale.ROOT) + " in CREATE TABLE");
+        }
+    }
+}

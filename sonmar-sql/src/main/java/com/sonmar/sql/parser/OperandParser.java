@@ -1,0 +1,318 @@
+package com.sonmar.sql.parser;
+
+import com.sonmar.common.error.SqlState;
+import com.sonmar.common.type.ByteString;
+import com.sonmar.common.type.DataType;
+import com.sonmar.common.type.TypeKind;
+import com.sonmar.common.type.Value;
+import com.sonmar.sql.parser.ExpressionParser.Precedence;
+import com.sonmar.sql.parser.Token.Kind;
+import com.sonmar.sql.syntax.ExpressionNode.FunctionCall;
+import com.sonmar.sql.syntax.ExpressionNode.Star;
+import com.sonmar.sql.syntax.ExpressionNode.TypeCast;
+import com.sonmar.sql.syntax.ExpressionNode.Literal;
+import com.sonmar.sql.syntax.ExpressionNode.Subscript;
+import com.sonmar.sql.syntax.ExpressionNode.CaseExpression;
+import com.sonmar.sql.syntax.ExpressionNode.ParameterMarker;
+import com.sonmar.sql.syntax.ExpressionNode.ScalarSubquery;
+import com.sonmar.sql.syntax.ExpressionNode.ColumnName;
+import com.sonmar.sql.syntax.ExpressionNode.DefaultValue;
+import com.sonmar.sql.syntax.ExpressionNode.RowConstructor;
+import com.sonmar.sql.syntax.ExpressionNode.Exists;
+import com.sonmar.sql.syntax.ExpressionNode.ArrayConstructor;
+import com.sonmar.sql.syntax.ExpressionNode;
+import com.sonmar.sql.syntax.FromItem;
+import com.sonmar.sql.syntax.SqlException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/** Parses the operands of operators: literals, names, calls and special syntax, with their casts and subscripts. */
+final class OperandParser {
+    private static final int MAX_PARAMETER_NUMBER = 65_535;
+    private static final Pattern INTEGER = Pattern.compile("\\s*[-+]?\\d+\\s*");
+
+    private final TokenStream tokens;
+    private final ShapeBuilder shape;
+    private final ExpressionParser expressions;
+    private final QueryParser queries;
+    private final TypeParser types;
+
+    OperandParser(TokenStream tokens, ShapeBuilder shape, ExpressionParser expressions, QueryParser queries) {
+        this.tokens = tokens;
+        this.shape = shape;
+        this.expressions = expressions;
+        this.queries = queries;
+        types = new TypeParser(tokens);
+    }
+
+    /** The sign is a part of the literal, so that -2147483648 is an integer, unless a cast binds the number first. */
+    boolean isAtNegativeNumber() {
+        return tokens.isAt("-") && tokens.peek(1).kind() == Kind.NUMBER && !tokens.peek(2).matches("::");
+    }
+
+    ExpressionNode parseOperand() {
+        ExpressionNode operand = parsePrimary();
+        while (true) {
+            int offset = tokens.getOffset();
+            if (tokens.accept("::")) {
+                operand = new TypeCast(offset, operand, types.parseType());
+            } else if (tokens.accept("[")) {
+                tokens.refuse(":", "an array slice");
+                operand = new Subscript(offset, operand, expressions.parseExpression());
+                tokens.refuse(":", "an array slice");
+                tokens.expect("]");
+            } else {
+                tokens.refuse(".", "field selection");
+                return operand;
+            }
+        }
+    }
+
+    private ExpressionNode parsePrimary() {
+        Token token = tokens.peek();
+        return switch (token.kind()) {
+            case NUMBER, OPERATOR -> {
+                boolean negative = tokens.accept("-");
+                Token number = tokens.expectKind(Kind.NUMBER);
+                String text = negative ? "-" + number.text() : number.text();
+                yield shape.addLiteral(number.start(), NumberLiterals.parse(text, number.start()));
+            }
+            case STRING -> shape.addLiteral(token.start(), toUntypedValue(tokens.next().text()));
+            case PARAMETER -> parseParameter();
+            case WORD -> parseKeywordOrName();
+            case QUOTED_IDENTIFIER -> parseName();
+            case PUNCTUATION, END -> parseParentheses();
+        };
+    }
+
+    private ExpressionNode parseParameter() {
+        Token token = tokens.next();
+        if (!(NumberLiterals.parse(token.text(), token.start()).object() instanceof Long number)
+                || number < 1
+                || number > MAX_PARAMETER_NUMBER) {
+            throw new SqlException(
+                    SqlState.UNDEFINED_PARAMETER, token.start(), "there is no parameter $%s", token.text());
+        }
+        shape.addParameter(number.intValue());
+        return new ParameterMarker(token.start(), number.intValue());
+    }
+
+    private ExpressionNode parseParentheses() {
+        int offset = tokens.getOffset();
+        if (tokens.isAtParenthesizedQuery()) {
+            return new ScalarSubquery(offset, queries.parseParenthesizedQuery());
+        }
+        List<ExpressionNode> fields = tokens.parseParenthesizedList(expressions::parseExpression);
+        return fields.size() == 1 ? fields.getFirst() : new RowConstructor(offset, fields);
+    }
+
+    private ExpressionNode parseKeywordOrName() {
+        int offset = tokens.getOffset();
+        String word = tokens.peek().text();
+        boolean isCall = tokens.peek(1).matches("(");
+        switch (word) {
+            case "null", "true", "false" -> {
+                tokens.next();
+                Value value =
+                        word.equals("null") ? Value.ofNull(DataType.UNKNOWN) : Value.ofBoolean(word.equals("true"));
+                return new Literal(offset, value, Literal.NO_SLOT);
+            }
+            case "default" -> {
+                return new DefaultValue(tokens.next().start());
+            }
+            case "case" -> {
+                return parseCase();
+            }
+            case "array" -> {
+                return parseArray();
+            }
+            case "current_date", "current_time", "current_timestamp", "localtime", "localtimestamp", "current_user",
+                    "current_role", "session_user", "user", "current_catalog", "current_schema" -> {
+                tokens.next();
+                if (word.equals("current_schema")) {
+                    tokens.acceptSequence("(", ")");
+                }
+                tokens.refuse("(", word + " with a precision");
+                return FunctionCall.of(offset, word, List.of());
+            }
+            case "exists" -> {
+                return isCall ? new Exists(tokens.next().start(), queries.parseParenthesizedQuery()) : parseName();
+            }
+            case "cast", "extract", "position", "substring", "trim", "overlay", "row" -> {
+                return isCall ? parseSpecialCall() : parseName();
+            }
+            default -> {
+                return parseName();
+            }
+        }
+    }
+
+    private ExpressionNode parseCase() {
+        int offset = tokens.next().start();
+        ExpressionNode operand = tokens.isAt("when") ? null : expressions.parseExpression();
+        List<ExpressionNode> conditions = new ArrayList<>();
+        List<ExpressionNode> results = new ArrayList<>();
+        do {
+            tokens.expect("when");
+            conditions.add(expressions.parseExpression());
+            tokens.expect("then");
+            results.add(expressions.parseExpression());
+        } while (tokens.isAt("when"));
+        ExpressionNode otherwise = expressions.parseOptionalClause("else");
+        tokens.expect("end");
+        return new CaseExpression(offset, operand, conditions, results, otherwise);
+    }
+
+    private ExpressionNode parseArray() {
+        int offset = tokens.next().start();
+        tokens.refuse("(", "ARRAY with a subquery");
+        tokens.expect("[");
+        tokens.refuse("[", "a multidimensional array");
+        List<ExpressionNode> elements = tokens.isAt("]") ? List.of() : expressions.parseExpressionList();
+        tokens.expect("]");
+        return new ArrayConstructor(offset, elements);
+    }
+
+    private ExpressionNode parseSpecialCall() {
+        Token name = tokens.next();
+        int offset = name.start();
+        tokens.expect("(");
+        ExpressionNode call =
+                switch (name.text()) {
+                    case "cast" -> {
+                        ExpressionNode operand = expressions.parseExpression();
+                        tokens.expect("as");
+                        yield new TypeCast(offset, operand, types.parseType());
+                    }
+                    case "extract" -> {
+                        String field = tokens.peek().kind() == Kind.STRING ? tokens.next().text() : tokens.parseLabel();
+                        tokens.expect("from");
+                        Literal fieldLiteral = new Literal(offset, Value.ofText(field), Literal.NO_SLOT);
+                        yield FunctionCall.of(offset, "extract", List.of(fieldLiteral, expressions.parseExpression()));
+                    }
+                    case "position" -> {
+                        ExpressionNode substring = expressions.parseAbove(Precedence.PATTERN);
+                        tokens.expect("in");
+                        yield FunctionCall.of(offset, "position", List.of(expressions.parseExpression(), substring));
+                    }
+                    case "trim" -> parseTrimArguments(offset);
+                    case "row" ->
+                        new RowConstructor(offset, tokens.isAt(")") ? List.of() : expressions.parseExpressionList());
+                    default -> FunctionCall.of(offset, name.text(), parseStringRangeArguments(offset));
+                };
+        tokens.expect(")");
+        return call;
+    }
+
+    /** Parses the arguments of {@code substring} and {@code overlay}: {@code text [PLACING x] [FROM a] [FOR b]}. */
+    private List<ExpressionNode> parseStringRangeArguments(int offset) {
+        List<ExpressionNode> arguments = expressions.parseExpressionList();
+        if (arguments.size() > 1) {
+            return arguments;
+        }
+        if (tokens.accept("placing")) {
+            arguments.add(expressions.parseExpression());
+        }
+        ExpressionNode start = expressions.parseOptionalClause("from");
+        ExpressionNode length = expressions.parseOptionalClause("for");
+        if (start == null && length != null) {
+            start = tokens.accept("from")
+                    ? expressions.parseExpression()
+                    : new Literal(offset, new Value(DataType.INTEGER, 1L), Literal.NO_SLOT);
+        }
+        if (start != null) {
+            arguments.add(start);
+        }
+        if (length != null) {
+            arguments.add(length);
+        }
+        return arguments;
+    }
+
+    private ExpressionNode parseTrimArguments(int offset) {
+        String function = tokens.accept("leading") ? "ltrim" : tokens.accept("trailing") ? "rtrim" : "btrim";
+        if (function.equals("btrim")) {
+            tokens.accept("both");
+        }
+        tokens.accept("from");
+        List<ExpressionNode> arguments = expressions.parseExpressionList();
+        if (arguments.size() == 1 && tokens.accept("from")) {
+            arguments.addAll(0, expressions.parseExpressionList());
+        }
+        return FunctionCall.of(offset, function, arguments);
+    }
+
+    /** Parses a typed literal, a column name, {@code qualifier.*} or a function call. */
+    private ExpressionNode parseName() {
+        Token first = tokens.peek();
+        int offset = first.start();
+        if (!first.isIdentifier() && !(first.isKeywordIn(Keywords.FUNCTION_NAMES) && tokens.peek(1).matches("("))) {
+            throw tokens.createSyntaxError();
+        }
+        if (types.isAtTypedLiteral()) {
+            return parseTypedLiteral();
+        }
+        List<String> parts = new ArrayList<>(List.of(tokens.next().text()));
+        while (tokens.accept(".")) {
+            if (tokens.accept("*")) {
+                return new Star(offset, getTableQualifier(parts, offset));
+            }
+            parts.add(tokens.parseLabel());
+        }
+        if (tokens.isAt("(")) {
+            if (parts.size() == 2 && parts.getFirst().equals("pg_catalog")) {
+                parts.removeFirst();
+            }
+            return parseCall(offset, String.join(".", parts));
+        }
+        String column = parts.removeLast();
+        return new ColumnName(offset, parts.isEmpty() ? null : getTableQualifier(parts, offset), column);
+    }
+
+    private static String getTableQualifier(List<String> parts, int offset) {
+        FromItem.TableReference table = QueryParser.toTableReference(parts, offset);
+        return table.isInPublicSchema() ? table.name() : String.join(".", parts);
+    }
+
+    private ExpressionNode parseTypedLiteral() {
+        int offset = tokens.getOffset();
+        DataType type = types.parseScalarType();
+        Token string = tokens.expectKind(Kind.STRING);
+        String text = string.text();
+        if (type.kind() == TypeKind.INTERVAL && tokens.peek().isKeywordIn(TypeParser.INTERVAL_FIELDS)) {
+            String field = tokens.next().text();
+            if (!INTEGER.matcher(text).matches() || tokens.isAt("to") || tokens.isAt("(")) {
+                throw SqlException.forUnsupported(offset, "an interval field other than one unit after an integer");
+            }
+            text += " " + field;
+        }
+        return new TypeCast(offset, shape.addLiteral(string.start(), toUntypedValue(text)), type);
+    }
+
+    private ExpressionNode parseCall(int offset, String name) {
+        tokens.expect("(");
+        tokens.refuse("variadic", "VARIADIC");
+        boolean star = tokens.accept("*");
+        boolean distinct = !star && !tokens.accept("all") && tokens.accept("distinct");
+        List<ExpressionNode> arguments =
+                star || (!distinct && tokens.isAt(")")) ? List.of() : expressions.parseExpressionList();
+        if (name.equals("current_setting")) {
+            arguments = arguments.stream().map(shape::pinLiteral).toList();
+        }
+        tokens.refuse("order", "ORDER BY in an aggregate");
+        tokens.expect(")");
+        tokens.refuse("within", "WITHIN GROUP");
+        ExpressionNode filter = null;
+        if (tokens.acceptSequence("filter", "(", "where")) {
+            filter = expressions.parseExpression();
+            tokens.expect(")");
+        }
+        tokens.refuse("over", "a window function");
+        return new FunctionCall(offset, name, arguments, distinct, star, filter);
+    }
+
+    private static Value toUntypedValue(String text) {
+        return new Value(DataType.UNKNOWN, ByteString.ofUtf8(text));
+    }
+}

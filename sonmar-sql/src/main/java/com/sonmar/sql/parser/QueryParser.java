@@ -1,0 +1,350 @@
+package com.sonmar.sql.parser;
+
+import com.sonmar.common.error.SqlState;
+import com.sonmar.common.type.DataType;
+import com.sonmar.common.type.Value;
+import com.sonmar.execution.plan.JoinType;
+import com.sonmar.sql.syntax.Alias;
+import com.sonmar.sql.syntax.ExpressionNode.FunctionCall;
+import com.sonmar.sql.syntax.ExpressionNode.Star;
+import com.sonmar.sql.syntax.ExpressionNode.Literal;
+import com.sonmar.sql.syntax.ExpressionNode.ColumnName;
+import com.sonmar.sql.syntax.ExpressionNode.RowConstructor;
+import com.sonmar.sql.syntax.ExpressionNode;
+import com.sonmar.sql.syntax.FromItem.DerivedTable;
+import com.sonmar.sql.syntax.FromItem.TableReference;
+import com.sonmar.sql.syntax.FromItem.FunctionTable;
+import com.sonmar.sql.syntax.FromItem.JoinedTable;
+import com.sonmar.sql.syntax.FromItem;
+import com.sonmar.sql.syntax.Identifier;
+import com.sonmar.sql.syntax.QueryBody.SetOperator;
+import com.sonmar.sql.syntax.QueryBody.ValuesList;
+import com.sonmar.sql.syntax.QueryBody.SetOperation;
+import com.sonmar.sql.syntax.QueryBody.Select;
+import com.sonmar.sql.syntax.QueryBody.SelectItem;
+import com.sonmar.sql.syntax.QueryBody;
+import com.sonmar.sql.syntax.QueryNode.CommonTable;
+import com.sonmar.sql.syntax.QueryNode.SortItem;
+import com.sonmar.sql.syntax.QueryNode;
+import com.sonmar.sql.syntax.SqlException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Parses queries and their clauses. */
+final class QueryParser {
+    private static final String DATABASE_NAME = "sonmar";
+    private static final Set<String> SELECT_LIST_ENDS =
+            Keywords.toSet("from where group having order limit offset fetch union intersect except");
+    private static final Set<String> JOIN_STARTS = Keywords.toSet("join inner left right full cross natural");
+    private static final Set<String> WRITE_STARTS = Set.of("insert", "update", "delete");
+
+    private final TokenStream tokens;
+    private final ShapeBuilder shape;
+    private final ExpressionParser expressions;
+
+    QueryParser(TokenStream tokens, ShapeBuilder shape) {
+        this.tokens = tokens;
+        this.shape = shape;
+        expressions = new ExpressionParser(tokens, shape, this);
+    }
+
+    ExpressionParser getExpressionParser() {
+        return expressions;
+    }
+
+    QueryNode parseParenthesizedQuery() {
+        tokens.expect("(");
+        if (tokens.peek().isKeywordIn(WRITE_STARTS)) {
+            throw tokens.createUnsupportedError("a data-modifying statement inside another statement");
+        }
+        QueryNode query = parseQuery(parseCommonTables());
+        tokens.expect(")");
+        return query;
+    }
+
+    /** Parses the WITH clause if it is present. */
+    List<CommonTable> parseCommonTables() {
+        if (!tokens.accept("with")) {
+            return List.of();
+        }
+        tokens.refuse("recursive", "WITH RECURSIVE");
+        return tokens.parseList(() -> {
+            Alias alias = parseAliasName();
+            tokens.expect("as");
+            if (!tokens.accept("materialized")) {
+                tokens.acceptSequence("not", "materialized");
+            }
+            return new CommonTable(alias, parseParenthesizedQuery());
+        });
+    }
+
+    /** Parses the rest of a query after its WITH clause. */
+    QueryNode parseQuery(List<CommonTable> commonTables) {
+        tokens.enterNesting();
+        QueryBody body = parseUnions();
+        List<SortItem> orderBy = tokens.acceptSequence("order", "by") ? tokens.parseList(this::parseSortItem) : List.of();
+        ExpressionNode count = parseLimitCount();
+        ExpressionNode offset = expressions.parseOptionalClause("offset");
+        if (offset != null) {
+            tokens.acceptAny("row", "rows");
+            count = count == null ? parseLimitCount() : count;
+        }
+        tokens.refuse("for", "a locking clause");
+        tokens.leaveNesting();
+        if (body instanceof QueryNode inner && inner.commonTables().isEmpty() && !inner.hasOrderOrLimit()) {
+            body = inner.body();
+        }
+        return new QueryNode(commonTables, body, orderBy, count, offset);
+    }
+
+    private @Nullable ExpressionNode parseLimitCount() {
+        int offset = tokens.getOffset();
+        if (tokens.acceptSequence("limit", "all")) {
+            return new Literal(offset, Value.ofNull(DataType.BIGINT), Literal.NO_SLOT);
+        }
+        if (!tokens.acceptSequence("fetch", "first") && !tokens.acceptSequence("fetch", "next")) {
+            return expressions.parseOptionalClause("limit");
+        }
+        ExpressionNode count = tokens.isAt("row") || tokens.isAt("rows")
+                ? new Literal(offset, Value.ofBigint(1), Literal.NO_SLOT)
+                : expressions.parseExpression();
+        if (!tokens.accept("row")) {
+            tokens.expect("rows");
+        }
+        tokens.refuse("with", "WITH TIES");
+        tokens.expect("only");
+        return count;
+    }
+
+    private SortItem parseSortItem() {
+        ExpressionNode expression = shape.pinLiteral(expressions.parseExpression());
+        tokens.refuse("using", "ORDER BY ... USING");
+        boolean descending = !tokens.accept("asc") && tokens.accept("desc");
+        boolean nullsFirst =
+                tokens.acceptSequence("nulls", "first") || (!tokens.acceptSequence("nulls", "last") && descending);
+        return new SortItem(expression, descending, nullsFirst);
+    }
+
+    private QueryBody parseUnions() {
+        QueryBody left = parseIntersections();
+        while (tokens.isAt("union") || tokens.isAt("except")) {
+            left = combine(left, tokens.getOffset(), parseSetOperator(), parseIntersections());
+        }
+        return left;
+    }
+
+    private QueryBody parseIntersections() {
+        QueryBody left = parseQueryPrimary();
+        while (tokens.isAt("intersect")) {
+            left = combine(left, tokens.getOffset(), parseSetOperator(), parseQueryPrimary());
+        }
+        return left;
+    }
+
+    private SetOperator parseSetOperator() {
+        if (tokens.acceptSequence("union", "all")) {
+            return SetOperator.UNION_ALL;
+        }
+        SetOperator operator = SetOperator.valueOf(tokens.next().text().toUpperCase(Locale.ROOT));
+        tokens.refuse("all", operator + " ALL");
+        tokens.accept("distinct");
+        return operator;
+    }
+
+    /** Extends a chain of one operator instead of nesting it, so that its length does not count as depth. */
+    private static QueryBody combine(QueryBody left, int offset, SetOperator operator, QueryBody right) {
+        if (left instanceof SetOperation chain && chain.operator() == operator) {
+            chain.operands().add(right);
+            return chain;
+        }
+        return new SetOperation(offset, operator, new ArrayList<>(List.of(left, right)));
+    }
+
+    private QueryBody parseQueryPrimary() {
+        int offset = tokens.getOffset();
+        if (tokens.isAt("(")) {
+            return parseParenthesizedQuery();
+        }
+        if (tokens.accept("values")) {
+            return parseValuesRows(offset);
+        }
+        if (tokens.accept("table")) {
+            return selectColumns(parseTableName(), List.of());
+        }
+        tokens.expect("select");
+        boolean distinct = !tokens.accept("all") && tokens.accept("distinct");
+        tokens.refuse("on", "DISTINCT ON");
+        boolean hasNoItems = tokens.isAtStatementEnd() || tokens.isAt(")") || tokens.peek().isKeywordIn(SELECT_LIST_ENDS);
+        List<SelectItem> items = hasNoItems && !distinct ? List.of() : tokens.parseList(this::parseSelectItem);
+        tokens.refuse("into", "SELECT INTO");
+        List<FromItem> from = tokens.accept("from") ? tokens.parseList(this::parseFromItem) : List.of();
+        ExpressionNode where = expressions.parseOptionalClause("where");
+        List<ExpressionNode> groupBy = tokens.acceptSequence("group", "by") ? parseGroupBy() : null;
+        ExpressionNode having = expressions.parseOptionalClause("having");
+        tokens.refuse("window", "the WINDOW clause");
+        return new Select(distinct, items, from, where, groupBy, having);
+    }
+
+    /** Returns the query of {@code columns} of {@code table}; of all columns if there are none. */
+    static Select selectColumns(TableReference table, List<Identifier> columns) {
+        List<SelectItem> items = columns.isEmpty()
+                ? List.of(new SelectItem(new Star(table.offset(), null), null))
+                : columns.stream()
+                        .map(column -> new SelectItem(new ColumnName(column.offset(), null, column.name()), null))
+                        .toList();
+        return new Select(false, items, List.of(table), null, null, null);
+    }
+
+    private ValuesList parseValuesRows(int offset) {
+        List<List<ExpressionNode>> rows =
+                tokens.parseList(() -> tokens.parseParenthesizedList(expressions::parseExpression));
+        for (List<ExpressionNode> row : rows) {
+            if (row.size() != rows.getFirst().size()) {
+                throw new SqlException(
+                        SqlState.SYNTAX_ERROR, row.getFirst().offset(), "VALUES lists must all be the same length");
+            }
+        }
+        return new ValuesList(offset, rows);
+    }
+
+    private SelectItem parseSelectItem() {
+        int offset = tokens.getOffset();
+        if (tokens.accept("*")) {
+            return new SelectItem(new Star(offset, null), null);
+        }
+        ExpressionNode expression = expressions.parseExpression();
+        boolean hasAlias = tokens.accept("as")
+                || (tokens.peek().isLabel() && !tokens.peek().isKeywordIn(Keywords.LABELS_REQUIRING_AS));
+        return new SelectItem(expression, hasAlias ? tokens.parseLabel() : null);
+    }
+
+    private List<ExpressionNode> parseGroupBy() {
+        tokens.acceptAny("all", "distinct");
+        List<ExpressionNode> keys = new ArrayList<>();
+        do {
+            if (((tokens.isAt("rollup") || tokens.isAt("cube")) && tokens.peek(1).matches("("))
+                    || (tokens.isAt("grouping") && tokens.peek(1).matches("sets"))) {
+                throw tokens.createUnsupportedError("GROUPING SETS, ROLLUP or CUBE");
+            }
+            if (!tokens.acceptSequence("(", ")")) {
+                ExpressionNode key = expressions.parseExpression();
+                List<ExpressionNode> fields = key instanceof RowConstructor row ? row.fields() : List.of(key);
+                fields.forEach(field -> keys.add(shape.pinLiteral(field)));
+            }
+        } while (tokens.accept(","));
+        return keys;
+    }
+
+    private FromItem parseFromItem() {
+        return parseJoins(parseFromPrimary());
+    }
+
+    private FromItem parseJoins(FromItem first) {
+        tokens.enterNesting();
+        FromItem left = first;
+        while (tokens.peek().isKeywordIn(JOIN_STARTS)) {
+            int offset = tokens.getOffset();
+            boolean cross = tokens.accept("cross");
+            boolean natural = !cross && tokens.accept("natural");
+            JoinType joinType = cross ? JoinType.INNER : parseJoinType();
+            tokens.expect("join");
+            if (cross || natural) {
+                left = new JoinedTable(offset, joinType, left, parseFromPrimary(), null, List.of(), natural);
+                continue;
+            }
+            FromItem right = parseFromItem();
+            ExpressionNode condition = expressions.parseOptionalClause("on");
+            List<Identifier> usingColumns = List.of();
+            if (condition == null) {
+                tokens.expect("using");
+                usingColumns = tokens.parseParenthesizedList(tokens::parseIdentifier);
+                tokens.refuse("as", "an alias of USING");
+            }
+            left = new JoinedTable(offset, joinType, left, right, condition, usingColumns, false);
+        }
+        tokens.leaveNesting();
+        return left;
+    }
+
+    private JoinType parseJoinType() {
+        if (!tokens.isAt("left") && !tokens.isAt("right") && !tokens.isAt("full")) {
+            tokens.accept("inner");
+            return JoinType.INNER;
+        }
+        JoinType joinType = JoinType.valueOf(tokens.next().text().toUpperCase(Locale.ROOT));
+        tokens.accept("outer");
+        return joinType;
+    }
+
+    private FromItem parseFromPrimary() {
+        int offset = tokens.getOffset();
+        tokens.refuse("lateral", "LATERAL");
+        if (tokens.isAtParenthesizedQuery()) {
+            QueryNode query = parseParenthesizedQuery();
+            Alias alias = parseOptionalAlias();
+            if (alias == null) {
+                throw new SqlException(SqlState.SYNTAX_ERROR, offset, "subquery in FROM must have an alias");
+            }
+            return new DerivedTable(query, alias);
+        }
+        if (tokens.accept("(")) {
+            FromItem join = parseFromItem();
+            if (!(join instanceof JoinedTable)) {
+                throw tokens.createSyntaxError();
+            }
+            tokens.expect(")");
+            if (parseOptionalAlias() != null) {
+                throw SqlException.forUnsupported(offset, "an alias of a join");
+            }
+            return join;
+        }
+        if (tokens.peek(tokens.peek(1).matches(".") ? 3 : 1).matches("(")) {
+            FunctionCall call = expressions.parseFunctionCall();
+            if (tokens.acceptSequence("with", "ordinality")) {
+                throw SqlException.forUnsupported(offset, "WITH ORDINALITY");
+            }
+            return new FunctionTable(call, parseOptionalAlias());
+        }
+        tokens.accept("only");
+        TableReference table = parseTableName();
+        Alias alias = parseOptionalAlias();
+        tokens.refuse("tablesample", "TABLESAMPLE");
+        return new TableReference(offset, table.schema(), table.name(), alias);
+    }
+
+    TableReference parseTableName() {
+        Identifier first = tokens.parseIdentifier();
+        List<String> parts = new ArrayList<>(List.of(first.name()));
+        while (tokens.accept(".")) {
+            parts.add(tokens.parseLabel());
+        }
+        return toTableReference(parts, first.offset());
+    }
+
+    /** Converts {@code [[database.]schema.]table}. */
+    static TableReference toTableReference(List<String> parts, int offset) {
+        if (parts.size() > 3) {
+            throw new SqlException(
+                    SqlState.SYNTAX_ERROR,
+                    offset,
+                    "improper qualified name (too many dotted names): %s",
+                    String.join(".", parts));
+        }
+        if (parts.size() == 3 && !parts.getFirst().equals(DATABASE_NAME)) {
+            throw SqlException.forUnsupported(offset, "the cross-database reference " + String.join(".", parts));
+        }
+        return new TableReference(offset, parts.size() == 1 ? null : parts.get(parts.size() - 2), parts.getLast(), null);
+    }
+
+    private @Nullable Alias parseOptionalAlias() {
+        return tokens.accept("as") || tokens.peek().isIdentifier() ? parseAliasName() : null;
+    }
+
+    private Alias parseAliasName() {
+        Identifier name = tokens.parseIdentifier();
+        return new Alias(name.offset(), name.name(), tokens.parseOptionalIdentifierList());
+    }
+}

@@ -1,0 +1,32 @@
+package com.sonmar.sql.syntax;
+
+import com.sonmar.execution.plan.JoinType;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** An item of a FROM clause. */
+public sealed interface FromItem {
+    record TableReference(int offset, @Nullable String schema, String name, @Nullable Alias alias) implements FromItem {
+        /** The only schema of tables. */
+        public static final String PUBLIC_SCHEMA = "public";
+
+        public boolean isInPublicSchema() {
+            return schema == null || schema.equals(PUBLIC_SCHEMA);
+        }
+    }
+
+    record DerivedTable(QueryNode query, Alias alias) implements FromItem {}
+
+    record FunctionTable(ExpressionNode.FunctionCall call, @Nullable Alias alias) implements FromItem {}
+
+    /** A cross join is an inner join that is not natural and has neither {@code condition} nor {@code usingColumns}. */
+    record JoinedTable(
+            int offset,
+            JoinType joinType,
+            FromItem left,
+            FromItem right,
+            @Nullable ExpressionNode condition,
+            List<Identifier> usingColumns,
+            boolean natural)
+            implements FromItem {}
+}

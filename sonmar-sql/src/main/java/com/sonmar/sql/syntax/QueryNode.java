@@ -1,0 +1,25 @@
+package com.sonmar.sql.syntax;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The syntax tree of a query. */
+public record QueryNode(
+        List<CommonTable> commonTables,
+        QueryBody body,
+        List<SortItem> orderBy,
+        @Nullable ExpressionNode limitCount,
+        @Nullable ExpressionNode limitOffset)
+        implements StatementNode, QueryBody {
+    public static QueryNode of(QueryBody body) {
+        return body instanceof QueryNode query ? query : new QueryNode(List.of(), body, List.of(), null, null);
+    }
+
+    public boolean hasOrderOrLimit() {
+        return !orderBy.isEmpty() || limitCount != null || limitOffset != null;
+    }
+
+    public record CommonTable(Alias alias, QueryNode query) {}
+
+    public record SortItem(ExpressionNode expression, boolean descending, boolean nullsFirst) {}
+}
