@@ -1,24 +1,120 @@
 package com.sonmar.sql;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.DataType;
+import com.sonmar.sql.binder.LiteralSlots;
+import com.sonmar.sql.binder.StatementBinder;
+import com.sonmar.sql.parser.SqlParser;
 import com.sonmar.sql.statement.BoundStatement;
 import com.sonmar.sql.statement.Command;
+import com.sonmar.sql.statement.DataStatement;
 import com.sonmar.sql.statement.Statement;
 import com.sonmar.sql.statement.TableLookup;
-import com.sonmar.sql.syntax.SqlException;
+import com.sonmar.sql.syntax.Shape;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.LongAdder;
 
-/** Binds and optimizes statements, and caches their plans by shape. It is thread-safe; a gateway has one. */
+/**
+ * Binds and optimizes statements, and caches the plans of queries, updates and deletes by {@link Shape}. It is
+ * thread-safe; a gateway has one.
+ */
 public final class Planner {
+    /** In characters of shape keys; a cached plan takes roughly 30 bytes for each. */
+    private static final long MAX_CACHE_WEIGHT = 2_000_000;
+
+    private static final String WARM_UP_QUERY = """
+            SELECT a, count(*) FROM generate_series(1, 2) a, (SELECT 1 AS b UNION ALL SELECT 2) t
+            WHERE a = b AND b > 1 GROUP BY 1 HAVING a > 1 ORDER BY 2 LIMIT 1""";
+
+    private record CacheKey(String shape, List<DataType> parameterTypes) {}
+
+    /** {@code template} is valid for a catalog that has the same definitions of {@code tables}. */
+    private record CacheEntry(BoundStatement template, List<TableDefinition> tables) {
+        boolean isValid(TableLookup lookup) {
+            for (TableDefinition table : tables) {
+                if (!table.equals(lookup.findTable(table.name()).orElse(null))) {
+                    return false;
+                }
+            }
+            return true;
+        }
+    }
+
+    private final Cache<CacheKey, CacheEntry> cache = Caffeine.newBuilder()
+            .maximumWeight(MAX_CACHE_WEIGHT)
+            .<CacheKey, CacheEntry>weigher((key, _) -> key.shape().length())
+            .build();
+    private final LongAdder missCount = new LongAdder();
+
+    /** Loads Calcite, which takes over a second the first time, so that no client's query waits for it. */
+    public Planner() {
+        StatementBinder.bind(
+                (DataStatement) SqlParser.parse(WARM_UP_QUERY).getFirst(), _ -> Optional.empty(), List.of());
+    }
+
     /**
      * Plans a statement. A {@link Command} is returned unchanged.
      *
      * @param parameterTypes the types that the client declared; a missing or UNKNOWN one is inferred
      */
     public BoundStatement plan(Statement statement, TableLookup tables, List<DataType> parameterTypes) {
-        if (statement instanceof Command command) {
-            return command;
+        try {
+            return switch (statement) {
+                case Command command -> command;
+                case DataStatement data -> planData(data, tables, parameterTypes);
+            };
+        } catch (StackOverflowError error) {
+            // The limits on nesting bound each query level, but inlining adds the depths of several levels.
+            throw new SonmarException(SqlState.STATEMENT_TOO_COMPLEX, "stack depth limit exceeded", error);
         }
-        throw SqlException.forUnsupported(0, "planning");
+    }
+
+    /** Returns how many cacheable statements had to be bound and optimized. */
+    public long getCacheMissCount() {
+        return missCount.sum();
+    }
+
+    private BoundStatement planData(DataStatement statement, TableLookup tables, List<DataType> parameterTypes) {
+        Shape shape = statement.shape();
+        if (shape == null) {
+            return StatementBinder.bind(statement, tables, parameterTypes);
+        }
+        CacheKey key = new CacheKey(shape.key(), List.copyOf(parameterTypes));
+        CacheEntry entry = cache.getIfPresent(key);
+        if (entry == null || !entry.isValid(tables)) {
+            missCount.increment();
+            entry = createEntry(statement, tables, parameterTypes);
+            cache.put(key, entry);
+        }
+        return switch (entry.template()) {
+            case BoundStatement.Query query ->
+                new BoundStatement.Query(
+                        LiteralSlots.bindLiterals(query.plan(), shape),
+                        query.columns(),
+                        query.parameters(),
+                        statement.cutHint());
+            case BoundStatement.Update update ->
+                new BoundStatement.Update(
+                        update.table(), LiteralSlots.bindLiterals(update.source(), shape), update.parameters());
+            case BoundStatement.Delete delete ->
+                new BoundStatement.Delete(
+                        delete.table(), LiteralSlots.bindLiterals(delete.source(), shape), delete.parameters());
+            default -> throw new IllegalStateException("a statement of kind " + statement.kind() + " has a shape");
+        };
+    }
+
+    private static CacheEntry createEntry(DataStatement statement, TableLookup tables, List<DataType> parameterTypes) {
+        Map<String, Optional<TableDefinition>> usedTables = new HashMap<>();
+        BoundStatement template = StatementBinder.bind(
+                statement, name -> usedTables.computeIfAbsent(name, tables::findTable), parameterTypes);
+        return new CacheEntry(
+                template, usedTables.values().stream().flatMap(Optional::stream).toList());
     }
 }

@@ -1,21 +1,21 @@
 package com.sonmar.sql.parser;
 
-import com.sonmar.sql.statement.Command.SetSessionCharacteristics;
-import com.sonmar.sql.statement.Command.Rollback;
-import com.sonmar.sql.statement.Command.ShowAll;
-import com.sonmar.sql.statement.Command.TransactionModes;
-import com.sonmar.sql.statement.Command.IsolationLevel;
-import com.sonmar.sql.statement.Command.DiscardTarget;
+import com.sonmar.sql.statement.Command;
+import com.sonmar.sql.statement.Command.Begin;
+import com.sonmar.sql.statement.Command.Commit;
 import com.sonmar.sql.statement.Command.Deallocate;
-import com.sonmar.sql.statement.Command.SetTransaction;
-import com.sonmar.sql.statement.Command.ShowSetting;
+import com.sonmar.sql.statement.Command.Discard;
+import com.sonmar.sql.statement.Command.DiscardTarget;
+import com.sonmar.sql.statement.Command.IsolationLevel;
 import com.sonmar.sql.statement.Command.ResetAll;
 import com.sonmar.sql.statement.Command.ResetSetting;
-import com.sonmar.sql.statement.Command.Begin;
+import com.sonmar.sql.statement.Command.Rollback;
+import com.sonmar.sql.statement.Command.SetSessionCharacteristics;
 import com.sonmar.sql.statement.Command.SetSetting;
-import com.sonmar.sql.statement.Command.Commit;
-import com.sonmar.sql.statement.Command.Discard;
-import com.sonmar.sql.statement.Command;
+import com.sonmar.sql.statement.Command.SetTransaction;
+import com.sonmar.sql.statement.Command.ShowAll;
+import com.sonmar.sql.statement.Command.ShowSetting;
+import com.sonmar.sql.statement.Command.TransactionModes;
 import java.util.Locale;
 import java.util.Set;
 
@@ -51,7 +51,8 @@ final class CommandParser {
             case "rollback", "abort" -> parseTransactionEnd(new Rollback());
             case "deallocate" -> {
                 tokens.accept("prepare");
-                yield new Deallocate(tokens.accept("all") ? null : tokens.parseIdentifier().name());
+                yield new Deallocate(
+                        tokens.accept("all") ? null : tokens.parseIdentifier().name());
             }
             default -> new Discard(tokens.accept("temporary") ? DiscardTarget.TEMP : parseEnum(DiscardTarget.values()));
         };

@@ -6,9 +6,9 @@ import com.sonmar.sql.statement.Command;
 import com.sonmar.sql.syntax.FromItem.TableReference;
 import com.sonmar.sql.syntax.Identifier;
 import com.sonmar.sql.syntax.SqlException;
-import com.sonmar.sql.syntax.StatementNode.Option;
-import com.sonmar.sql.syntax.StatementNode.CreateTableNode;
 import com.sonmar.sql.syntax.StatementNode.ColumnDefinition;
+import com.sonmar.sql.syntax.StatementNode.CreateTableNode;
+import com.sonmar.sql.syntax.StatementNode.Option;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -122,7 +122,8 @@ final class DefinitionParser {
     }
 
     private Option parseOption() {
-        return new Option(tokens.getOffset(), tokens.parseLabel(), tokens.accept("=") ? tokens.parseOptionValue() : "true");
+        return new Option(
+                tokens.getOffset(), tokens.parseLabel(), tokens.accept("=") ? tokens.parseOptionValue() : "true");
     }
 
     private void refuseKeywords(Set<String> keywords) {

@@ -32,14 +32,18 @@ final class EscapeStrings {
             } else if (escape.group("hex") != null) {
                 bytes.write(HexFormat.fromHexDigits(escape.group("hex")));
             } else {
-                bytes.writeBytes(Character.toString(decodeCodePoint(escape, offset)).getBytes(StandardCharsets.UTF_8));
+                bytes.writeBytes(
+                        Character.toString(decodeCodePoint(escape, offset)).getBytes(StandardCharsets.UTF_8));
             }
             end = escape.end();
         }
         bytes.writeBytes(content.substring(end).getBytes(StandardCharsets.UTF_8));
         String value;
         try {
-            value = StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes.toByteArray())).toString();
+            value = StandardCharsets.UTF_8
+                    .newDecoder()
+                    .decode(ByteBuffer.wrap(bytes.toByteArray()))
+                    .toString();
         } catch (CharacterCodingException exception) {
             throw createEncodingError(offset);
         }
@@ -59,7 +63,8 @@ final class EscapeStrings {
             if (codePoint <= 0
                     || codePoint > Character.MAX_CODE_POINT
                     || Character.getType(codePoint) == Character.SURROGATE) {
-                throw new SqlException(SqlState.SYNTAX_ERROR, offset, "invalid Unicode escape value %s", escape.group());
+                throw new SqlException(
+                        SqlState.SYNTAX_ERROR, offset, "invalid Unicode escape value %s", escape.group());
             }
             return codePoint;
         }

@@ -3,17 +3,17 @@ package com.sonmar.sql.parser;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.functions.expression.Expression.LogicalOperator;
 import com.sonmar.sql.parser.Token.Kind;
-import com.sonmar.sql.syntax.ExpressionNode.InList;
-import com.sonmar.sql.syntax.ExpressionNode.FunctionCall;
-import com.sonmar.sql.syntax.ExpressionNode.BooleanTest;
-import com.sonmar.sql.syntax.ExpressionNode.LogicalOperation;
-import com.sonmar.sql.syntax.ExpressionNode.Between;
-import com.sonmar.sql.syntax.ExpressionNode.InSubquery;
-import com.sonmar.sql.syntax.ExpressionNode.ArrayComparison;
-import com.sonmar.sql.syntax.ExpressionNode.NullTest;
-import com.sonmar.sql.syntax.ExpressionNode.NotDistinctTest;
-import com.sonmar.sql.syntax.ExpressionNode.Operation;
 import com.sonmar.sql.syntax.ExpressionNode;
+import com.sonmar.sql.syntax.ExpressionNode.ArrayComparison;
+import com.sonmar.sql.syntax.ExpressionNode.Between;
+import com.sonmar.sql.syntax.ExpressionNode.BooleanTest;
+import com.sonmar.sql.syntax.ExpressionNode.FunctionCall;
+import com.sonmar.sql.syntax.ExpressionNode.InList;
+import com.sonmar.sql.syntax.ExpressionNode.InSubquery;
+import com.sonmar.sql.syntax.ExpressionNode.LogicalOperation;
+import com.sonmar.sql.syntax.ExpressionNode.NotDistinctTest;
+import com.sonmar.sql.syntax.ExpressionNode.NullTest;
+import com.sonmar.sql.syntax.ExpressionNode.Operation;
 import com.sonmar.sql.syntax.SqlException;
 import java.util.ArrayList;
 import java.util.List;
@@ -206,7 +206,10 @@ final class ExpressionParser {
             return negateIf(!negated, offset, new NotDistinctTest(offset, operand, parseAbove(Precedence.IS)));
         }
         if (tokens.isAt("true") || tokens.isAt("false")) {
-            return negateIf(negated, offset, new BooleanTest(offset, operand, tokens.next().matches("true")));
+            return negateIf(
+                    negated,
+                    offset,
+                    new BooleanTest(offset, operand, tokens.next().matches("true")));
         }
         tokens.refuse("normalized", "IS NORMALIZED");
         tokens.refuse("document", "IS DOCUMENT");

@@ -5,23 +5,25 @@ import com.sonmar.common.type.ByteString;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.TypeKind;
 import com.sonmar.common.type.Value;
+import com.sonmar.functions.resolve.TypeCoercion;
 import com.sonmar.sql.parser.ExpressionParser.Precedence;
 import com.sonmar.sql.parser.Token.Kind;
-import com.sonmar.sql.syntax.ExpressionNode.FunctionCall;
-import com.sonmar.sql.syntax.ExpressionNode.Star;
-import com.sonmar.sql.syntax.ExpressionNode.TypeCast;
-import com.sonmar.sql.syntax.ExpressionNode.Literal;
-import com.sonmar.sql.syntax.ExpressionNode.Subscript;
+import com.sonmar.sql.syntax.ExpressionNode;
+import com.sonmar.sql.syntax.ExpressionNode.ArrayConstructor;
 import com.sonmar.sql.syntax.ExpressionNode.CaseExpression;
-import com.sonmar.sql.syntax.ExpressionNode.ParameterMarker;
-import com.sonmar.sql.syntax.ExpressionNode.ScalarSubquery;
 import com.sonmar.sql.syntax.ExpressionNode.ColumnName;
 import com.sonmar.sql.syntax.ExpressionNode.DefaultValue;
-import com.sonmar.sql.syntax.ExpressionNode.RowConstructor;
 import com.sonmar.sql.syntax.ExpressionNode.Exists;
-import com.sonmar.sql.syntax.ExpressionNode.ArrayConstructor;
-import com.sonmar.sql.syntax.ExpressionNode;
+import com.sonmar.sql.syntax.ExpressionNode.FunctionCall;
+import com.sonmar.sql.syntax.ExpressionNode.Literal;
+import com.sonmar.sql.syntax.ExpressionNode.ParameterMarker;
+import com.sonmar.sql.syntax.ExpressionNode.RowConstructor;
+import com.sonmar.sql.syntax.ExpressionNode.ScalarSubquery;
+import com.sonmar.sql.syntax.ExpressionNode.Star;
+import com.sonmar.sql.syntax.ExpressionNode.Subscript;
+import com.sonmar.sql.syntax.ExpressionNode.TypeCast;
 import com.sonmar.sql.syntax.FromItem;
+import com.sonmar.sql.syntax.QueryNode;
 import com.sonmar.sql.syntax.SqlException;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,7 +50,9 @@ final class OperandParser {
 
     /** The sign is a part of the literal, so that -2147483648 is an integer, unless a cast binds the number first. */
     boolean isAtNegativeNumber() {
-        return tokens.isAt("-") && tokens.peek(1).kind() == Kind.NUMBER && !tokens.peek(2).matches("::");
+        return tokens.isAt("-")
+                && tokens.peek(1).kind() == Kind.NUMBER
+                && !tokens.peek(2).matches("::");
     }
 
     ExpressionNode parseOperand() {
@@ -76,9 +80,10 @@ final class OperandParser {
                 boolean negative = tokens.accept("-");
                 Token number = tokens.expectKind(Kind.NUMBER);
                 String text = negative ? "-" + number.text() : number.text();
-                yield shape.addLiteral(number.start(), NumberLiterals.parse(text, number.start()));
+                yield shape.addLiteral(number.start(), TypeCoercion.parseNumberLiteral(text));
             }
-            case STRING -> shape.addLiteral(token.start(), toUntypedValue(tokens.next().text()));
+            case STRING ->
+                shape.addLiteral(token.start(), toUntypedValue(tokens.next().text()));
             case PARAMETER -> parseParameter();
             case WORD -> parseKeywordOrName();
             case QUOTED_IDENTIFIER -> parseName();
@@ -88,7 +93,7 @@ final class OperandParser {
 
     private ExpressionNode parseParameter() {
         Token token = tokens.next();
-        if (!(NumberLiterals.parse(token.text(), token.start()).object() instanceof Long number)
+        if (!(TypeCoercion.parseNumberLiteral(token.text()).object() instanceof Long number)
                 || number < 1
                 || number > MAX_PARAMETER_NUMBER) {
             throw new SqlException(
@@ -127,8 +132,17 @@ final class OperandParser {
             case "array" -> {
                 return parseArray();
             }
-            case "current_date", "current_time", "current_timestamp", "localtime", "localtimestamp", "current_user",
-                    "current_role", "session_user", "user", "current_catalog", "current_schema" -> {
+            case "current_date",
+                    "current_time",
+                    "current_timestamp",
+                    "localtime",
+                    "localtimestamp",
+                    "current_user",
+                    "current_role",
+                    "session_user",
+                    "user",
+                    "current_catalog",
+                    "current_schema" -> {
                 tokens.next();
                 if (word.equals("current_schema")) {
                     tokens.acceptSequence("(", ")");
@@ -178,29 +192,28 @@ final class OperandParser {
         Token name = tokens.next();
         int offset = name.start();
         tokens.expect("(");
-        ExpressionNode call =
-                switch (name.text()) {
-                    case "cast" -> {
-                        ExpressionNode operand = expressions.parseExpression();
-                        tokens.expect("as");
-                        yield new TypeCast(offset, operand, types.parseType());
-                    }
-                    case "extract" -> {
-                        String field = tokens.peek().kind() == Kind.STRING ? tokens.next().text() : tokens.parseLabel();
-                        tokens.expect("from");
-                        Literal fieldLiteral = new Literal(offset, Value.ofText(field), Literal.NO_SLOT);
-                        yield FunctionCall.of(offset, "extract", List.of(fieldLiteral, expressions.parseExpression()));
-                    }
-                    case "position" -> {
-                        ExpressionNode substring = expressions.parseAbove(Precedence.PATTERN);
-                        tokens.expect("in");
-                        yield FunctionCall.of(offset, "position", List.of(expressions.parseExpression(), substring));
-                    }
-                    case "trim" -> parseTrimArguments(offset);
-                    case "row" ->
-                        new RowConstructor(offset, tokens.isAt(")") ? List.of() : expressions.parseExpressionList());
-                    default -> FunctionCall.of(offset, name.text(), parseStringRangeArguments(offset));
-                };
+        ExpressionNode call = switch (name.text()) {
+            case "cast" -> {
+                ExpressionNode operand = expressions.parseExpression();
+                tokens.expect("as");
+                yield new TypeCast(offset, operand, types.parseType());
+            }
+            case "extract" -> {
+                String field =
+                        tokens.peek().kind() == Kind.STRING ? tokens.next().text() : tokens.parseLabel();
+                tokens.expect("from");
+                Literal fieldLiteral = new Literal(offset, Value.ofText(field), Literal.NO_SLOT);
+                yield FunctionCall.of(offset, "extract", List.of(fieldLiteral, expressions.parseExpression()));
+            }
+            case "position" -> {
+                ExpressionNode substring = expressions.parseAbove(Precedence.PATTERN);
+                tokens.expect("in");
+                yield FunctionCall.of(offset, "position", List.of(expressions.parseExpression(), substring));
+            }
+            case "trim" -> parseTrimArguments(offset);
+            case "row" -> new RowConstructor(offset, tokens.isAt(")") ? List.of() : expressions.parseExpressionList());
+            default -> FunctionCall.of(offset, name.text(), parseStringRangeArguments(offset));
+        };
         tokens.expect(")");
         return call;
     }
@@ -247,7 +260,9 @@ final class OperandParser {
     private ExpressionNode parseName() {
         Token first = tokens.peek();
         int offset = first.start();
-        if (!first.isIdentifier() && !(first.isKeywordIn(Keywords.FUNCTION_NAMES) && tokens.peek(1).matches("("))) {
+        if (!first.isIdentifier()
+                && !(first.isKeywordIn(Keywords.FUNCTION_NAMES)
+                        && tokens.peek(1).matches("("))) {
             throw tokens.createSyntaxError();
         }
         if (types.isAtTypedLiteral()) {
@@ -302,7 +317,10 @@ final class OperandParser {
         }
         tokens.refuse("order", "ORDER BY in an aggregate");
         tokens.expect(")");
-        tokens.refuse("within", "WITHIN GROUP");
+        if (name.equals("percentile_cont") || name.equals("percentile_disc")) {
+            arguments = parseWithinGroup(offset, name, arguments);
+        }
+        tokens.refuse("within", "WITHIN GROUP with " + name);
         ExpressionNode filter = null;
         if (tokens.acceptSequence("filter", "(", "where")) {
             filter = expressions.parseExpression();
@@ -310,6 +328,24 @@ final class OperandParser {
         }
         tokens.refuse("over", "a window function");
         return new FunctionCall(offset, name, arguments, distinct, star, filter);
+    }
+
+    /** Returns the arguments in the aggregate resolver's order: the value, the fraction, and TRUE if descending. */
+    private List<ExpressionNode> parseWithinGroup(int offset, String name, List<ExpressionNode> directArguments) {
+        if (directArguments.size() != 1 || !tokens.acceptSequence("within", "group", "(", "order", "by")) {
+            throw new SqlException(
+                    SqlState.UNDEFINED_FUNCTION,
+                    offset,
+                    "function %s takes one argument and WITHIN GROUP (ORDER BY ...)",
+                    name);
+        }
+        QueryNode.SortItem order = queries.parseSortItem();
+        tokens.expect(")");
+        List<ExpressionNode> arguments = new ArrayList<>(List.of(order.expression(), directArguments.getFirst()));
+        if (order.descending()) {
+            arguments.add(new Literal(offset, Value.ofBoolean(true), Literal.NO_SLOT));
+        }
+        return arguments;
     }
 
     private static Value toUntypedValue(String text) {

@@ -5,27 +5,27 @@ import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Value;
 import com.sonmar.execution.plan.JoinType;
 import com.sonmar.sql.syntax.Alias;
-import com.sonmar.sql.syntax.ExpressionNode.FunctionCall;
-import com.sonmar.sql.syntax.ExpressionNode.Star;
-import com.sonmar.sql.syntax.ExpressionNode.Literal;
-import com.sonmar.sql.syntax.ExpressionNode.ColumnName;
-import com.sonmar.sql.syntax.ExpressionNode.RowConstructor;
 import com.sonmar.sql.syntax.ExpressionNode;
+import com.sonmar.sql.syntax.ExpressionNode.ColumnName;
+import com.sonmar.sql.syntax.ExpressionNode.FunctionCall;
+import com.sonmar.sql.syntax.ExpressionNode.Literal;
+import com.sonmar.sql.syntax.ExpressionNode.RowConstructor;
+import com.sonmar.sql.syntax.ExpressionNode.Star;
+import com.sonmar.sql.syntax.FromItem;
 import com.sonmar.sql.syntax.FromItem.DerivedTable;
-import com.sonmar.sql.syntax.FromItem.TableReference;
 import com.sonmar.sql.syntax.FromItem.FunctionTable;
 import com.sonmar.sql.syntax.FromItem.JoinedTable;
-import com.sonmar.sql.syntax.FromItem;
+import com.sonmar.sql.syntax.FromItem.TableReference;
 import com.sonmar.sql.syntax.Identifier;
-import com.sonmar.sql.syntax.QueryBody.SetOperator;
-import com.sonmar.sql.syntax.QueryBody.ValuesList;
-import com.sonmar.sql.syntax.QueryBody.SetOperation;
+import com.sonmar.sql.syntax.QueryBody;
 import com.sonmar.sql.syntax.QueryBody.Select;
 import com.sonmar.sql.syntax.QueryBody.SelectItem;
-import com.sonmar.sql.syntax.QueryBody;
+import com.sonmar.sql.syntax.QueryBody.SetOperation;
+import com.sonmar.sql.syntax.QueryBody.SetOperator;
+import com.sonmar.sql.syntax.QueryBody.ValuesList;
+import com.sonmar.sql.syntax.QueryNode;
 import com.sonmar.sql.syntax.QueryNode.CommonTable;
 import com.sonmar.sql.syntax.QueryNode.SortItem;
-import com.sonmar.sql.syntax.QueryNode;
 import com.sonmar.sql.syntax.SqlException;
 import java.util.ArrayList;
 import java.util.List;
@@ -85,7 +85,8 @@ final class QueryParser {
     QueryNode parseQuery(List<CommonTable> commonTables) {
         tokens.enterNesting();
         QueryBody body = parseUnions();
-        List<SortItem> orderBy = tokens.acceptSequence("order", "by") ? tokens.parseList(this::parseSortItem) : List.of();
+        List<SortItem> orderBy =
+                tokens.acceptSequence("order", "by") ? tokens.parseList(this::parseSortItem) : List.of();
         ExpressionNode count = parseLimitCount();
         ExpressionNode offset = expressions.parseOptionalClause("offset");
         if (offset != null) {
@@ -119,7 +120,7 @@ final class QueryParser {
         return count;
     }
 
-    private SortItem parseSortItem() {
+    SortItem parseSortItem() {
         ExpressionNode expression = shape.pinLiteral(expressions.parseExpression());
         tokens.refuse("using", "ORDER BY ... USING");
         boolean descending = !tokens.accept("asc") && tokens.accept("desc");
@@ -177,7 +178,8 @@ final class QueryParser {
         tokens.expect("select");
         boolean distinct = !tokens.accept("all") && tokens.accept("distinct");
         tokens.refuse("on", "DISTINCT ON");
-        boolean hasNoItems = tokens.isAtStatementEnd() || tokens.isAt(")") || tokens.peek().isKeywordIn(SELECT_LIST_ENDS);
+        boolean hasNoItems =
+                tokens.isAtStatementEnd() || tokens.isAt(")") || tokens.peek().isKeywordIn(SELECT_LIST_ENDS);
         List<SelectItem> items = hasNoItems && !distinct ? List.of() : tokens.parseList(this::parseSelectItem);
         tokens.refuse("into", "SELECT INTO");
         List<FromItem> from = tokens.accept("from") ? tokens.parseList(this::parseFromItem) : List.of();
@@ -225,7 +227,8 @@ final class QueryParser {
         tokens.acceptAny("all", "distinct");
         List<ExpressionNode> keys = new ArrayList<>();
         do {
-            if (((tokens.isAt("rollup") || tokens.isAt("cube")) && tokens.peek(1).matches("("))
+            if (((tokens.isAt("rollup") || tokens.isAt("cube"))
+                            && tokens.peek(1).matches("("))
                     || (tokens.isAt("grouping") && tokens.peek(1).matches("sets"))) {
                 throw tokens.createUnsupportedError("GROUPING SETS, ROLLUP or CUBE");
             }
@@ -336,7 +339,8 @@ final class QueryParser {
         if (parts.size() == 3 && !parts.getFirst().equals(DATABASE_NAME)) {
             throw SqlException.forUnsupported(offset, "the cross-database reference " + String.join(".", parts));
         }
-        return new TableReference(offset, parts.size() == 1 ? null : parts.get(parts.size() - 2), parts.getLast(), null);
+        return new TableReference(
+                offset, parts.size() == 1 ? null : parts.get(parts.size() - 2), parts.getLast(), null);
     }
 
     private @Nullable Alias parseOptionalAlias() {

@@ -1,8 +1,8 @@
 package com.sonmar.sql.parser;
 
 import com.sonmar.common.type.Value;
-import com.sonmar.sql.syntax.ExpressionNode.Literal;
 import com.sonmar.sql.syntax.ExpressionNode;
+import com.sonmar.sql.syntax.ExpressionNode.Literal;
 import com.sonmar.sql.syntax.Shape;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -70,10 +70,14 @@ final class ShapeBuilder {
             boolean isConstant = token.kind() == Token.Kind.STRING || token.kind() == Token.Kind.NUMBER;
             Literal literal = isConstant ? literalsByOffset.get(token.start()) : null;
             if (literal == null) {
-                key.append((char) ('A' + token.kind().ordinal())).append(token.text().length());
+                key.append((char) ('A' + token.kind().ordinal()))
+                        .append(token.text().length());
                 key.append(':').append(token.text());
             } else {
-                key.append('?').append(literal.slot()).append(literal.value().type()).append(';');
+                key.append('?')
+                        .append(literal.slot())
+                        .append(literal.value().type())
+                        .append(';');
             }
         }
         return new Shape(key.toString(), values);

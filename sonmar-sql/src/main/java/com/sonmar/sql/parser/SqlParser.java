@@ -1,19 +1,19 @@
 package com.sonmar.sql.parser;
 
 import com.sonmar.common.error.SqlState;
-import com.sonmar.sql.statement.DataStatement.Kind;
 import com.sonmar.sql.statement.DataStatement;
+import com.sonmar.sql.statement.DataStatement.Kind;
 import com.sonmar.sql.statement.Statement;
 import com.sonmar.sql.syntax.QueryNode;
 import com.sonmar.sql.syntax.SqlException;
-import com.sonmar.sql.syntax.StatementNode.CreateTableNode;
-import com.sonmar.sql.syntax.StatementNode.CallNode;
-import com.sonmar.sql.syntax.StatementNode.InsertNode;
-import com.sonmar.sql.syntax.StatementNode.DeleteNode;
-import com.sonmar.sql.syntax.StatementNode.CopyFromNode;
-import com.sonmar.sql.syntax.StatementNode.UpdateNode;
-import com.sonmar.sql.syntax.StatementNode.CopyToNode;
 import com.sonmar.sql.syntax.StatementNode;
+import com.sonmar.sql.syntax.StatementNode.CallNode;
+import com.sonmar.sql.syntax.StatementNode.CopyFromNode;
+import com.sonmar.sql.syntax.StatementNode.CopyToNode;
+import com.sonmar.sql.syntax.StatementNode.CreateTableNode;
+import com.sonmar.sql.syntax.StatementNode.DeleteNode;
+import com.sonmar.sql.syntax.StatementNode.InsertNode;
+import com.sonmar.sql.syntax.StatementNode.UpdateNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -144,7 +144,8 @@ public final class SqlParser {
     /** A malformed cut hint is an error, because ignoring it would answer at another cut. Other hints are comments. */
     private @Nullable String findCutHint(int startOffset, int endOffset) {
         String token = null;
-        for (Map.Entry<Integer, String> hint : hints.subMap(startOffset, endOffset).entrySet()) {
+        for (Map.Entry<Integer, String> hint :
+                hints.subMap(startOffset, endOffset).entrySet()) {
             Matcher start = CUT_HINT_START.matcher(hint.getValue());
             Matcher cut = CUT_HINT.matcher(hint.getValue());
             for (int index = 0; start.find(index); index = cut.end()) {

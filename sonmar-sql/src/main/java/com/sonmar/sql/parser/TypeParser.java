@@ -3,6 +3,8 @@ package com.sonmar.sql.parser;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.TypeKind;
+import com.sonmar.common.type.Value;
+import com.sonmar.functions.resolve.TypeCoercion;
 import com.sonmar.sql.syntax.Identifier;
 import com.sonmar.sql.syntax.SqlException;
 import java.util.Set;
@@ -110,7 +112,8 @@ final class TypeParser {
 
     private DataType skipSecondsPrecision(DataType type) {
         int offset = tokens.getOffset();
-        if (tokens.isAt("(") && parseSingleModifier("seconds precision", 0, Integer.MAX_VALUE) < MICROSECOND_PRECISION) {
+        if (tokens.isAt("(")
+                && parseSingleModifier("seconds precision", 0, Integer.MAX_VALUE) < MICROSECOND_PRECISION) {
             throw SqlException.forUnsupported(offset, "a seconds precision below 6");
         }
         return type;
@@ -154,11 +157,22 @@ final class TypeParser {
 
     private int parseModifier(String description, int min, int max) {
         int offset = tokens.getOffset();
-        String text = (tokens.accept("-") ? "-" : "") + tokens.expectKind(Token.Kind.NUMBER).text();
-        if (NumberLiterals.parse(text, offset).object() instanceof Long value && value >= min && value <= max) {
+        String text = (tokens.accept("-") ? "-" : "")
+                + tokens.expectKind(Token.Kind.NUMBER).text();
+        Value number = TypeCoercion.parseNumberLiteral(text);
+        if (number.type().kind() == TypeKind.INTEGER
+                && number.object() instanceof Long value
+                && value >= min
+                && value <= max) {
             return value.intValue();
         }
         throw new SqlException(
-                SqlState.INVALID_PARAMETER_VALUE, offset, "%s %s must be between %d and %d", description, text, min, max);
+                SqlState.INVALID_PARAMETER_VALUE,
+                offset,
+                "%s %s must be between %d and %d",
+                description,
+                text,
+                min,
+                max);
     }
 }

@@ -2,23 +2,23 @@ package com.sonmar.sql.parser;
 
 import com.sonmar.common.error.SqlState;
 import com.sonmar.sql.syntax.Alias;
-import com.sonmar.sql.syntax.ExpressionNode.RowConstructor;
 import com.sonmar.sql.syntax.ExpressionNode;
+import com.sonmar.sql.syntax.ExpressionNode.RowConstructor;
 import com.sonmar.sql.syntax.FromItem.TableReference;
 import com.sonmar.sql.syntax.Identifier;
 import com.sonmar.sql.syntax.QueryBody;
-import com.sonmar.sql.syntax.QueryNode.CommonTable;
 import com.sonmar.sql.syntax.QueryNode;
+import com.sonmar.sql.syntax.QueryNode.CommonTable;
 import com.sonmar.sql.syntax.SqlException;
+import com.sonmar.sql.syntax.StatementNode;
 import com.sonmar.sql.syntax.StatementNode.Assignment;
 import com.sonmar.sql.syntax.StatementNode.ConflictClause;
-import com.sonmar.sql.syntax.StatementNode.Option;
-import com.sonmar.sql.syntax.StatementNode.InsertNode;
-import com.sonmar.sql.syntax.StatementNode.DeleteNode;
 import com.sonmar.sql.syntax.StatementNode.CopyFromNode;
-import com.sonmar.sql.syntax.StatementNode.UpdateNode;
 import com.sonmar.sql.syntax.StatementNode.CopyToNode;
-import com.sonmar.sql.syntax.StatementNode;
+import com.sonmar.sql.syntax.StatementNode.DeleteNode;
+import com.sonmar.sql.syntax.StatementNode.InsertNode;
+import com.sonmar.sql.syntax.StatementNode.Option;
+import com.sonmar.sql.syntax.StatementNode.UpdateNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -138,7 +138,8 @@ final class WriteParser {
                     SqlState.SYNTAX_ERROR, row.offset(), "number of columns does not match number of values");
         }
         return IntStream.range(0, columns.size())
-                .mapToObj(index -> new Assignment(columns.get(index), row.fields().get(index)))
+                .mapToObj(
+                        index -> new Assignment(columns.get(index), row.fields().get(index)))
                 .toList();
     }
 
@@ -152,7 +153,8 @@ final class WriteParser {
         TableReference table = queries.parseTableName();
         List<Identifier> columns = tokens.parseOptionalIdentifierList();
         if (tokens.accept("to")) {
-            return new CopyToNode(QueryNode.of(QueryParser.selectColumns(table, columns)), parseCopyEndpointAndOptions());
+            return new CopyToNode(
+                    QueryNode.of(QueryParser.selectColumns(table, columns)), parseCopyEndpointAndOptions());
         }
         tokens.expect("from");
         List<Option> options = parseCopyEndpointAndOptions();

@@ -11,8 +11,12 @@ import org.jspecify.annotations.Nullable;
  * @param parameterCount the highest {@code $n} in the text
  * @param shape null for statements whose plans are not cached
  */
-public record DataStatement(Kind kind, @Nullable String cutHint, int parameterCount, StatementNode syntax, @Nullable Shape shape)
-        implements Statement {
+public record DataStatement(
+        Kind kind,
+        @Nullable String cutHint,
+        int parameterCount,
+        StatementNode syntax,
+        @Nullable Shape shape) implements Statement {
     public enum Kind {
         QUERY,
         INSERT,

@@ -50,7 +50,8 @@ public sealed interface ExpressionNode {
     record NullTest(int offset, ExpressionNode operand, boolean negated) implements ExpressionNode {}
 
     /** IS TRUE, IS FALSE or, if {@code expected} is null, IS UNKNOWN. */
-    record BooleanTest(int offset, ExpressionNode operand, @Nullable Boolean expected) implements ExpressionNode {}
+    record BooleanTest(
+            int offset, ExpressionNode operand, @Nullable Boolean expected) implements ExpressionNode {}
 
     record NotDistinctTest(int offset, ExpressionNode left, ExpressionNode right) implements ExpressionNode {}
 

@@ -6,7 +6,11 @@ import org.jspecify.annotations.Nullable;
 
 /** An item of a FROM clause. */
 public sealed interface FromItem {
-    record TableReference(int offset, @Nullable String schema, String name, @Nullable Alias alias) implements FromItem {
+    record TableReference(
+            int offset,
+            @Nullable String schema,
+            String name,
+            @Nullable Alias alias) implements FromItem {
         /** The only schema of tables. */
         public static final String PUBLIC_SCHEMA = "public";
 
@@ -17,7 +21,8 @@ public sealed interface FromItem {
 
     record DerivedTable(QueryNode query, Alias alias) implements FromItem {}
 
-    record FunctionTable(ExpressionNode.FunctionCall call, @Nullable Alias alias) implements FromItem {}
+    record FunctionTable(
+            ExpressionNode.FunctionCall call, @Nullable Alias alias) implements FromItem {}
 
     /** A cross join is an inner join that is not natural and has neither {@code condition} nor {@code usingColumns}. */
     record JoinedTable(

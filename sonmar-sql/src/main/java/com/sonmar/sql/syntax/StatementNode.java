@@ -30,8 +30,10 @@ public sealed interface StatementNode
             @Nullable ExpressionNode where)
             implements StatementNode {}
 
-    record DeleteNode(List<QueryNode.CommonTable> commonTables, TableReference table, @Nullable ExpressionNode where)
-            implements StatementNode {}
+    record DeleteNode(
+            List<QueryNode.CommonTable> commonTables,
+            TableReference table,
+            @Nullable ExpressionNode where) implements StatementNode {}
 
     /** {@code primaryKey} is empty if none is declared. */
     record CreateTableNode(
@@ -51,7 +53,10 @@ public sealed interface StatementNode
 
     /** {@code assignments} is empty for DO NOTHING. */
     record ConflictClause(
-            int offset, List<Identifier> target, List<Assignment> assignments, @Nullable ExpressionNode where) {}
+            int offset,
+            List<Identifier> target,
+            List<Assignment> assignments,
+            @Nullable ExpressionNode where) {}
 
     record Assignment(Identifier column, ExpressionNode value) {}
 

@@ -1,0 +1,95 @@
+package com.sonmar.sql.binder;
+
+import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.functions.expression.Expression;
+import com.sonmar.functions.expression.Expressions;
+import com.sonmar.sql.algebra.RelationFactory;
+import com.sonmar.sql.statement.TableLookup;
+import com.sonmar.sql.syntax.FromItem.TableReference;
+import com.sonmar.sql.syntax.SqlException;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The state that all binders of one statement share. */
+final class BindContext {
+    private static final int MAX_DEPTH = 300;
+    private static final int MAX_COPIED_NODE_COUNT = 4_000_000;
+    private static final Set<String> SYSTEM_SCHEMAS = Set.of("pg_catalog", "information_schema");
+
+    private final TableLookup tables;
+    private final ParameterTable parameters;
+    private final Coercions coercions;
+    private final Placeholders placeholders = new Placeholders();
+    private final boolean identifiesRows;
+    private @Nullable RelationFactory relations;
+    private int depth;
+    private int copiedNodeCount;
+
+    /** {@code identifiesRows} makes every query carry the row identity that {@code random()} hashes. */
+    BindContext(TableLookup tables, ParameterTable parameters, boolean identifiesRows) {
+        this.tables = tables;
+        this.parameters = parameters;
+        this.identifiesRows = identifiesRows;
+        coercions = new Coercions(parameters);
+    }
+
+    ParameterTable getParameters() {
+        return parameters;
+    }
+
+    Coercions getCoercions() {
+        return coercions;
+    }
+
+    Placeholders getPlaceholders() {
+        return placeholders;
+    }
+
+    boolean identifiesRows() {
+        return identifiesRows;
+    }
+
+    /** The factory is created on demand, so that INSERT ... VALUES does not touch Calcite. */
+    RelationFactory getRelations() {
+        if (relations == null) {
+            relations = new RelationFactory();
+        }
+        return relations;
+    }
+
+    TableDefinition getTable(TableReference reference) {
+        Optional<TableDefinition> table =
+                reference.isInPublicSchema() ? tables.findTable(reference.name()) : Optional.empty();
+        if (table.isPresent()) {
+            return table.get();
+        }
+        String schema = reference.schema();
+        String name = schema == null ? reference.name() : schema + "." + reference.name();
+        if (schema == null ? name.startsWith("pg_") : SYSTEM_SCHEMAS.contains(schema)) {
+            throw SqlException.forUnsupported(reference.offset(), "the system catalog " + name);
+        }
+        throw new SqlException(SqlState.UNDEFINED_TABLE, reference.offset(), "relation \"%s\" does not exist", name);
+    }
+
+    /** Bounds the depth of trees that the parser builds in a loop, such as {@code a + b + ...}. */
+    void enterNesting() {
+        if (++depth > MAX_DEPTH) {
+            throw SqlState.STATEMENT_TOO_COMPLEX.toException("statement is nested more than %d levels deep", MAX_DEPTH);
+        }
+    }
+
+    void leaveNesting() {
+        depth--;
+    }
+
+    /** Accounts for another use of {@code operand}. Nested BETWEEN or CASE would otherwise grow exponentially. */
+    Expression copyOperand(Expression operand) {
+        if (Expressions.anyMatch(operand, _ -> ++copiedNodeCount > MAX_COPIED_NODE_COUNT)) {
+            throw SqlState.STATEMENT_TOO_COMPLEX.toException(
+                    "statement expands to more than %d expression nodes", MAX_COPIED_NODE_COUNT);
+        }
+        return operand;
+    }
+}

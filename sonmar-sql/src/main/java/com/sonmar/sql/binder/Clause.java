@@ -1,0 +1,37 @@
+package com.sonmar.sql.binder;
+
+/** The position of an expression, which decides what it may contain. */
+enum Clause {
+    SELECT("the select list"),
+    HAVING("HAVING"),
+    ORDER_BY("ORDER BY"),
+    WHERE("WHERE"),
+    JOIN("JOIN conditions"),
+    GROUP_BY("GROUP BY"),
+    AGGREGATE("the arguments of an aggregate"),
+    VALUES("VALUES"),
+    UPDATE("UPDATE"),
+    LIMIT("LIMIT and OFFSET"),
+    FUNCTION_TABLE("functions in FROM"),
+    ON_CONFLICT("ON CONFLICT"),
+    CALL("CALL arguments");
+
+    private final String description;
+
+    Clause(String description) {
+        this.description = description;
+    }
+
+    boolean allowsAggregates() {
+        return this == SELECT || this == HAVING || this == ORDER_BY;
+    }
+
+    /** Returns whether the expression is evaluated on a relation, to which a subquery can be joined. */
+    boolean hasRowSource() {
+        return this != LIMIT && this != FUNCTION_TABLE && this != ON_CONFLICT && this != CALL;
+    }
+
+    String getDescription() {
+        return description;
+    }
+}

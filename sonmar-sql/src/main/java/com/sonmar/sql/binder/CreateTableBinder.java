@@ -1,0 +1,185 @@
+package com.sonmar.sql.binder;
+
+import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.Column;
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.common.type.DataType;
+import com.sonmar.common.type.TypeKind;
+import com.sonmar.sql.statement.BoundStatement;
+import com.sonmar.sql.syntax.Identifier;
+import com.sonmar.sql.syntax.SqlException;
+import com.sonmar.sql.syntax.StatementNode.ColumnDefinition;
+import com.sonmar.sql.syntax.StatementNode.CreateTableNode;
+import com.sonmar.sql.syntax.StatementNode.Option;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** Validates a CREATE TABLE. */
+final class CreateTableBinder {
+    private static final int MAX_COLUMN_COUNT = 1600;
+    private static final int MAX_NUMERIC_PRECISION = 38;
+    /** The field of an ingested row that marks a delete. */
+    private static final String OPERATION_FIELD = "_op";
+
+    private static final Set<TypeKind> QUERY_ONLY_KINDS = Set.of(TypeKind.INTERVAL, TypeKind.TIME, TypeKind.ARRAY);
+    private static final Set<TypeKind> INEXACT_KINDS = Set.of(TypeKind.REAL, TypeKind.DOUBLE, TypeKind.JSONB);
+    private static final Set<TypeKind> TIME_KINDS = Set.of(TypeKind.DATE, TypeKind.TIMESTAMP, TypeKind.TIMESTAMPTZ);
+
+    private final CreateTableNode node;
+    private final Map<String, Integer> columnIndexes = new HashMap<>();
+
+    CreateTableBinder(CreateTableNode node) {
+        this.node = node;
+    }
+
+    BoundStatement bind() {
+        if (node.columns().size() > MAX_COLUMN_COUNT) {
+            throw SqlState.TOO_MANY_COLUMNS.toException("tables can have at most %d columns", MAX_COLUMN_COUNT);
+        }
+        node.columns().forEach(this::addColumn);
+        List<Integer> primaryKey = resolveKey(node.primaryKey(), "primary key");
+        List<Column> columns = new ArrayList<>();
+        for (ColumnDefinition column : node.columns()) {
+            boolean nullable = !column.notNull() && !primaryKey.contains(columns.size());
+            columns.add(new Column(columns.size() + 1, column.name().name(), column.type(), nullable));
+        }
+        int bucketCount = TableDefinition.DEFAULT_BUCKET_COUNT;
+        List<Integer> bucketKey = primaryKey;
+        Integer timeColumn = null;
+        Set<String> optionNames = new HashSet<>();
+        for (Option option : node.options()) {
+            if (!optionNames.add(option.name())) {
+                throw createOptionError(option, "it is specified more than once");
+            }
+            switch (option.name()) {
+                case "buckets" -> bucketCount = parseBucketCount(option);
+                case "bucket_key" -> bucketKey = resolveBucketKey(option, primaryKey);
+                case "time_column" -> timeColumn = resolveTimeColumn(option);
+                default -> throw createOptionError(option, "the options are buckets, bucket_key and time_column");
+            }
+        }
+        return new BoundStatement.CreateTable(
+                new TableDefinition(
+                        0, node.name(), List.copyOf(columns), primaryKey, bucketCount, bucketKey, timeColumn),
+                node.ifNotExists());
+    }
+
+    static SqlException createDuplicateColumnError(Identifier name) {
+        return new SqlException(
+                SqlState.DUPLICATE_COLUMN, name.offset(), "column \"%s\" specified more than once", name.name());
+    }
+
+    private void addColumn(ColumnDefinition column) {
+        Identifier name = column.name();
+        DataType type = column.type();
+        if (columnIndexes.putIfAbsent(name.name(), columnIndexes.size()) != null) {
+            throw createDuplicateColumnError(name);
+        }
+        if (FromBinder.HIDDEN_COLUMN_NAMES.contains(name.name()) || name.name().equals(OPERATION_FIELD)) {
+            throw new SqlException(
+                    SqlState.DUPLICATE_COLUMN,
+                    name.offset(),
+                    "column name \"%s\" conflicts with a system column name",
+                    name.name());
+        }
+        if (QUERY_ONLY_KINDS.contains(type.kind())) {
+            throw SqlException.forUnsupported(
+                    name.offset(), "storing type " + type + " in column \"" + name.name() + "\"");
+        }
+        if (type.kind() == TypeKind.NUMERIC && (type.precision() == 0 || type.precision() > MAX_NUMERIC_PRECISION)) {
+            throw new SqlException(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    name.offset(),
+                    "column \"%s\" of type %s cannot be stored exactly; declare a precision of at most %d and a scale,"
+                            + " such as numeric(18,2)",
+                    name.name(),
+                    type,
+                    MAX_NUMERIC_PRECISION);
+        }
+    }
+
+    private List<Integer> resolveKey(List<Identifier> names, String keyName) {
+        Set<Integer> key = new LinkedHashSet<>();
+        for (Identifier name : names) {
+            int column = resolveColumn(name, keyName);
+            if (!key.add(column)) {
+                throw createDuplicateColumnError(name);
+            }
+            DataType type = node.columns().get(column).type();
+            if (INEXACT_KINDS.contains(type.kind())) {
+                throw SqlException.forUnsupported(
+                        name.offset(), "column \"" + name.name() + "\" of type " + type + " in the " + keyName);
+            }
+        }
+        return List.copyOf(key);
+    }
+
+    private int resolveColumn(Identifier name, String usage) {
+        Integer column = columnIndexes.get(name.name());
+        if (column == null) {
+            throw new SqlException(
+                    SqlState.UNDEFINED_COLUMN,
+                    name.offset(),
+                    "column \"%s\" named in %s does not exist",
+                    name.name(),
+                    usage);
+        }
+        return column;
+    }
+
+    /** A name in an option is taken literally if such a column exists, and otherwise as a SQL identifier. */
+    private Identifier toIdentifier(Option option, String text) {
+        String name = text.strip();
+        if (!columnIndexes.containsKey(name)) {
+            boolean isQuoted = name.length() > 2 && name.startsWith("\"") && name.endsWith("\"");
+            name = isQuoted ? name.substring(1, name.length() - 1) : name.toLowerCase(Locale.ROOT);
+        }
+        return new Identifier(option.offset(), name);
+    }
+
+    private List<Integer> resolveBucketKey(Option option, List<Integer> primaryKey) {
+        List<Integer> key = resolveKey(
+                Stream.of(option.value().split(",", -1))
+                        .map(name -> toIdentifier(option, name))
+                        .toList(),
+                option.name());
+        if (!primaryKey.isEmpty() && !primaryKey.containsAll(key)) {
+            throw createOptionError(option, "its columns must be columns of the primary key");
+        }
+        return key;
+    }
+
+    private int resolveTimeColumn(Option option) {
+        int column = resolveColumn(toIdentifier(option, option.value()), option.name());
+        DataType type = node.columns().get(column).type();
+        if (!TIME_KINDS.contains(type.kind())) {
+            throw createOptionError(option, "the column has type " + type + ", not date, timestamp or timestamptz");
+        }
+        return column;
+    }
+
+    private static int parseBucketCount(Option option) {
+        int count = option.value().matches("\\d{1,9}") ? Integer.parseInt(option.value()) : 0;
+        if (count < 1 || count > TableDefinition.MAX_BUCKET_COUNT) {
+            throw createOptionError(option, "expected an integer from 1 to " + TableDefinition.MAX_BUCKET_COUNT);
+        }
+        return count;
+    }
+
+    private static SqlException createOptionError(Option option, String reason) {
+        return new SqlException(
+                SqlState.INVALID_PARAMETER_VALUE,
+                option.offset(),
+                "invalid table option %s = '%s': %s",
+                option.name(),
+                option.value(),
+                reason);
+    }
+}

@@ -1,0 +1,252 @@
+package com.sonmar.sql.binder;
+
+import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.error.SqlState;
+import com.sonmar.common.type.DataType;
+import com.sonmar.common.type.TypeKind;
+import com.sonmar.common.type.Value;
+import com.sonmar.execution.plan.Plans;
+import com.sonmar.functions.expression.Expression;
+import com.sonmar.functions.expression.Expression.Case;
+import com.sonmar.functions.expression.Expression.CastContext;
+import com.sonmar.functions.expression.Expression.Constant;
+import com.sonmar.functions.expression.Expression.Logical;
+import com.sonmar.functions.expression.Expressions;
+import com.sonmar.sql.algebra.Relation;
+import com.sonmar.sql.binder.Placeholders.ExistsQuery;
+import com.sonmar.sql.binder.Placeholders.ScalarQuery;
+import com.sonmar.sql.syntax.ExpressionNode;
+import com.sonmar.sql.syntax.ExpressionNode.ArrayComparison;
+import com.sonmar.sql.syntax.ExpressionNode.ArrayConstructor;
+import com.sonmar.sql.syntax.ExpressionNode.Between;
+import com.sonmar.sql.syntax.ExpressionNode.BooleanTest;
+import com.sonmar.sql.syntax.ExpressionNode.CaseExpression;
+import com.sonmar.sql.syntax.ExpressionNode.ColumnName;
+import com.sonmar.sql.syntax.ExpressionNode.DefaultValue;
+import com.sonmar.sql.syntax.ExpressionNode.Exists;
+import com.sonmar.sql.syntax.ExpressionNode.FunctionCall;
+import com.sonmar.sql.syntax.ExpressionNode.InList;
+import com.sonmar.sql.syntax.ExpressionNode.InSubquery;
+import com.sonmar.sql.syntax.ExpressionNode.Literal;
+import com.sonmar.sql.syntax.ExpressionNode.LogicalOperation;
+import com.sonmar.sql.syntax.ExpressionNode.NotDistinctTest;
+import com.sonmar.sql.syntax.ExpressionNode.NullTest;
+import com.sonmar.sql.syntax.ExpressionNode.Operation;
+import com.sonmar.sql.syntax.ExpressionNode.ParameterMarker;
+import com.sonmar.sql.syntax.ExpressionNode.RowConstructor;
+import com.sonmar.sql.syntax.ExpressionNode.ScalarSubquery;
+import com.sonmar.sql.syntax.ExpressionNode.Star;
+import com.sonmar.sql.syntax.ExpressionNode.Subscript;
+import com.sonmar.sql.syntax.ExpressionNode.TypeCast;
+import com.sonmar.sql.syntax.QueryNode;
+import com.sonmar.sql.syntax.SqlException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Resolves the names and types of the expressions of one clause. */
+final class ExpressionBinder {
+    private final Environment environment;
+    private final BindContext context;
+    private final Coercions coercions;
+    private final Scope scope;
+    private final Clause clause;
+
+    ExpressionBinder(Environment environment, Scope scope, Clause clause) {
+        this.environment = environment;
+        this.scope = scope;
+        this.clause = clause;
+        context = environment.context();
+        coercions = context.getCoercions();
+    }
+
+    Environment getEnvironment() {
+        return environment;
+    }
+
+    Clause getClause() {
+        return clause;
+    }
+
+    ExpressionBinder withClause(Clause newClause) {
+        return new ExpressionBinder(environment, scope, newClause);
+    }
+
+    /** Returns an expression that may contain {@link Placeholders}. */
+    Expression bind(ExpressionNode node) {
+        context.enterNesting();
+        try {
+            return bindNode(node);
+        } catch (SonmarException error) {
+            throw error instanceof SqlException
+                    ? error
+                    : new SqlException(error.getState(), node.offset(), "%s", error.getMessage());
+        } finally {
+            context.leaveNesting();
+        }
+    }
+
+    List<Expression> bindAll(List<ExpressionNode> nodes) {
+        List<Expression> expressions = new ArrayList<>(nodes.size());
+        for (ExpressionNode node : nodes) {
+            expressions.add(bind(node));
+        }
+        return expressions;
+    }
+
+    /** Binds a boolean argument of {@code construct}; an absent one is TRUE. */
+    Expression bindCondition(String construct, @Nullable ExpressionNode node) {
+        return node == null
+                ? Expressions.TRUE
+                : coercions.coerceArgument(construct, bind(node), DataType.BOOLEAN, node.offset());
+    }
+
+    BoundQuery bindSubquery(int offset, QueryNode query) {
+        if (!clause.hasRowSource()) {
+            throw SqlException.forUnsupported(offset, "a subquery in " + clause.getDescription());
+        }
+        return new QueryBinder(environment.withOuterScope(scope)).bindResolved(query);
+    }
+
+    private Expression bindNode(ExpressionNode node) {
+        return switch (node) {
+            case Literal literal -> LiteralSlots.toExpression(literal);
+            case ParameterMarker marker -> context.getParameters().getParameter(marker.number() - 1);
+            case ColumnName column -> bindColumn(column);
+            case Operation operation
+            when operation.operands().size() == 2 && operation.operands().getFirst() instanceof RowConstructor ->
+                new PredicateBinder(this).bindRowComparison(operation);
+            case Operation operation -> coercions.createCall(operation.symbol(), bindAll(operation.operands()));
+            case LogicalOperation operation -> bindLogical(operation);
+            case FunctionCall call -> new FunctionBinder(this).bindCall(call);
+            case TypeCast cast -> bindCast(cast);
+            case NullTest test -> new PredicateBinder(this).bindNullTest(test);
+            case BooleanTest test -> new PredicateBinder(this).bindBooleanTest(test);
+            case NotDistinctTest test -> new PredicateBinder(this).bindNotDistinctTest(test);
+            case Between between -> new PredicateBinder(this).bindBetween(between);
+            case InList in -> new PredicateBinder(this).bindInList(in);
+            case InSubquery in -> new PredicateBinder(this).bindInSubquery(in);
+            case ArrayComparison comparison ->
+                coercions.createCall(
+                        comparison.symbol() + (comparison.all() ? " all" : " any"),
+                        List.of(bind(comparison.operand()), bind(comparison.array())));
+            case Exists exists -> bindExists(exists);
+            case ScalarSubquery subquery -> bindScalarSubquery(subquery);
+            case CaseExpression branches -> bindCase(branches);
+            case ArrayConstructor array -> bindArray(array);
+            case Subscript subscript -> bindSubscript(subscript);
+            case RowConstructor _, Star _ -> throw SqlException.forUnsupported(node.offset(), "a row as a value");
+            case DefaultValue _ ->
+                throw new SqlException(SqlState.SYNTAX_ERROR, node.offset(), "DEFAULT is not allowed in this context");
+        };
+    }
+
+    private Expression bindColumn(ColumnName column) {
+        Scope.Field field = scope.findField(column);
+        if (field != null) {
+            return field.value();
+        }
+        String qualifier = column.qualifier();
+        String name = qualifier == null ? "\"" + column.name() + "\"" : qualifier + "." + column.name();
+        boolean isTableKnown = qualifier != null && scope.findTable(qualifier) != null;
+        for (Scope outer : isTableKnown ? List.<Scope>of() : environment.outerScopes()) {
+            if (outer.findField(column) != null) {
+                throw SqlException.forUnsupported(column.offset(), "the correlated reference to column " + name);
+            }
+            isTableKnown |= qualifier != null && outer.findTable(qualifier) != null;
+        }
+        if (qualifier != null && !isTableKnown) {
+            throw Scope.createMissingTableError(column.offset(), qualifier);
+        }
+        if (qualifier == null && scope.findTable(column.name()) != null) {
+            throw SqlException.forUnsupported(column.offset(), "a row as a value");
+        }
+        throw new SqlException(SqlState.UNDEFINED_COLUMN, column.offset(), "column %s does not exist", name);
+    }
+
+    private Expression bindLogical(LogicalOperation operation) {
+        List<Expression> operands = new ArrayList<>();
+        for (ExpressionNode operand : operation.operands()) {
+            operands.add(bindCondition(operation.operator().name(), operand));
+        }
+        return new Logical(operation.operator(), List.copyOf(operands));
+    }
+
+    /** A cast of an array constructor gives the type of its elements. */
+    private Expression bindCast(TypeCast cast) {
+        DataType elementType = cast.type().elementType();
+        if (elementType == null || !(cast.operand() instanceof ArrayConstructor array)) {
+            return coercions.coerce(bind(cast.operand()), cast.type(), CastContext.EXPLICIT);
+        }
+        if (array.elements().isEmpty()) {
+            return new Constant(new Value(cast.type(), List.of()));
+        }
+        return coercions.createCall(
+                "array",
+                Plans.rewriteAll(
+                        bindAll(array.elements()),
+                        element -> coercions.coerce(element, elementType, CastContext.EXPLICIT)));
+    }
+
+    private Expression bindArray(ArrayConstructor array) {
+        if (array.elements().isEmpty()) {
+            throw SqlState.INDETERMINATE_DATATYPE.toException("cannot determine type of empty array");
+        }
+        List<Expression> elements = coercions.unify("ARRAY", bindAll(array.elements()));
+        if (elements.getFirst().type().kind() == TypeKind.ARRAY) {
+            throw SqlException.forUnsupported(array.offset(), "a multidimensional array");
+        }
+        return coercions.createCall("array", elements);
+    }
+
+    private Expression bindSubscript(Subscript subscript) {
+        Expression array = bind(subscript.operand());
+        if (array.type().kind() == TypeKind.JSONB || subscript.operand() instanceof Subscript) {
+            throw SqlException.forUnsupported(subscript.offset(), "a jsonb or multidimensional subscript");
+        }
+        if (array.type().kind() != TypeKind.ARRAY) {
+            throw SqlState.DATATYPE_MISMATCH.toException("cannot subscript type %s", array.type());
+        }
+        Expression index =
+                coercions.coerceArgument("a subscript", bind(subscript.index()), DataType.INTEGER, subscript.offset());
+        return coercions.createCall("subscript", List.of(array, index));
+    }
+
+    private Expression bindCase(CaseExpression node) {
+        Expression operand = node.operand() == null ? null : coercions.resolveUnknown(bind(node.operand()));
+        List<Expression> conditions = new ArrayList<>();
+        List<Expression> results = new ArrayList<>();
+        for (int branch = 0; branch < node.conditions().size(); branch++) {
+            ExpressionNode condition = node.conditions().get(branch);
+            conditions.add(
+                    operand == null
+                            ? bindCondition("CASE/WHEN", condition)
+                            : coercions.createCall("=", List.of(context.copyOperand(operand), bind(condition))));
+            results.add(bind(node.results().get(branch)));
+        }
+        // PostgreSQL considers the ELSE result first when it chooses the type.
+        results.addFirst(node.otherwise() == null ? Coercions.UNTYPED_NULL : bind(node.otherwise()));
+        List<Expression> unified = coercions.unify("CASE", results);
+        return new Case(List.copyOf(conditions), unified.subList(1, unified.size()), unified.getFirst());
+    }
+
+    private Expression bindExists(Exists exists) {
+        Relation firstRow = bindSubquery(exists.offset(), exists.query())
+                .input()
+                .project(List.of(Expressions.TRUE))
+                .limit(new Constant(Value.ofBigint(1)), QueryBinder.NO_LIMIT);
+        return context.getPlaceholders().add(new ExistsQuery(firstRow), List.of(), DataType.BOOLEAN);
+    }
+
+    private Expression bindScalarSubquery(ScalarSubquery subquery) {
+        BoundQuery query = bindSubquery(subquery.offset(), subquery.query());
+        if (query.outputs().size() != 1) {
+            throw SqlState.SYNTAX_ERROR.toException("subquery must return only one column");
+        }
+        return context.getPlaceholders()
+                .add(
+                        new ScalarQuery(query.toRelation(), query.names().getFirst()),
+                        List.of(),
+                        query.outputs().getFirst().type());
+    }
+}

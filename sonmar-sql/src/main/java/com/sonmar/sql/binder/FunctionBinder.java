@@ -1,0 +1,187 @@
+package com.sonmar.sql.binder;
+
+import com.sonmar.common.error.SqlState;
+import com.sonmar.common.type.ByteString;
+import com.sonmar.common.type.DataType;
+import com.sonmar.execution.aggregate.AggregateResolver;
+import com.sonmar.execution.plan.AggregateCall;
+import com.sonmar.functions.expression.Expression;
+import com.sonmar.functions.expression.Expression.CastContext;
+import com.sonmar.functions.expression.Expression.Coalesce;
+import com.sonmar.functions.expression.Expression.ColumnReference;
+import com.sonmar.functions.expression.Expression.Constant;
+import com.sonmar.functions.expression.Expressions;
+import com.sonmar.functions.resolve.FunctionResolver;
+import com.sonmar.functions.resolve.TypeCoercion;
+import com.sonmar.sql.binder.Placeholders.Aggregation;
+import com.sonmar.sql.binder.Placeholders.RandomNumber;
+import com.sonmar.sql.binder.Placeholders.RowSet;
+import com.sonmar.sql.statement.SessionValue;
+import com.sonmar.sql.syntax.ExpressionNode.FunctionCall;
+import com.sonmar.sql.syntax.SqlException;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+
+/** Binds function calls, including aggregates and the functions that the function resolver cannot know. */
+final class FunctionBinder {
+    private static final Map<String, DataType> CAST_FUNCTIONS = Map.of(
+            "date", DataType.DATE,
+            "timestamptz", DataType.TIMESTAMPTZ,
+            "text", DataType.TEXT,
+            "int2", DataType.SMALLINT,
+            "int4", DataType.INTEGER,
+            "int8", DataType.BIGINT,
+            "float4", DataType.REAL,
+            "float8", DataType.DOUBLE);
+
+    private final ExpressionBinder binder;
+    private final BindContext context;
+    private final Coercions coercions;
+
+    FunctionBinder(ExpressionBinder binder) {
+        this.binder = binder;
+        context = binder.getEnvironment().context();
+        coercions = context.getCoercions();
+    }
+
+    Expression bindCall(FunctionCall call) {
+        String name = call.name();
+        if (AggregateResolver.isAggregate(name)) {
+            return bindAggregate(call);
+        }
+        Expression result = TableFunctions.isTableFunction(name) ? bindRowSet(call) : bindScalarCall(call);
+        if (call.star() || call.distinct() || call.filter() != null) {
+            throw SqlState.WRONG_OBJECT_TYPE.toException(
+                    "*, DISTINCT or FILTER specified, but %s is not an aggregate function", name);
+        }
+        return result;
+    }
+
+    private Expression bindScalarCall(FunctionCall call) {
+        String name = call.name();
+        List<Expression> arguments = binder.bindAll(call.arguments());
+        ParameterTable parameters = context.getParameters();
+        DataType castType = arguments.size() == 1 ? CAST_FUNCTIONS.get(name) : null;
+        if (castType != null && TypeCoercion.canCast(arguments.getFirst().type(), castType, CastContext.EXPLICIT)) {
+            return coercions.coerce(arguments.getFirst(), castType, CastContext.EXPLICIT);
+        }
+        return switch (name) {
+            case "coalesce", "greatest", "least" -> {
+                if (arguments.isEmpty()) {
+                    throw SqlState.SYNTAX_ERROR.toException("syntax error: %s requires an argument", name);
+                }
+                List<Expression> unified = coercions.unify(name.toUpperCase(Locale.ROOT), arguments);
+                yield name.equals("coalesce") ? new Coalesce(unified) : coercions.createCall(name, unified);
+            }
+            case "extract" -> {
+                String field = getConstantText(call, arguments, 0);
+                List<Expression> source = arguments.subList(1, arguments.size());
+                checkArgumentCount(call, 2, 2);
+                yield coercions.createCall(
+                        FunctionResolver.resolveExtract(field, source.getFirst().type()), source);
+            }
+            case "current_setting" -> {
+                checkArgumentCount(call, 1, 2);
+                boolean missingAllowed = arguments.size() == 2 && isConstantTrue(call, arguments.getLast());
+                String setting = getConstantText(call, arguments, 0).toLowerCase(Locale.ROOT);
+                yield parameters.addSessionValue(
+                        new SessionValue.CurrentSetting(setting, missingAllowed), DataType.TEXT);
+            }
+            case "pg_backend_pid" -> {
+                checkArgumentCount(call, 0, 0);
+                yield parameters.addSessionValue(new SessionValue.BackendProcessId(), DataType.INTEGER);
+            }
+            case "current_user", "current_role", "session_user", "user" ->
+                parameters.addSessionValue(new SessionValue.UserName(), DataType.TEXT);
+            case "random" -> bindRandom(call);
+            case "grouping" -> throw SqlException.forUnsupported(call.offset(), "GROUPING");
+            default -> coercions.createCall(name, arguments);
+        };
+    }
+
+    private Expression bindRandom(FunctionCall call) {
+        checkArgumentCount(call, 0, 0);
+        Placeholders placeholders = context.getPlaceholders();
+        int callSite = placeholders.getCount();
+        Expression placeholder = placeholders.add(new RandomNumber(callSite), List.of(), DataType.DOUBLE);
+        if (binder.getClause() == Clause.ON_CONFLICT) {
+            throw SqlException.forUnsupported(call.offset(), "random() in ON CONFLICT");
+        }
+        return binder.getClause().hasRowSource() ? placeholder : RowSource.hashIdentity(callSite, List.of());
+    }
+
+    private Expression bindRowSet(FunctionCall call) {
+        if (binder.getClause() != Clause.SELECT) {
+            throw SqlException.forUnsupported(
+                    call.offset(),
+                    "a set-returning function in " + binder.getClause().getDescription());
+        }
+        BoundQuery rows = TableFunctions.bind(binder.withClause(Clause.FUNCTION_TABLE), call);
+        if (rows.outputs().size() != 1) {
+            throw SqlException.forUnsupported(call.offset(), "a row as a value");
+        }
+        return context.getPlaceholders()
+                .add(
+                        new RowSet(rows.toRelation()),
+                        List.of(),
+                        rows.outputs().getFirst().type());
+    }
+
+    private Expression bindAggregate(FunctionCall call) {
+        if (!binder.getClause().allowsAggregates()) {
+            throw SqlState.GROUPING_ERROR.toException(
+                    "aggregate functions are not allowed in %s",
+                    binder.getClause().getDescription());
+        }
+        if (call.name().equals("count") && call.arguments().isEmpty() && !call.star()) {
+            throw SqlState.WRONG_OBJECT_TYPE.toException(
+                    "count(*) must be used to call a parameterless aggregate function");
+        }
+        ExpressionBinder argumentBinder = binder.withClause(Clause.AGGREGATE);
+        List<Expression> arguments = argumentBinder.bindAll(call.arguments());
+        Expression filter = call.filter() == null ? null : argumentBinder.bindCondition("FILTER", call.filter());
+        AggregateResolver.ResolvedAggregate resolved =
+                AggregateResolver.resolve(call.name(), Coercions.getTypes(arguments));
+        if (call.name().contains("percentile") && !isConstant(arguments.get(1))) {
+            throw SqlException.forUnsupported(call.offset(), "a percentile fraction that is not a constant");
+        }
+        AggregateCall aggregate = new AggregateCall(
+                resolved.function(),
+                coercions.convertAll(arguments, resolved.argumentTypes()),
+                call.distinct(),
+                filter,
+                resolved.resultType());
+        return context.getPlaceholders().add(new Aggregation(aggregate), List.of(), aggregate.type());
+    }
+
+    /** Returns whether {@code expression} can be evaluated without an input row. */
+    static boolean isConstant(Expression expression) {
+        return !Expressions.anyMatch(
+                expression, node -> node instanceof ColumnReference || Placeholders.isPlaceholder(node));
+    }
+
+    private static String getConstantText(FunctionCall call, List<Expression> arguments, int index) {
+        if (index < arguments.size()
+                && arguments.get(index) instanceof Constant constant
+                && constant.value().object() instanceof ByteString text) {
+            return text.toString();
+        }
+        throw SqlException.forUnsupported(call.offset(), call.name() + " with a name that is not a literal");
+    }
+
+    private static boolean isConstantTrue(FunctionCall call, Expression argument) {
+        if (!argument.equals(Expressions.TRUE) && !argument.equals(Expressions.FALSE)) {
+            throw SqlException.forUnsupported(call.offset(), call.name() + " with a flag other than TRUE or FALSE");
+        }
+        return argument.equals(Expressions.TRUE);
+    }
+
+    private static void checkArgumentCount(FunctionCall call, int min, int max) {
+        int count = call.arguments().size();
+        if (count < min || count > max) {
+            throw SqlState.UNDEFINED_FUNCTION.toException(
+                    "function %s with %d arguments does not exist", call.name(), count);
+        }
+    }
+}

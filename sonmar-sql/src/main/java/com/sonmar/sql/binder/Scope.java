@@ -1,0 +1,126 @@
+package com.sonmar.sql.binder;
+
+import com.sonmar.common.error.SqlState;
+import com.sonmar.execution.plan.Plans;
+import com.sonmar.functions.expression.Expression;
+import com.sonmar.functions.expression.Expressions;
+import com.sonmar.sql.syntax.ExpressionNode.ColumnName;
+import com.sonmar.sql.syntax.ExpressionNode.Star;
+import com.sonmar.sql.syntax.SqlException;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The names that a FROM clause defines, as expressions over its output columns.
+ *
+ * @param fields the columns that an unqualified name may refer to, in the order of {@code *}
+ */
+record Scope(List<Table> tables, List<Field> fields) {
+    static final Scope EMPTY = new Scope(List.of(), List.of());
+
+    /** A {@code hidden} field is not a part of {@code *}. */
+    record Field(String name, Expression value, boolean hidden) {}
+
+    record Table(String name, List<Field> fields, List<Expression> primaryKey) {}
+
+    /** Returns the scope of one table whose first columns are {@code values}, named by {@code names}. */
+    static Scope of(String tableName, List<String> names, List<Expression> values) {
+        List<Field> fields = IntStream.range(0, names.size())
+                .mapToObj(index -> new Field(names.get(index), values.get(index), false))
+                .toList();
+        return new Scope(List.of(new Table(tableName, fields, List.of())), fields);
+    }
+
+    static List<Expression> shiftAll(List<Expression> expressions, int distance) {
+        return Plans.rewriteAll(expressions, expression -> shiftColumns(expression, distance));
+    }
+
+    /** Returns this scope for a row that has {@code distance} more columns at its start. */
+    Scope shift(int distance) {
+        return new Scope(
+                tables.stream()
+                        .map(table -> new Table(
+                                table.name(),
+                                shiftFields(table.fields(), distance),
+                                shiftAll(table.primaryKey(), distance)))
+                        .toList(),
+                shiftFields(fields, distance));
+    }
+
+    Scope concatenate(Scope right) {
+        for (Table table : right.tables) {
+            if (findTable(table.name()) != null) {
+                throw SqlState.DUPLICATE_ALIAS.toException("table name \"%s\" specified more than once", table.name());
+            }
+        }
+        return new Scope(
+                Stream.concat(tables.stream(), right.tables.stream()).toList(),
+                Stream.concat(fields.stream(), right.fields.stream()).toList());
+    }
+
+    @Nullable
+    Table findTable(String name) {
+        return tables.stream()
+                .filter(table -> table.name().equals(name))
+                .findFirst()
+                .orElse(null);
+    }
+
+    @Nullable
+    Field findField(ColumnName column) {
+        List<Field> candidates = fields;
+        if (column.qualifier() != null) {
+            Table table = findTable(column.qualifier());
+            candidates = table == null ? List.of() : table.fields();
+        }
+        Field found = null;
+        for (Field field : candidates) {
+            if (field.name().equals(column.name())) {
+                if (found != null) {
+                    throw new SqlException(
+                            SqlState.AMBIGUOUS_COLUMN,
+                            column.offset(),
+                            "column reference \"%s\" is ambiguous",
+                            column.name());
+                }
+                found = field;
+            }
+        }
+        return found;
+    }
+
+    List<Field> getVisibleFields() {
+        return fields.stream().filter(field -> !field.hidden()).toList();
+    }
+
+    List<Field> expandStar(Star star) {
+        if (star.qualifier() == null) {
+            if (tables.isEmpty()) {
+                throw new SqlException(
+                        SqlState.SYNTAX_ERROR, star.offset(), "SELECT * with no tables specified is not valid");
+            }
+            return getVisibleFields();
+        }
+        Table table = findTable(star.qualifier());
+        if (table == null) {
+            throw createMissingTableError(star.offset(), star.qualifier());
+        }
+        return table.fields().stream().filter(field -> !field.hidden()).toList();
+    }
+
+    static SqlException createMissingTableError(int offset, String name) {
+        return new SqlException(SqlState.UNDEFINED_TABLE, offset, "missing FROM-clause entry for table \"%s\"", name);
+    }
+
+    private static List<Field> shiftFields(List<Field> fields, int distance) {
+        return fields.stream()
+                .map(field -> new Field(field.name(), shiftColumns(field.value(), distance), field.hidden()))
+                .toList();
+    }
+
+    private static Expression shiftColumns(Expression expression, int distance) {
+        return Expressions.remapColumns(expression, column -> column + distance);
+    }
+}

@@ -1,0 +1,85 @@
+package com.sonmar.sql.binder;
+
+import com.sonmar.common.type.DataType;
+import com.sonmar.execution.plan.PlanNode;
+import com.sonmar.execution.plan.Plans;
+import com.sonmar.functions.expression.Expression;
+import com.sonmar.sql.statement.BoundStatement;
+import com.sonmar.sql.statement.BoundStatement.OutputColumn;
+import com.sonmar.sql.statement.DataStatement;
+import com.sonmar.sql.statement.TableLookup;
+import com.sonmar.sql.syntax.ExpressionNode;
+import com.sonmar.sql.syntax.QueryNode;
+import com.sonmar.sql.syntax.StatementNode.CallNode;
+import com.sonmar.sql.syntax.StatementNode.CopyFromNode;
+import com.sonmar.sql.syntax.StatementNode.CopyToNode;
+import com.sonmar.sql.syntax.StatementNode.CreateTableNode;
+import com.sonmar.sql.syntax.StatementNode.DeleteNode;
+import com.sonmar.sql.syntax.StatementNode.InsertNode;
+import com.sonmar.sql.syntax.StatementNode.UpdateNode;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Resolves a statement's names and types, and builds its optimized plan. */
+public final class StatementBinder {
+    private final BindContext context;
+    private final DataStatement statement;
+
+    private StatementBinder(BindContext context, DataStatement statement) {
+        this.context = context;
+        this.statement = statement;
+    }
+
+    /** The plan of a statement with a shape has {@link LiteralSlots} instead of the shape's literals. */
+    public static BoundStatement bind(DataStatement statement, TableLookup tables, List<DataType> parameterTypes) {
+        BindContext context =
+                new BindContext(tables, new ParameterTable(parameterTypes, statement.parameterCount()), false);
+        BoundStatement bound = new StatementBinder(context, statement).bindStatement();
+        if (!context.getPlaceholders().hasRandomNumber()) {
+            return bound;
+        }
+        // Subqueries that were bound before the first random() have dropped the row identity that it needs.
+        BindContext identifying =
+                new BindContext(tables, new ParameterTable(parameterTypes, statement.parameterCount()), true);
+        return new StatementBinder(identifying, statement).bindStatement();
+    }
+
+    private BoundStatement bindStatement() {
+        return switch (statement.syntax()) {
+            case QueryNode query -> bindQuery(query);
+            case InsertNode insert ->
+                new WriteBinder(context, insert.commonTables(), insert.table()).bindInsert(insert);
+            case UpdateNode update ->
+                new WriteBinder(context, update.commonTables(), update.table()).bindUpdate(update);
+            case DeleteNode delete ->
+                new WriteBinder(context, delete.commonTables(), delete.table()).bindDelete(delete);
+            case CopyFromNode copy -> new WriteBinder(context, List.of(), copy.table()).bindCopy(copy);
+            case CopyToNode copy ->
+                new BoundStatement.CopyTo(bindQuery(copy.query()), CopyOptionsBinder.bind(copy.options()));
+            case CreateTableNode create -> new CreateTableBinder(create).bind();
+            case CallNode call -> bindCall(call.call());
+        };
+    }
+
+    private BoundStatement.Query bindQuery(QueryNode node) {
+        BoundQuery query = new QueryBinder(Environment.of(context)).bindResolved(node);
+        List<OutputColumn> columns = IntStream.range(0, query.names().size())
+                .mapToObj(index -> new OutputColumn(
+                        query.names().get(index), query.outputs().get(index).type()))
+                .toList();
+        PlanNode plan = query.toRelation().toPlan();
+        return new BoundStatement.Query(
+                columns.isEmpty() ? new PlanNode.Project(plan, List.of()) : plan,
+                columns,
+                context.getParameters().build(),
+                statement.cutHint());
+    }
+
+    private BoundStatement bindCall(ExpressionNode.FunctionCall call) {
+        ExpressionBinder binder = new ExpressionBinder(Environment.of(context), Scope.EMPTY, Clause.CALL);
+        List<Expression> arguments =
+                Plans.rewriteAll(binder.bindAll(call.arguments()), context.getCoercions()::resolveUnknown);
+        return new BoundStatement.Call(
+                call.name(), arguments, context.getParameters().build());
+    }
+}

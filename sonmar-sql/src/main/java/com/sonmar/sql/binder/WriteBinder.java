@@ -1,0 +1,233 @@
+package com.sonmar.sql.binder;
+
+import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.Column;
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.common.type.Value;
+import com.sonmar.execution.plan.PlanNode;
+import com.sonmar.functions.expression.Expression;
+import com.sonmar.functions.expression.Expression.Constant;
+import com.sonmar.sql.algebra.Relation;
+import com.sonmar.sql.statement.BoundStatement;
+import com.sonmar.sql.statement.BoundStatement.OnConflict;
+import com.sonmar.sql.syntax.ExpressionNode;
+import com.sonmar.sql.syntax.FromItem.TableReference;
+import com.sonmar.sql.syntax.Identifier;
+import com.sonmar.sql.syntax.QueryBody;
+import com.sonmar.sql.syntax.QueryNode;
+import com.sonmar.sql.syntax.SqlException;
+import com.sonmar.sql.syntax.StatementNode.Assignment;
+import com.sonmar.sql.syntax.StatementNode.ConflictClause;
+import com.sonmar.sql.syntax.StatementNode.CopyFromNode;
+import com.sonmar.sql.syntax.StatementNode.DeleteNode;
+import com.sonmar.sql.syntax.StatementNode.InsertNode;
+import com.sonmar.sql.syntax.StatementNode.UpdateNode;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Binds a statement that writes to one table. */
+final class WriteBinder {
+    private final Environment environment;
+    private final BindContext context;
+    private final TableReference reference;
+    private final TableDefinition table;
+
+    WriteBinder(BindContext context, List<QueryNode.CommonTable> commonTables, TableReference reference) {
+        this.context = context;
+        this.reference = reference;
+        environment = Environment.of(context).withCommonTables(commonTables);
+        table = context.getTable(reference);
+    }
+
+    BoundStatement bindCopy(CopyFromNode copy) {
+        return new BoundStatement.CopyFrom(
+                table, resolveColumns(copy.columns()), CopyOptionsBinder.bind(copy.options()));
+    }
+
+    BoundStatement bindInsert(InsertNode insert) {
+        List<Integer> columns = resolveColumns(insert.columns());
+        QueryNode source = insert.source();
+        PlanNode plan;
+        if (source.body() instanceof QueryBody.ValuesList values && !source.hasOrderOrLimit()) {
+            checkValueCount(insert, values.rows().getFirst().size(), columns.size());
+            plan = bindValues(environment.withCommonTables(source.commonTables()), values, columns);
+        } else {
+            BoundQuery query = new QueryBinder(environment).bind(source);
+            checkValueCount(insert, query.outputs().size(), columns.size());
+            List<Expression> row = createNullRow();
+            for (int index = 0; index < query.outputs().size(); index++) {
+                assign(row, columns.get(index), query.outputs().get(index), reference.offset());
+            }
+            plan = query.input().project(row).toPlan();
+        }
+        OnConflict onConflict = insert.onConflict() == null ? null : bindConflictClause(insert.onConflict());
+        return new BoundStatement.Insert(
+                table, plan, onConflict, context.getParameters().build());
+    }
+
+    BoundStatement bindUpdate(UpdateNode update) {
+        FromBinder.Source scan = scanKeyedTable("UPDATE");
+        RowSource rows = filterRows(scan, update.where());
+        ExpressionBinder binder = new ExpressionBinder(environment, scan.scope(), Clause.UPDATE);
+        List<Expression> newRow = rows.resolveAll(bindAssignments(binder, update.assignments()));
+        return new BoundStatement.Update(
+                table,
+                rows.getRelation().project(newRow).toPlan(),
+                context.getParameters().build());
+    }
+
+    BoundStatement bindDelete(DeleteNode delete) {
+        Relation rows = filterRows(scanKeyedTable("DELETE"), delete.where()).getRelation();
+        List<Expression> key =
+                table.primaryKey().stream().map(rows.getColumns()::get).toList();
+        return new BoundStatement.Delete(
+                table, rows.project(key).toPlan(), context.getParameters().build());
+    }
+
+    /** Each value is converted to its column's type directly, and constant rows do not go through Calcite. */
+    private PlanNode bindValues(Environment valuesEnvironment, QueryBody.ValuesList values, List<Integer> columns) {
+        ExpressionBinder binder = new ExpressionBinder(valuesEnvironment, Scope.EMPTY, Clause.VALUES);
+        List<Expression> nullRow = createNullRow();
+        List<List<Expression>> rows = new ArrayList<>(values.rows().size());
+        for (List<ExpressionNode> nodes : values.rows()) {
+            List<Expression> row = new ArrayList<>(nullRow);
+            for (int index = 0; index < nodes.size(); index++) {
+                bindAssignedValue(binder, row, columns.get(index), nodes.get(index));
+            }
+            rows.add(row);
+        }
+        return context.getPlaceholders().getCount() == 0
+                ? new PlanNode.Values(table.getColumnTypes(), rows)
+                : new QueryBinder(valuesEnvironment).createRows(rows).toPlan();
+    }
+
+    private void checkValueCount(InsertNode insert, int valueCount, int columnCount) {
+        if (valueCount > columnCount
+                || (valueCount < columnCount && !insert.columns().isEmpty())) {
+            throw new SqlException(
+                    SqlState.SYNTAX_ERROR,
+                    reference.offset(),
+                    valueCount > columnCount
+                            ? "INSERT has more expressions than target columns"
+                            : "INSERT has more target columns than expressions");
+        }
+    }
+
+    /** An append-only table has no conflicts, so its DO NOTHING without a target is a plain insert. */
+    private @Nullable OnConflict bindConflictClause(ConflictClause clause) {
+        Set<Integer> target = clause.target().stream().map(this::resolveColumn).collect(Collectors.toSet());
+        if (!target.isEmpty() && !target.equals(Set.copyOf(table.primaryKey()))) {
+            throw new SqlException(
+                    SqlState.INVALID_COLUMN_REFERENCE,
+                    clause.offset(),
+                    "there is no unique or exclusion constraint matching the ON CONFLICT specification");
+        }
+        if (clause.assignments().isEmpty()) {
+            return table.isKeyed() ? new OnConflict.DoNothing() : null;
+        }
+        List<String> names = table.columns().stream().map(Column::name).toList();
+        List<Expression> columns = Relation.referenceColumns(table.getColumnTypes());
+        Scope scope = Scope.of(
+                        reference.alias() == null
+                                ? table.name()
+                                : reference.alias().name(),
+                        names,
+                        columns)
+                .concatenate(Scope.of("excluded", names, columns).shift(columns.size()));
+        ExpressionBinder binder = new ExpressionBinder(environment, scope, Clause.ON_CONFLICT);
+        List<Expression> newRow = bindAssignments(binder, clause.assignments());
+        return new OnConflict.DoUpdate(binder.bindCondition("WHERE", clause.where()), newRow);
+    }
+
+    private FromBinder.Source scanKeyedTable(String command) {
+        if (!table.isKeyed()) {
+            throw new SqlException(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    reference.offset(),
+                    "%s is not supported on table \"%s\", which is append-only because it has no primary key",
+                    command,
+                    table.name());
+        }
+        return new FromBinder(environment).bindScan(table, reference.alias());
+    }
+
+    private RowSource filterRows(FromBinder.Source scan, @Nullable ExpressionNode where) {
+        RowSource rows = new RowSource(context, scan.relation(), scan.identity());
+        rows.filter(new ExpressionBinder(environment, scan.scope(), Clause.WHERE).bindCondition("WHERE", where));
+        return rows;
+    }
+
+    /** Returns the whole new row, over an input that starts with the old row. */
+    private List<Expression> bindAssignments(ExpressionBinder binder, List<Assignment> assignments) {
+        List<Expression> oldRow = Relation.referenceColumns(table.getColumnTypes());
+        List<Expression> excludedRow = Scope.shiftAll(oldRow, oldRow.size());
+        List<Expression> row = new ArrayList<>(oldRow);
+        Set<Integer> assigned = new HashSet<>();
+        for (Assignment assignment : assignments) {
+            Identifier name = assignment.column();
+            int column = resolveColumn(name);
+            if (!assigned.add(column)) {
+                throw new SqlException(
+                        SqlState.SYNTAX_ERROR,
+                        name.offset(),
+                        "multiple assignments to same column \"%s\"",
+                        name.name());
+            }
+            bindAssignedValue(binder, row, column, assignment.value());
+            boolean isUnchanged = row.get(column).equals(oldRow.get(column))
+                    || (binder.getClause() == Clause.ON_CONFLICT
+                            && row.get(column).equals(excludedRow.get(column)));
+            if (table.primaryKey().contains(column) && !isUnchanged) {
+                throw SqlException.forUnsupported(name.offset(), "changing primary key column \"" + name.name() + "\"");
+            }
+        }
+        return List.copyOf(row);
+    }
+
+    /** The default of every column is NULL. */
+    private void bindAssignedValue(ExpressionBinder binder, List<Expression> row, int column, ExpressionNode node) {
+        Expression value = node instanceof ExpressionNode.DefaultValue ? Coercions.UNTYPED_NULL : binder.bind(node);
+        assign(row, column, value, node.offset());
+    }
+
+    private void assign(List<Expression> row, int column, Expression value, int offset) {
+        row.set(
+                column,
+                context.getCoercions().coerceToColumn(value, table.columns().get(column), offset));
+    }
+
+    private List<Expression> createNullRow() {
+        List<Expression> row = new ArrayList<>();
+        table.columns().forEach(column -> row.add(new Constant(Value.ofNull(column.type()))));
+        return row;
+    }
+
+    private List<Integer> resolveColumns(List<Identifier> names) {
+        if (names.isEmpty()) {
+            return IntStream.range(0, table.columns().size()).boxed().toList();
+        }
+        Set<Integer> columns = new LinkedHashSet<>();
+        for (Identifier name : names) {
+            if (!columns.add(resolveColumn(name))) {
+                throw CreateTableBinder.createDuplicateColumnError(name);
+            }
+        }
+        return List.copyOf(columns);
+    }
+
+    private int resolveColumn(Identifier name) {
+        return table.findColumn(name.name())
+                .orElseThrow(() -> new SqlException(
+                        SqlState.UNDEFINED_COLUMN,
+                        name.offset(),
+                        "column \"%s\" of relation \"%s\" does not exist",
+                        name.name(),
+                        table.name()));
+    }
+}
