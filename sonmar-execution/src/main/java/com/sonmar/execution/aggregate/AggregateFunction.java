@@ -35,4 +35,12 @@ public enum AggregateFunction {
     public boolean isOrderedSet() {
         return this == PERCENTILE_CONT || this == PERCENTILE_DISC;
     }
+
+    boolean isDispersion() {
+        return this == VAR_SAMP || this == VAR_POP || isStandardDeviation();
+    }
+
+    boolean isStandardDeviation() {
+        return this == STDDEV_SAMP || this == STDDEV_POP;
+    }
 }

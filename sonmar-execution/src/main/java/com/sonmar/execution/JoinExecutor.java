@@ -1,0 +1,186 @@
+package com.sonmar.execution;
+
+import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.LongVector;
+import com.sonmar.common.type.DataType;
+import com.sonmar.common.type.Value;
+import com.sonmar.execution.batch.Batches;
+import com.sonmar.execution.join.BroadcastJoin;
+import com.sonmar.execution.plan.ColumnMapping;
+import com.sonmar.execution.plan.JoinType;
+import com.sonmar.execution.sort.TopNBuffer;
+import com.sonmar.functions.expression.EvaluationContext;
+import com.sonmar.functions.expression.Expression;
+import com.sonmar.functions.expression.Expressions;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
+
+/**
+ * Evaluates the smaller side of a join (the build side) and adds it as a step to the pipelines of the other (the probe
+ * side). The output is ordered by the left rows and then by the right rows, whichever side is built.
+ */
+final class JoinExecutor {
+    /** A larger build side is not sent to workers; the probe side is brought to the gateway instead. */
+    private static final long MAX_BROADCAST_BYTES = 32L << 20;
+    /** Rows on the gateway, up to this many, are built rather than a table, so that they can prune its scan. */
+    private static final long PREFERRED_LOCAL_ROW_COUNT = 10_000;
+
+    private final PipelineRunner runner;
+    private final AggregateExecutor aggregateExecutor;
+    private final EvaluationContext context;
+    private final boolean usesEstimates;
+
+    /** Without estimates, the build side depends only on the plan and its data, as the input of {@code random()} must. */
+    JoinExecutor(
+            PipelineRunner runner,
+            AggregateExecutor aggregateExecutor,
+            EvaluationContext context,
+            boolean usesEstimates) {
+        this.runner = runner;
+        this.aggregateExecutor = aggregateExecutor;
+        this.context = context;
+        this.usesEstimates = usesEstimates;
+    }
+
+    Relation executeJoin(JoinType joinType, Relation left, Relation right, Expression condition) {
+        boolean isSubquery = joinType == JoinType.SEMI || joinType == JoinType.ANTI || joinType == JoinType.SINGLE;
+        if (isSubquery && condition.equals(Expressions.TRUE)) {
+            // Two rows decide an uncorrelated subquery. A scalar joins as INNER, so that it can prune the scan.
+            Batch rows = runner.collectRows(right, 2);
+            boolean isScalar = joinType == JoinType.SINGLE && rows.rowCount() == 1;
+            return new Sides(left, rows, right.getTypes(), false, condition).join(isScalar ? JoinType.INNER : joinType);
+        }
+        boolean buildsLeft = isSmaller(left, right);
+        Relation buildSide = buildsLeft ? left : right;
+        Relation probe = buildsLeft ? right : left;
+        Batch build = runner.collectRows(buildSide, TopNBuffer.UNLIMITED);
+        if (!probe.isLocal() && build.getSizeInBytes() > MAX_BROADCAST_BYTES) {
+            probe = Relation.of(runner.collectRows(probe, TopNBuffer.UNLIMITED), probe.getTypes());
+        }
+        if (joinType != JoinType.INNER) {
+            // A leading constant key makes NULL-extended rows sort last even if the probe side sorts NULL first.
+            probe = Relation.concatenate(List.of(probe));
+        }
+        return new Sides(probe, build, buildSide.getTypes(), buildsLeft, condition).join(joinType);
+    }
+
+    private boolean isSmaller(Relation left, Relation right) {
+        if (left.isLocal() != right.isLocal()) {
+            Relation local = left.isLocal() ? left : right;
+            if (!usesEstimates || runner.estimateRowCount(local) <= PREFERRED_LOCAL_ROW_COUNT) {
+                return left.isLocal();
+            }
+        }
+        return (usesEstimates || left.isLocal()) && runner.estimateRowCount(left) < runner.estimateRowCount(right);
+    }
+
+    /** The two sides of one join, after the build side has been evaluated. */
+    private final class Sides {
+        private final Relation probe;
+        private final Batch build;
+        private final List<DataType> buildTypes;
+        private final boolean buildsLeft;
+        private final Expression condition;
+
+        Sides(Relation probe, Batch build, List<DataType> buildTypes, boolean buildsLeft, Expression condition) {
+            this.probe = probe;
+            this.build = build;
+            this.buildTypes = buildTypes;
+            this.buildsLeft = buildsLeft;
+            this.condition = condition;
+        }
+
+        Relation join(JoinType joinType) {
+            return switch (joinType) {
+                case INNER -> probeRows(JoinType.INNER);
+                case LEFT -> buildsLeft ? addUnmatchedRows(JoinType.INNER, countMatches()) : probeRows(JoinType.LEFT);
+                case RIGHT -> buildsLeft ? probeRows(JoinType.LEFT) : addUnmatchedRows(JoinType.INNER, countMatches());
+                case FULL -> addUnmatchedRows(JoinType.LEFT, countMatches());
+                case SEMI ->
+                    buildsLeft ? Relation.of(selectBuildRows(countMatches(), count -> count > 0)) : probeRows(joinType);
+                case ANTI ->
+                    buildsLeft
+                            ? Relation.of(selectBuildRows(countMatches(), count -> count == 0))
+                            : probeRows(joinType);
+                case SINGLE -> {
+                    if (!buildsLeft) {
+                        yield probeRows(joinType);
+                    }
+                    long[] matchCounts = countMatches();
+                    if (Arrays.stream(matchCounts).anyMatch(count -> count > 1)) {
+                        throw BroadcastJoin.createCardinalityError();
+                    }
+                    yield addUnmatchedRows(JoinType.INNER, matchCounts);
+                }
+            };
+        }
+
+        private Relation probeRows(JoinType probeType) {
+            Batch numberedBuild = Batches.appendRowNumbers(build, 0);
+            return probe.mapBranches(branch -> {
+                int firstColumn = branch.getColumnCount();
+                Pipeline pairs = branch.withOutputs(
+                                arrangeSides(branch.outputs(), ColumnMapping.createReferences(buildTypes, firstColumn)))
+                        .withOrder(arrangeSides(branch.order(), List.of(getBuildOrder(branch))));
+                Pipeline.Step step = new Pipeline.JoinStep(
+                        probeType, firstColumn, numberedBuild, pairs.bindExpression(condition, context));
+                return (probeType == JoinType.SEMI || probeType == JoinType.ANTI ? branch : pairs).addStep(step);
+            });
+        }
+
+        /** Returns the number of matches of each build row. No single worker knows it, so it takes a pass of its own. */
+        private long[] countMatches() {
+            List<Pipeline> branches = new ArrayList<>();
+            List<Pipeline> joined = probeRows(JoinType.INNER).branches();
+            for (int index = 0; index < joined.size(); index++) {
+                Expression buildRow = getBuildOrder(probe.branches().get(index)).value();
+                branches.add(joined.get(index).withOutputs(List.of(buildRow)));
+            }
+            Batch counts = aggregateExecutor.countRows(
+                    new Relation(branches), ColumnMapping.createReferences(List.of(DataType.BIGINT), 0));
+            long[] buildRows = ((LongVector) counts.getColumn(0)).values();
+            long[] matchCounts = new long[build.rowCount()];
+            for (int row = 0; row < counts.rowCount(); row++) {
+                matchCounts[(int) buildRows[row]] = ((LongVector) counts.getColumn(1)).values()[row];
+            }
+            return matchCounts;
+        }
+
+        private Relation addUnmatchedRows(JoinType probeType, long[] matchCounts) {
+            Pipeline unmatched = selectBuildRows(matchCounts, count -> count == 0);
+            List<Expression> nulls = probe.getTypes().stream()
+                    .<Expression>map(type -> new Expression.Constant(Value.ofNull(type)))
+                    .toList();
+            Pipeline extended = unmatched
+                    .withOutputs(arrangeSides(nulls, unmatched.outputs()))
+                    .withOrder(arrangeSides(probe.getNullOrder(), unmatched.order()));
+            return new Relation(Lists.concatenate(probeRows(probeType).branches(), List.of(extended)));
+        }
+
+        /** Returns the build rows whose match count satisfies {@code isSelected}, ordered by their row numbers. */
+        private Pipeline selectBuildRows(long[] matchCounts, LongPredicate isSelected) {
+            int[] rows = IntStream.range(0, matchCounts.length)
+                    .filter(row -> isSelected.test(matchCounts[row]))
+                    .toArray();
+            return new Pipeline(
+                    Source.Local.of(Batches.appendRowNumbers(build, 0).select(rows, rows.length)),
+                    List.of(),
+                    ColumnMapping.createReferences(buildTypes, 0),
+                    List.of(OrderKey.createRowNumber(buildTypes.size())));
+        }
+
+        private OrderKey getBuildOrder(Pipeline probeBranch) {
+            return OrderKey.createRowNumber(probeBranch.getColumnCount() + buildTypes.size());
+        }
+
+        /** Returns the elements of the left side and then those of the right side. */
+        private <T> List<T> arrangeSides(List<T> probeElements, List<T> buildElements) {
+            return buildsLeft
+                    ? Lists.concatenate(buildElements, probeElements)
+                    : Lists.concatenate(probeElements, buildElements);
+        }
+    }
+}

@@ -1,0 +1,47 @@
+package com.sonmar.execution;
+
+import com.sonmar.common.concurrent.TaskGroup;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/** List operations that the JDK lacks. */
+final class Lists {
+    private static final int MAX_THREAD_COUNT = 32;
+
+    private Lists() {}
+
+    static <T> List<T> concatenate(List<? extends T> first, List<? extends T> second) {
+        List<T> all = new ArrayList<>(first);
+        all.addAll(second);
+        return all;
+    }
+
+    /** Returns the index of {@code element} in {@code list}, to which it is appended if it is absent. */
+    static <T> int addIfAbsent(List<T> list, T element) {
+        int index = list.indexOf(element);
+        if (index >= 0) {
+            return index;
+        }
+        list.add(element);
+        return list.size() - 1;
+    }
+
+    /** Applies {@code function} to the elements concurrently. The first failure interrupts the other calls. */
+    static <T, R> List<R> mapConcurrently(List<T> elements, Function<T, R> function) {
+        if (elements.size() == 1) {
+            return List.of(function.apply(elements.getFirst()));
+        }
+        Map<Integer, R> resultsByIndex = new ConcurrentSkipListMap<>();
+        try (TaskGroup tasks = new TaskGroup(MAX_THREAD_COUNT)) {
+            IntStream.range(0, elements.size())
+                    .forEach(index ->
+                            tasks.submit(() -> resultsByIndex.put(index, function.apply(elements.get(index)))));
+            tasks.awaitCompletion();
+        }
+        return List.copyOf(resultsByIndex.values());
+    }
+}

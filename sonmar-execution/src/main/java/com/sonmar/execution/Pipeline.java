@@ -1,0 +1,108 @@
+package com.sonmar.execution;
+
+import com.sonmar.common.batch.Batch;
+import com.sonmar.common.schema.HiddenColumn;
+import com.sonmar.common.type.DataType;
+import com.sonmar.execution.plan.ColumnMapping;
+import com.sonmar.execution.plan.JoinType;
+import com.sonmar.execution.plan.PlanNode;
+import com.sonmar.functions.evaluate.ConstantFolder;
+import com.sonmar.functions.expression.EvaluationContext;
+import com.sonmar.functions.expression.Expression;
+import com.sonmar.functions.expression.Expressions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+
+/**
+ * Rows that are not computed yet: a source, then filters and joins. All expressions read one list of columns, which is
+ * the source's columns followed by those of each join's build side. Outputs and order keys are only expressions, so
+ * they cost nothing unless a consumer asks for them.
+ *
+ * @param order a total order of the rows, which is the same at every run on one cut
+ */
+record Pipeline(Source source, List<Step> steps, List<Expression> outputs, List<OrderKey> order) {
+    sealed interface Step {
+        Expression predicate();
+    }
+
+    record FilterStep(Expression predicate) implements Step {}
+
+    record JoinStep(JoinType joinType, int firstBuildColumn, Batch build, Expression predicate) implements Step {
+        /** Returns whether each output row has a build row for which the predicate is true. */
+        boolean requiresMatch() {
+            return joinType == JoinType.INNER || joinType == JoinType.SEMI;
+        }
+    }
+
+    /** Returns the rows of a scan, ordered by time descending and then by row identity. */
+    static Pipeline createScan(PlanNode.Scan scan) {
+        List<Integer> columns = new ArrayList<>();
+        Function<Integer, Expression> toReference = column -> new Expression.ColumnReference(
+                Lists.addIfAbsent(columns, column), scan.table().getColumnType(column));
+        List<Expression> outputs = scan.columns().stream().map(toReference).toList();
+        List<OrderKey> order = new ArrayList<>();
+        Integer timeColumn = scan.table().timeColumn();
+        if (timeColumn != null) {
+            order.add(new OrderKey(toReference.apply(timeColumn), true, false));
+        }
+        order.add(OrderKey.createAscending(toReference.apply(HiddenColumn.ROW_IDENTITY.getIndex())));
+        return new Pipeline(new Source.Table(scan.table(), columns), List.of(), outputs, order);
+    }
+
+    /** Returns the rows of {@code source}, in its order. */
+    static Pipeline createLocal(Source.Local source, List<DataType> types) {
+        return new Pipeline(
+                source,
+                List.of(),
+                ColumnMapping.createReferences(types, 0),
+                List.of(OrderKey.createRowNumber(types.size())));
+    }
+
+    int getColumnCount() {
+        for (Step step : steps.reversed()) {
+            if (step instanceof JoinStep join) {
+                return join.firstBuildColumn() + join.build().columns().size();
+            }
+        }
+        return source.getColumnCount();
+    }
+
+    /** Translates an expression over the outputs to the pipeline's columns, and folds it. */
+    Expression bindExpression(Expression expression, EvaluationContext context) {
+        return ConstantFolder.fold(RandomCalls.bindExpression(expression, outputs, order), context);
+    }
+
+    Pipeline withOutputs(List<Expression> newOutputs) {
+        return new Pipeline(source, steps, newOutputs, order);
+    }
+
+    Pipeline withOrder(List<OrderKey> newOrder) {
+        return new Pipeline(source, steps, outputs, newOrder);
+    }
+
+    Pipeline addStep(Step step) {
+        return step instanceof FilterStep && step.predicate().equals(Expressions.TRUE)
+                ? this
+                : new Pipeline(source, Lists.concatenate(steps, List.of(step)), outputs, order);
+    }
+
+    /** Returns the conjuncts that are true for every output row. */
+    List<Expression> getConjuncts() {
+        return steps.stream()
+                .filter(step -> !(step instanceof JoinStep join) || join.requiresMatch())
+                .flatMap(step -> Expressions.splitConjuncts(step.predicate()).stream())
+                .toList();
+    }
+
+    /** Returns whether a constant predicate or an empty join side rules out every row. */
+    boolean isEvidentlyEmpty() {
+        return getConjuncts().stream()
+                        .anyMatch(conjunct ->
+                                conjunct instanceof Expression.Constant && !conjunct.equals(Expressions.TRUE))
+                || steps.stream()
+                        .anyMatch(step -> step instanceof JoinStep join
+                                && join.requiresMatch()
+                                && join.build().rowCount() == 0);
+    }
+}

@@ -1,0 +1,154 @@
+package com.sonmar.execution;
+
+import com.google.common.math.LongMath;
+import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.BatchStream;
+import com.sonmar.common.batch.Vector;
+import com.sonmar.common.batch.VectorBuilder;
+import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.error.SqlState;
+import com.sonmar.common.type.DataType;
+import com.sonmar.execution.batch.Batches;
+import com.sonmar.execution.fragment.FragmentRunner;
+import com.sonmar.execution.memory.MemoryBudget;
+import com.sonmar.execution.plan.PlanNode;
+import com.sonmar.execution.plan.Plans;
+import com.sonmar.execution.plan.PredicatePushdown;
+import com.sonmar.execution.plan.SortKey;
+import com.sonmar.execution.sort.TopNBuffer;
+import com.sonmar.functions.evaluate.ConstantFolder;
+import com.sonmar.functions.expression.EvaluationContext;
+import com.sonmar.functions.expression.Expression;
+import com.sonmar.functions.expression.Expressions;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Executes the plan of one query on a gateway.
+ *
+ * <p>Each node becomes a {@link Relation}. Scans, filters, projections, sorts and the probe sides of joins only extend
+ * its pipelines. An aggregation, a limit, the build side of a join and the end of the plan run them, as fragments
+ * where they read a table. Every relation carries a total order, so the rows and their order depend only on the plan
+ * and the cut.
+ */
+public final class PlanExecutor {
+    private final TableFunctionResolver tableFunctions;
+    private final EvaluationContext context;
+    private final PipelineRunner runner;
+    private final AggregateExecutor aggregateExecutor;
+    private final RandomCalls randomCalls = new RandomCalls();
+
+    public PlanExecutor(
+            FragmentRunner fragmentRunner,
+            TableFunctionResolver tableFunctions,
+            EvaluationContext context,
+            long memoryLimitBytes) {
+        this.tableFunctions = tableFunctions;
+        this.context = context;
+        MemoryBudget budget = new MemoryBudget(memoryLimitBytes);
+        runner = new PipelineRunner(fragmentRunner, context, budget);
+        aggregateExecutor = new AggregateExecutor(runner, context, budget);
+    }
+
+    /** Runs {@code plan}, which has no parameters, to completion. Interrupting the thread cancels it. */
+    public BatchStream execute(PlanNode plan) {
+        PlanNode folded = Plans.rewriteExpressions(
+                plan, expression -> ConstantFolder.fold(randomCalls.numberCallSites(expression), context));
+        Relation result = executeNode(PredicatePushdown.pushPredicates(folded));
+        return Batches.splitRows(runner.collectRows(result, TopNBuffer.UNLIMITED));
+    }
+
+    private Relation executeNode(PlanNode plan) {
+        return switch (plan) {
+            case PlanNode.Scan scan -> Relation.of(Pipeline.createScan(scan));
+            case PlanNode.Values values -> Relation.of(evaluateValues(values), values.types());
+            case PlanNode.TableFunction function ->
+                Relation.of(Pipeline.createLocal(
+                        TableFunctions.createSource(function, tableFunctions, context), function.types()));
+            case PlanNode.Filter filter ->
+                executeNode(filter.input())
+                        .mapBranches(branch -> branch.addStep(
+                                new Pipeline.FilterStep(branch.bindExpression(filter.predicate(), context))));
+            case PlanNode.Project project ->
+                executeNode(project.input())
+                        .mapBranches(branch -> branch.withOutputs(Plans.rewriteAll(
+                                project.expressions(), expression -> branch.bindExpression(expression, context))));
+            case PlanNode.Sort sort -> executeNode(sort.input()).mapBranches(branch -> sortBranch(branch, sort.keys()));
+            case PlanNode.Aggregate aggregate -> executeAggregate(aggregate);
+            case PlanNode.Limit limit -> executeLimit(limit);
+            case PlanNode.UnionAll union -> Relation.concatenate(executeInputs(union.inputs()));
+            case PlanNode.Join join -> {
+                List<Relation> sides = executeInputs(List.of(join.left(), join.right()));
+                yield new JoinExecutor(runner, aggregateExecutor, context, !randomCalls.hasCalls())
+                        .executeJoin(join.joinType(), sides.getFirst(), sides.getLast(), join.condition());
+            }
+        };
+    }
+
+    private List<Relation> executeInputs(List<PlanNode> inputs) {
+        return inputs.stream().filter(PlanExecutor::runsFragments).count() > 1
+                ? Lists.mapConcurrently(inputs, this::executeNode)
+                : inputs.stream().map(this::executeNode).toList();
+    }
+
+    private Relation executeAggregate(PlanNode.Aggregate node) {
+        Relation groups =
+                aggregateExecutor.executeAggregate(executeNode(node.input()), node.groupKeys(), node.aggregates());
+        // Only a row number identifies a group for random().
+        return randomCalls.hasCalls()
+                ? Relation.of(runner.collectRows(groups, TopNBuffer.UNLIMITED), groups.getTypes())
+                : groups;
+    }
+
+    private Relation executeLimit(PlanNode.Limit node) {
+        long offset = evaluateRowCount(node.offset(), 0, "OFFSET", SqlState.INVALID_ROW_COUNT_IN_RESULT_OFFSET_CLAUSE);
+        long count = evaluateRowCount(
+                node.count(), TopNBuffer.UNLIMITED, "LIMIT", SqlState.INVALID_ROW_COUNT_IN_LIMIT_CLAUSE);
+        List<DataType> types = node.getOutputTypes();
+        if (count == 0) {
+            return Relation.of(Batch.concatenate(types, List.of()), types);
+        }
+        Batch rows = runner.collectRows(executeNode(node.input()), LongMath.saturatedAdd(offset, count));
+        return Relation.of(rows.slice((int) Math.min(offset, rows.rowCount()), rows.rowCount()), types);
+    }
+
+    private long evaluateRowCount(Expression expression, long defaultCount, String clause, SqlState negativeState) {
+        if (!(ConstantFolder.evaluate(expression, context).object() instanceof Long count)) {
+            return defaultCount;
+        }
+        if (count < 0) {
+            throw new SonmarException(negativeState, clause + " must not be negative, but is " + count);
+        }
+        return count;
+    }
+
+    private Batch evaluateValues(PlanNode.Values values) {
+        List<Vector> columns = new ArrayList<>();
+        for (DataType type : values.types()) {
+            VectorBuilder builder = new VectorBuilder(type, values.rows().size());
+            for (List<Expression> row : values.rows()) {
+                Expression value = Expressions.cast(row.get(columns.size()), type);
+                builder.appendObject(ConstantFolder.evaluate(value, context).object());
+            }
+            columns.add(builder.build());
+        }
+        return new Batch(columns, values.rows().size());
+    }
+
+    private static Pipeline sortBranch(Pipeline branch, List<SortKey> keys) {
+        List<OrderKey> order = keys.stream()
+                .map(key -> new OrderKey(branch.outputs().get(key.column()), key.descending(), key.nullsFirst()))
+                .toList();
+        return branch.withOrder(Lists.concatenate(order, branch.order()));
+    }
+
+    /** Returns whether turning {@code plan} into a relation can wait for workers. */
+    private static boolean runsFragments(PlanNode plan) {
+        return Plans.containsNode(
+                plan,
+                node -> (node instanceof PlanNode.Aggregate
+                                || node instanceof PlanNode.Limit
+                                || node instanceof PlanNode.Join)
+                        && Plans.containsNode(node, PlanNode.Scan.class::isInstance));
+    }
+}

@@ -1,0 +1,56 @@
+package com.sonmar.execution;
+
+import com.sonmar.common.batch.Batch;
+import com.sonmar.common.type.DataType;
+import com.sonmar.common.type.Value;
+import com.sonmar.execution.plan.ColumnMapping;
+import com.sonmar.functions.expression.Expression;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.UnaryOperator;
+
+/** The rows of one or more pipelines, whose outputs and order keys have equal types. */
+record Relation(List<Pipeline> branches) {
+    static Relation of(Pipeline pipeline) {
+        return new Relation(List.of(pipeline));
+    }
+
+    /** Returns the rows of {@code batch}, in its order. */
+    static Relation of(Batch batch, List<DataType> types) {
+        return of(Pipeline.createLocal(Source.Local.of(batch), types));
+    }
+
+    /** Returns the inputs one after another: ordered by the input's index, and then by that input's own keys. */
+    static Relation concatenate(List<Relation> inputs) {
+        List<Pipeline> branches = new ArrayList<>();
+        for (int index = 0; index < inputs.size(); index++) {
+            for (Pipeline branch : inputs.get(index).branches()) {
+                List<OrderKey> order = new ArrayList<>();
+                order.add(OrderKey.createAscending(new Expression.Constant(Value.ofBigint(index))));
+                for (int other = 0; other < inputs.size(); other++) {
+                    order.addAll(
+                            other == index ? branch.order() : inputs.get(other).getNullOrder());
+                }
+                branches.add(branch.withOrder(order));
+            }
+        }
+        return new Relation(branches);
+    }
+
+    List<DataType> getTypes() {
+        return ColumnMapping.getTypes(branches.getFirst().outputs());
+    }
+
+    /** Returns order keys of this relation's shape that sort after all of its rows. */
+    List<OrderKey> getNullOrder() {
+        return branches.getFirst().order().stream().map(OrderKey::withNullValue).toList();
+    }
+
+    boolean isLocal() {
+        return branches.stream().allMatch(branch -> branch.source() instanceof Source.Local);
+    }
+
+    Relation mapBranches(UnaryOperator<Pipeline> mapper) {
+        return new Relation(branches.stream().map(mapper).toList());
+    }
+}

@@ -1,0 +1,90 @@
+package com.sonmar.execution;
+
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.common.type.DataType;
+import com.sonmar.execution.fragment.FragmentOutput;
+import com.sonmar.execution.plan.ColumnMapping;
+import com.sonmar.execution.plan.Comparison;
+import com.sonmar.execution.plan.SortKey;
+import com.sonmar.execution.sort.TopNBuffer;
+import com.sonmar.functions.expression.Expression;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The columns in which the rows of a relation are collected: its outputs, and then the order keys that are not outputs.
+ *
+ * @param hiddenKeys the indexes of the order keys that have a column of their own
+ */
+record RowLayout(Pipeline firstBranch, List<Integer> hiddenKeys, List<SortKey> keys) {
+    static RowLayout create(Relation relation) {
+        Pipeline first = relation.branches().getFirst();
+        List<Integer> hiddenKeys = new ArrayList<>();
+        List<SortKey> keys = new ArrayList<>();
+        for (int index = 0; index < first.order().size(); index++) {
+            int column = findOutputColumn(relation, index);
+            if (column < 0) {
+                column = first.outputs().size() + hiddenKeys.size();
+                hiddenKeys.add(index);
+            }
+            OrderKey key = first.order().get(index);
+            keys.add(new SortKey(column, key.descending(), key.nullsFirst()));
+        }
+        return new RowLayout(first, hiddenKeys, keys);
+    }
+
+    List<DataType> getTypes() {
+        return ColumnMapping.getTypes(getExpressions(firstBranch));
+    }
+
+    /** Returns the output that gives at least the first {@code limit} rows of {@code branch}. */
+    FragmentOutput createOutput(Pipeline branch, long limit) {
+        List<Expression> expressions = getExpressions(branch);
+        if (limit == TopNBuffer.UNLIMITED) {
+            return new FragmentOutput.Rows(expressions);
+        }
+        List<SortKey> varyingKeys = keys.stream()
+                .filter(key -> !(expressions.get(key.column()) instanceof Expression.Constant))
+                .toList();
+        boolean orderedByTime = !varyingKeys.isEmpty()
+                && isNewestFirst(
+                        branch,
+                        varyingKeys.getFirst(),
+                        expressions.get(varyingKeys.getFirst().column()));
+        return new FragmentOutput.TopN(expressions, varyingKeys, limit, orderedByTime);
+    }
+
+    private List<Expression> getExpressions(Pipeline branch) {
+        return Lists.concatenate(
+                branch.outputs(),
+                hiddenKeys.stream()
+                        .map(index -> branch.order().get(index).value())
+                        .toList());
+    }
+
+    /** Returns the output that equals the order key at {@code keyIndex} in every branch, or -1. */
+    private static int findOutputColumn(Relation relation, int keyIndex) {
+        Pipeline first = relation.branches().getFirst();
+        int column = first.outputs().indexOf(first.order().get(keyIndex).value());
+        boolean isShared = column >= 0
+                && relation.branches().stream()
+                        .allMatch(branch -> branch.outputs()
+                                .get(column)
+                                .equals(branch.order().get(keyIndex).value()));
+        return isShared ? column : -1;
+    }
+
+    private static boolean isNewestFirst(Pipeline branch, SortKey key, Expression value) {
+        if (!(branch.source() instanceof Source.Table(TableDefinition table, List<Integer> columns))
+                || !(value instanceof Expression.ColumnReference(int index, var _))
+                || index >= columns.size()
+                || !columns.get(index).equals(table.timeColumn())
+                || !key.descending()) {
+            return false;
+        }
+        return !key.nullsFirst()
+                || !table.columns().get(columns.get(index)).nullable()
+                || branch.getConjuncts().stream()
+                        .anyMatch(conjunct -> Comparison.match(conjunct, value::equals) != null);
+    }
+}

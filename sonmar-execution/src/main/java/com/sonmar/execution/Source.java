@@ -1,0 +1,33 @@
+package com.sonmar.execution;
+
+import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.BatchStream;
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.execution.batch.Batches;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** The input of a {@link Pipeline}. */
+sealed interface Source {
+    int getColumnCount();
+
+    /** A scan, which runs on workers. */
+    record Table(TableDefinition table, List<Integer> columns) implements Source {
+        @Override
+        public int getColumnCount() {
+            return columns.size();
+        }
+    }
+
+    /** Rows on the gateway, which can be read repeatedly. A row number follows the columns of the stream. */
+    record Local(Supplier<BatchStream> rows, int dataColumnCount, long estimatedRowCount) implements Source {
+        static Local of(Batch batch) {
+            return new Local(() -> Batches.splitRows(batch), batch.columns().size(), batch.rowCount());
+        }
+
+        @Override
+        public int getColumnCount() {
+            return dataColumnCount + 1;
+        }
+    }
+}

@@ -1,0 +1,50 @@
+package com.sonmar.execution;
+
+import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.Vector;
+import com.sonmar.common.batch.VectorBuilder;
+import com.sonmar.common.type.DataType;
+import com.sonmar.common.type.Value;
+import com.sonmar.execution.plan.PlanNode;
+import com.sonmar.functions.evaluate.ConstantFolder;
+import com.sonmar.functions.expression.EvaluationContext;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The table functions that need no cluster state: {@code generate_series} and {@code unnest}. */
+final class TableFunctions {
+    private TableFunctions() {}
+
+    static Source.Local createSource(
+            PlanNode.TableFunction node, TableFunctionResolver resolver, EvaluationContext context) {
+        List<Value> arguments = node.arguments().stream()
+                .map(argument -> ConstantFolder.evaluate(argument, context))
+                .toList();
+        List<DataType> types = node.types();
+        return switch (node.function()) {
+            case "generate_series" ->
+                arguments.stream().anyMatch(argument -> argument.object() == null)
+                        ? Source.Local.of(Batch.concatenate(types, List.of()))
+                        : new Series(types.getFirst(), arguments, context).createSource();
+            case "unnest" -> Source.Local.of(unnestArrays(arguments, types));
+            default -> Source.Local.of(Batch.concatenate(types, resolver.evaluate(node.function(), arguments)));
+        };
+    }
+
+    /** Returns one column per array; the shorter ones are padded with NULL. */
+    private static Batch unnestArrays(List<Value> arguments, List<DataType> types) {
+        List<List<?>> arrays = new ArrayList<>();
+        arguments.forEach(argument -> arrays.add(argument.object() instanceof List<?> array ? array : List.of()));
+        int rowCount = arrays.stream().mapToInt(List::size).max().orElse(0);
+        List<Vector> columns = new ArrayList<>();
+        for (int column = 0; column < arrays.size(); column++) {
+            List<?> array = arrays.get(column);
+            VectorBuilder builder = new VectorBuilder(types.get(column), rowCount);
+            for (int row = 0; row < rowCount; row++) {
+                builder.appendObject(row < array.size() ? array.get(row) : null);
+            }
+            columns.add(builder.build());
+        }
+        return new Batch(columns, rowCount);
+    }
+}

@@ -1,0 +1,116 @@
+package com.sonmar.execution.aggregate;
+
+import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.BinaryVector;
+import com.sonmar.common.batch.ObjectVector;
+import com.sonmar.common.batch.Vector;
+import com.sonmar.common.batch.VectorBuilder;
+import com.sonmar.common.type.ByteString;
+import com.sonmar.common.type.DataType;
+import com.sonmar.common.type.Interval;
+import com.sonmar.common.type.Value;
+import java.math.BigDecimal;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * {@code min} and {@code max} of variable-length and boxed values. The state is the result. Values that SQL considers
+ * equal, such as 1.0 and 1.00, are ordered by representation, so the result is repeatable.
+ */
+final class BoxedExtremumAccumulator implements Accumulator {
+    private static final long ESTIMATED_OBJECT_BYTES = 64;
+    private static final Comparator<Interval> INTERVAL_FIELD_ORDER =
+            Comparator.comparingInt(Interval::months).thenComparingInt(Interval::days);
+
+    private final DataType type;
+    private final int sign;
+    private @Nullable Object[] extrema = {};
+    private int groupCount;
+    private long stringBytes;
+
+    BoxedExtremumAccumulator(DataType type, AggregateFunction function) {
+        this.type = type;
+        sign = function == AggregateFunction.MAX ? -1 : 1;
+    }
+
+    @Override
+    public void setGroupCount(int groupCount) {
+        this.groupCount = groupCount;
+        if (groupCount > extrema.length) {
+            extrema = Arrays.copyOf(extrema, Accumulator.growLength(extrema.length, groupCount));
+        }
+    }
+
+    @Override
+    public void addValues(int[] groups, Vector values) {
+        for (int row = 0; row < values.size(); row++) {
+            Object current = extrema[groups[row]];
+            if (!values.isNull(row) && (current == null || sign * compareRow(values, row, current) < 0)) {
+                Object value = values.getObject(row);
+                stringBytes += getStringLength(value) - getStringLength(current);
+                extrema[groups[row]] = value;
+            }
+        }
+    }
+
+    @Override
+    public void mergeStates(int[] groups, Batch states, int firstColumn) {
+        addValues(groups, states.getColumn(firstColumn));
+    }
+
+    @Override
+    public List<DataType> getStateTypes() {
+        return List.of(type);
+    }
+
+    @Override
+    public List<Vector> getStates() {
+        return List.of(getResults());
+    }
+
+    @Override
+    public Vector getResults() {
+        VectorBuilder results = new VectorBuilder(type, groupCount);
+        for (int group = 0; group < groupCount; group++) {
+            results.appendObject(extrema[group]);
+        }
+        return results.build();
+    }
+
+    @Override
+    public long getSizeInBytes() {
+        return ESTIMATED_OBJECT_BYTES * groupCount + stringBytes;
+    }
+
+    private static int getStringLength(@Nullable Object value) {
+        return value instanceof ByteString string ? string.bytes().length : 0;
+    }
+
+    private static int compareRow(Vector values, int row, Object current) {
+        if (values instanceof BinaryVector strings) {
+            byte[] bytes = ((ByteString) current).bytes();
+            return Arrays.compareUnsigned(
+                    strings.data(), strings.getStart(row), strings.getEnd(row), bytes, 0, bytes.length);
+        }
+        Object value = ((ObjectVector) values).values()[row];
+        int order = Value.compare(value, current);
+        return order != 0 ? order : compareRepresentations(value, current);
+    }
+
+    /** Orders two values that SQL considers equal. */
+    private static int compareRepresentations(Object left, Object right) {
+        return switch (left) {
+            case BigDecimal value -> Integer.compare(value.scale(), ((BigDecimal) right).scale());
+            case Double value -> value.compareTo((Double) right);
+            case Interval value -> INTERVAL_FIELD_ORDER.compare(value, (Interval) right);
+            case List<?> value ->
+                Arrays.compare(
+                        value.toArray(),
+                        ((List<?>) right).toArray(),
+                        Comparator.nullsLast(BoxedExtremumAccumulator::compareRepresentations));
+            default -> 0;
+        };
+    }
+}

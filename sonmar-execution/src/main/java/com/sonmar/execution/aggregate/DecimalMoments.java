@@ -1,0 +1,99 @@
+package com.sonmar.execution.aggregate;
+
+import com.google.common.io.ByteArrayDataOutput;
+import com.sonmar.common.batch.ObjectVector;
+import com.sonmar.common.batch.Vector;
+import com.sonmar.functions.numeric.Numerics;
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.math.RoundingMode;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The exact count, sum and sum of squares of wide decimals, and PostgreSQL's formulas for {@code numeric} results. */
+final class DecimalMoments implements GroupState {
+    private static final long ESTIMATED_BYTES = 256;
+
+    private final AggregateFunction function;
+    private long count;
+    private BigDecimal sum = BigDecimal.ZERO;
+    private BigDecimal squareSum = BigDecimal.ZERO;
+
+    DecimalMoments(AggregateFunction function) {
+        this.function = function;
+    }
+
+    static BigDecimal computeAverage(BigDecimal sum, long count) {
+        return Numerics.divide(sum, BigDecimal.valueOf(count));
+    }
+
+    /** Returns the variance or standard deviation, or null for a sample of one value. */
+    static @Nullable BigDecimal computeDispersion(
+            AggregateFunction function, long count, BigDecimal sum, BigDecimal squareSum) {
+        BigDecimal denominator = computeVarianceDenominator(function, count);
+        if (denominator.signum() == 0) {
+            return null;
+        }
+        BigDecimal numerator = computeVarianceNumerator(count, sum, squareSum);
+        if (numerator.signum() == 0) {
+            return BigDecimal.ZERO;
+        }
+        BigDecimal variance = Numerics.divide(numerator, denominator);
+        if (!function.isStandardDeviation()) {
+            return variance;
+        }
+        // The root has the scale of the variance. Truncating beyond that scale does not change the rounding.
+        MathContext precision = new MathContext(variance.precision() + variance.scale() + 2, RoundingMode.DOWN);
+        return variance.sqrt(precision).setScale(variance.scale(), RoundingMode.HALF_UP);
+    }
+
+    static BigDecimal computeVarianceNumerator(long count, BigDecimal sum, BigDecimal squareSum) {
+        return squareSum.multiply(BigDecimal.valueOf(count)).subtract(sum.multiply(sum));
+    }
+
+    static BigDecimal computeVarianceDenominator(AggregateFunction function, long count) {
+        boolean isSample = function == AggregateFunction.VAR_SAMP || function == AggregateFunction.STDDEV_SAMP;
+        return BigDecimal.valueOf(count).multiply(BigDecimal.valueOf(isSample ? count - 1 : count));
+    }
+
+    @Override
+    public void addValue(Vector values, int row) {
+        BigDecimal value = (BigDecimal) ((ObjectVector) values).values()[row];
+        count++;
+        sum = sum.add(value);
+        if (function.isDispersion()) {
+            squareSum = squareSum.add(value.multiply(value));
+        }
+    }
+
+    @Override
+    public void mergeState(ByteBuffer input) {
+        count += input.getLong();
+        sum = sum.add(new BigDecimal(GroupState.readBigInteger(input), input.getInt()));
+        squareSum = squareSum.add(new BigDecimal(GroupState.readBigInteger(input), input.getInt()));
+    }
+
+    @Override
+    public void writeState(ByteArrayDataOutput output) {
+        output.writeLong(count);
+        for (BigDecimal value : List.of(sum, squareSum)) {
+            GroupState.writeBigInteger(output, value.unscaledValue());
+            output.writeInt(value.scale());
+        }
+    }
+
+    @Override
+    public @Nullable Object getResult() {
+        return switch (function) {
+            case SUM -> sum;
+            case AVG -> computeAverage(sum, count);
+            default -> computeDispersion(function, count, sum, squareSum);
+        };
+    }
+
+    @Override
+    public long getSizeInBytes() {
+        return ESTIMATED_BYTES;
+    }
+}

@@ -1,0 +1,109 @@
+package com.sonmar.execution.aggregate;
+
+import com.google.common.io.ByteArrayDataOutput;
+import com.google.common.io.ByteStreams;
+import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.BinaryVector;
+import com.sonmar.common.batch.Vector;
+import com.sonmar.common.batch.VectorBuilder;
+import com.sonmar.common.type.DataType;
+import com.sonmar.common.type.Value;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** An accumulator with one {@link GroupState} per group. The state column is bytea, and NULL for a group without values. */
+final class GroupStateAccumulator implements Accumulator {
+    private final Supplier<GroupState> stateFactory;
+    private final Value emptyResult;
+    private @Nullable GroupState[] states = {};
+    private int groupCount;
+    private long stateBytes;
+
+    /** {@code emptyResult} is the result of a group without values, and gives the result type. */
+    GroupStateAccumulator(Supplier<GroupState> stateFactory, Value emptyResult) {
+        this.stateFactory = stateFactory;
+        this.emptyResult = emptyResult;
+    }
+
+    @Override
+    public void setGroupCount(int groupCount) {
+        this.groupCount = groupCount;
+        if (groupCount > states.length) {
+            states = Arrays.copyOf(states, Accumulator.growLength(states.length, groupCount));
+        }
+    }
+
+    @Override
+    public void addValues(int[] groups, Vector values) {
+        for (int row = 0; row < values.size(); row++) {
+            GroupState state = getOrCreateState(groups[row]);
+            long previousBytes = state.getSizeInBytes();
+            state.addValue(values, row);
+            stateBytes += state.getSizeInBytes() - previousBytes;
+        }
+    }
+
+    @Override
+    public void mergeStates(int[] groups, Batch batch, int firstColumn) {
+        BinaryVector encoded = (BinaryVector) batch.getColumn(firstColumn);
+        ByteBuffer input = ByteBuffer.wrap(encoded.data());
+        for (int row = 0; row < encoded.size(); row++) {
+            if (!encoded.isNull(row)) {
+                GroupState state = getOrCreateState(groups[row]);
+                long previousBytes = state.getSizeInBytes();
+                state.mergeState(input.limit(encoded.getEnd(row)).position(encoded.getStart(row)));
+                stateBytes += state.getSizeInBytes() - previousBytes;
+            }
+        }
+    }
+
+    @Override
+    public List<DataType> getStateTypes() {
+        return List.of(DataType.BYTEA);
+    }
+
+    @Override
+    public List<Vector> getStates() {
+        VectorBuilder encoded = new VectorBuilder(DataType.BYTEA, groupCount);
+        for (int group = 0; group < groupCount; group++) {
+            GroupState state = states[group];
+            if (state == null) {
+                encoded.appendNull();
+            } else {
+                ByteArrayDataOutput output = ByteStreams.newDataOutput();
+                state.writeState(output);
+                byte[] bytes = output.toByteArray();
+                encoded.appendBytes(bytes, 0, bytes.length);
+            }
+        }
+        return List.of(encoded.build());
+    }
+
+    @Override
+    public Vector getResults() {
+        VectorBuilder results = new VectorBuilder(emptyResult.type(), groupCount);
+        for (int group = 0; group < groupCount; group++) {
+            GroupState state = states[group];
+            results.appendObject(state == null ? emptyResult.object() : state.getResult());
+        }
+        return results.build();
+    }
+
+    @Override
+    public long getSizeInBytes() {
+        return (long) Long.BYTES * states.length + stateBytes;
+    }
+
+    private GroupState getOrCreateState(int group) {
+        GroupState state = states[group];
+        if (state == null) {
+            state = stateFactory.get();
+            states[group] = state;
+            stateBytes += state.getSizeInBytes();
+        }
+        return state;
+    }
+}

@@ -1,0 +1,131 @@
+package com.sonmar.execution.aggregate;
+
+import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.Vector;
+import com.sonmar.common.type.DataType;
+import com.sonmar.execution.key.GroupIndex;
+import com.sonmar.execution.plan.AggregateCall;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The aggregate states of a set of groups: the merge and final steps of an aggregation. A batch of partial states has
+ * the key columns and then each aggregate's state columns. Such batches merge exactly, in any order and grouping.
+ * Creating a table compiles nothing and allocates little. Used by one thread at a time.
+ */
+public final class GroupTable {
+    private final List<DataType> keyTypes;
+    private final GroupIndex index;
+    private final List<KeyColumn> keyColumns = new ArrayList<>();
+    private final List<Accumulator> accumulators = new ArrayList<>();
+    private int[] groups = {};
+    private int groupCount;
+
+    /** The aggregates are neither DISTINCT nor ordered-set. Without keys, the table always has exactly one group. */
+    public GroupTable(List<DataType> keyTypes, List<AggregateCall> aggregates) {
+        this.keyTypes = keyTypes;
+        index = new GroupIndex(keyTypes);
+        keyTypes.forEach(type -> keyColumns.add(KeyColumn.create(type)));
+        aggregates.forEach(call -> accumulators.add(Accumulators.create(call)));
+        updateGroupCount();
+    }
+
+    public void mergeStates(Batch states) {
+        assignGroups(getKeys(states));
+        int column = keyTypes.size();
+        for (Accumulator accumulator : accumulators) {
+            accumulator.mergeStates(groups, states, column);
+            column += accumulator.getStateTypes().size();
+        }
+    }
+
+    /** Returns whether every aggregate is a count, or a sum or average of integers or of decimals of up to 18 digits. */
+    public boolean isSubtractable() {
+        return accumulators.stream().allMatch(Accumulator::isSubtractable);
+    }
+
+    /**
+     * Undoes {@link #mergeStates}, if {@link #isSubtractable}. A group that loses all its rows stays in the table, so a
+     * caller includes {@code count(*)} and drops the groups where it is 0.
+     */
+    public void subtractStates(Batch states) {
+        assignGroups(getKeys(states));
+        int column = keyTypes.size();
+        for (Accumulator accumulator : accumulators) {
+            accumulator.subtractStates(groups, states, column);
+            column += accumulator.getStateTypes().size();
+        }
+    }
+
+    /** Returns the column types of a batch of partial states. */
+    public List<DataType> getStateTypes() {
+        List<DataType> types = new ArrayList<>(keyTypes);
+        accumulators.forEach(accumulator -> types.addAll(accumulator.getStateTypes()));
+        return types;
+    }
+
+    /** Returns the partial states, in no particular order. Later changes to the table do not affect the batch. */
+    public Batch getStates() {
+        List<Vector> columns = buildKeys();
+        accumulators.forEach(accumulator -> columns.addAll(accumulator.getStates()));
+        return new Batch(columns, groupCount);
+    }
+
+    /** Returns the keys and then the aggregates' results, in no particular order. */
+    public Batch getResults() {
+        List<Vector> columns = buildKeys();
+        accumulators.forEach(accumulator -> columns.add(accumulator.getResults()));
+        return new Batch(columns, groupCount);
+    }
+
+    public int getGroupCount() {
+        return groupCount;
+    }
+
+    public long getSizeInBytes() {
+        long size = index.getSizeInBytes();
+        for (KeyColumn column : keyColumns) {
+            size += column.getSizeInBytes();
+        }
+        for (Accumulator accumulator : accumulators) {
+            size += accumulator.getSizeInBytes();
+        }
+        return size;
+    }
+
+    /** Returns the group of each row of {@code keys}, in an array that the next call reuses. */
+    int[] assignGroups(Batch keys) {
+        if (groups.length < keys.rowCount()) {
+            groups = new int[keys.rowCount()];
+        }
+        if (!keyTypes.isEmpty()) {
+            index.addAll(keys, groups);
+        }
+        if (index.size() > groupCount) {
+            updateGroupCount();
+        }
+        for (int column = 0; column < keyColumns.size(); column++) {
+            keyColumns.get(column).addKeys(groups, keys.getColumn(column), groupCount);
+        }
+        return groups;
+    }
+
+    Accumulator getAccumulator(int aggregateIndex) {
+        return accumulators.get(aggregateIndex);
+    }
+
+    private void updateGroupCount() {
+        groupCount = index.size();
+        accumulators.forEach(accumulator -> accumulator.setGroupCount(groupCount));
+    }
+
+    private Batch getKeys(Batch states) {
+        return new Batch(states.columns().subList(0, keyTypes.size()), states.rowCount());
+    }
+
+    private List<Vector> buildKeys() {
+        List<Vector> columns = new ArrayList<>();
+        keyColumns.forEach(column -> columns.add(column.buildKeys()));
+        return columns;
+    }
+}

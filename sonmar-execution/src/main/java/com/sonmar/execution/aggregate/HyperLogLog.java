@@ -1,0 +1,122 @@
+package com.sonmar.execution.aggregate;
+
+import com.google.common.io.ByteArrayDataOutput;
+import com.sonmar.common.batch.LongVector;
+import com.sonmar.common.batch.Vector;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/**
+ * {@code approx_count_distinct} over 64-bit hashes. Up to 512 distinct hashes are kept and counted exactly. Beyond that
+ * there are 2^14 registers, read with Ertl's estimator (arXiv:1702.01284), for a standard error of 0.8%. The state is
+ * a function of the set of hashes alone.
+ */
+final class HyperLogLog implements GroupState {
+    private static final int INDEX_BIT_COUNT = 14;
+    private static final int REGISTER_COUNT = 1 << INDEX_BIT_COUNT;
+    private static final int MAX_RANK = Long.SIZE - INDEX_BIT_COUNT + 1;
+    private static final int MAX_EXACT_COUNT = 512;
+    private static final long FIXED_BYTES = 64;
+
+    /** Sorted; in use while there are no registers. */
+    private long[] hashes = {};
+
+    private int hashCount;
+    private byte[] registers = {};
+
+    @Override
+    public void addValue(Vector values, int row) {
+        addHash(((LongVector) values).values()[row]);
+    }
+
+    @Override
+    public void mergeState(ByteBuffer input) {
+        if (input.remaining() < REGISTER_COUNT) {
+            while (input.hasRemaining()) {
+                addHash(input.getLong());
+            }
+            return;
+        }
+        allocateRegisters();
+        byte[] otherRegisters = new byte[REGISTER_COUNT];
+        input.get(otherRegisters);
+        for (int index = 0; index < REGISTER_COUNT; index++) {
+            registers[index] = (byte) Math.max(registers[index], otherRegisters[index]);
+        }
+    }
+
+    /** Writes either the registers or the hashes, which are always shorter. */
+    @Override
+    public void writeState(ByteArrayDataOutput output) {
+        output.write(registers);
+        for (int i = 0; i < hashCount; i++) {
+            output.writeLong(hashes[i]);
+        }
+    }
+
+    @Override
+    public Object getResult() {
+        if (registers.length == 0) {
+            return (long) hashCount;
+        }
+        int[] histogram = new int[MAX_RANK + 1];
+        for (byte rank : registers) {
+            histogram[rank]++;
+        }
+        // The correction for saturated registers is omitted: it matters only near 2^64 values.
+        double denominator = 0;
+        for (int rank = MAX_RANK; rank >= 1; rank--) {
+            denominator = (denominator + histogram[rank]) / 2;
+        }
+        denominator += REGISTER_COUNT * computeEmptyCorrection((double) histogram[0] / REGISTER_COUNT);
+        return Math.round((double) REGISTER_COUNT * REGISTER_COUNT / (2 * StrictMath.log(2) * denominator));
+    }
+
+    @Override
+    public long getSizeInBytes() {
+        return FIXED_BYTES + (long) Long.BYTES * hashes.length + registers.length;
+    }
+
+    private void addHash(long hash) {
+        if (registers.length > 0) {
+            int index = (int) (hash >>> (Long.SIZE - INDEX_BIT_COUNT));
+            int rank = Math.min(Long.numberOfLeadingZeros(hash << INDEX_BIT_COUNT) + 1, MAX_RANK);
+            registers[index] = (byte) Math.max(registers[index], rank);
+            return;
+        }
+        int index = -1 - Arrays.binarySearch(hashes, 0, hashCount, hash);
+        if (index < 0) {
+            return;
+        }
+        if (hashCount == hashes.length) {
+            hashes = Arrays.copyOf(hashes, Accumulator.growLength(hashCount, hashCount + 1));
+        }
+        System.arraycopy(hashes, index, hashes, index + 1, hashCount++ - index);
+        hashes[index] = hash;
+        if (hashCount > MAX_EXACT_COUNT) {
+            allocateRegisters();
+        }
+    }
+
+    private void allocateRegisters() {
+        if (registers.length == 0) {
+            registers = new byte[REGISTER_COUNT];
+            for (int i = 0; i < hashCount; i++) {
+                addHash(hashes[i]);
+            }
+            hashes = new long[0];
+            hashCount = 0;
+        }
+    }
+
+    /** Ertl's sigma function of the fraction of empty registers, which is below 1. */
+    private static double computeEmptyCorrection(double emptyFraction) {
+        double sum = emptyFraction;
+        double weight = 1;
+        for (double power = emptyFraction * emptyFraction; power > 0; power *= power) {
+            sum += power * weight;
+            weight *= 2;
+        }
+        return sum;
+    }
+}

@@ -1,0 +1,109 @@
+package com.sonmar.execution.aggregate;
+
+import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.DoubleVector;
+import com.sonmar.common.batch.LongVector;
+import com.sonmar.common.batch.Vector;
+import com.sonmar.common.batch.VectorBuilder;
+import com.sonmar.common.type.DataType;
+import com.sonmar.common.type.Representation;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * {@code min} and {@code max} of 64-bit values, and so also {@code bool_and} and {@code bool_or}. The state is the
+ * result. Each value is mapped to a long whose minimum is the extremum; -0 is below 0, so the result is repeatable.
+ */
+final class LongExtremumAccumulator implements Accumulator {
+    private final DataType type;
+    /** All bits set for the maximum, because the complement reverses the order. */
+    private final long orderMask;
+
+    private long[] minimums = {};
+    private boolean[] hasValue = {};
+    private int groupCount;
+
+    LongExtremumAccumulator(DataType type, AggregateFunction function) {
+        this.type = type;
+        orderMask = function == AggregateFunction.MAX ? -1 : 0;
+    }
+
+    /** Returns bits whose signed order is SQL's order of doubles, except that -0 is below 0. */
+    static long toSortableBits(double value) {
+        long bits = Double.doubleToLongBits(value);
+        return bits ^ (bits >> 63 >>> 1);
+    }
+
+    static double fromSortableBits(long bits) {
+        return Double.longBitsToDouble(bits ^ (bits >> 63 >>> 1));
+    }
+
+    @Override
+    public void setGroupCount(int groupCount) {
+        this.groupCount = groupCount;
+        int length = minimums.length;
+        if (groupCount > length) {
+            minimums = Arrays.copyOf(minimums, Accumulator.growLength(length, groupCount));
+            hasValue = Arrays.copyOf(hasValue, minimums.length);
+            Arrays.fill(minimums, length, minimums.length, Long.MAX_VALUE);
+        }
+    }
+
+    @Override
+    public void addValues(int[] groups, Vector vector) {
+        boolean[] nulls = vector.nulls();
+        int count = vector.size();
+        long[] values;
+        if (vector instanceof DoubleVector doubles) {
+            values = new long[count];
+            Arrays.setAll(values, row -> toSortableBits(doubles.values()[row]));
+        } else {
+            values = ((LongVector) vector).values();
+        }
+        for (int row = 0; row < count; row++) {
+            int group = groups[row];
+            long value = values[row] ^ orderMask;
+            if (value <= minimums[group] && (nulls == null || !nulls[row])) {
+                minimums[group] = value;
+                hasValue[group] = true;
+            }
+        }
+    }
+
+    @Override
+    public void mergeStates(int[] groups, Batch states, int firstColumn) {
+        addValues(groups, states.getColumn(firstColumn));
+    }
+
+    @Override
+    public List<DataType> getStateTypes() {
+        return List.of(type);
+    }
+
+    @Override
+    public List<Vector> getStates() {
+        return List.of(getResults());
+    }
+
+    @Override
+    public Vector getResults() {
+        VectorBuilder results = new VectorBuilder(type, groupCount);
+        boolean isDouble = type.getRepresentation() == Representation.DOUBLE;
+        for (int group = 0; group < groupCount; group++) {
+            long value = minimums[group] ^ orderMask;
+            if (!hasValue[group]) {
+                results.appendNull();
+            } else if (isDouble) {
+                results.appendDouble(fromSortableBits(value));
+            } else {
+                results.appendLong(value);
+            }
+        }
+        return results.build();
+    }
+
+    @Override
+    public long getSizeInBytes() {
+        return (Long.BYTES + 1L) * minimums.length;
+    }
+}

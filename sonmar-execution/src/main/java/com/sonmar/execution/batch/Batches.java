@@ -1,0 +1,87 @@
+package com.sonmar.execution.batch;
+
+import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.BatchStream;
+import com.sonmar.common.batch.DictionaryVector;
+import com.sonmar.common.batch.LongVector;
+import com.sonmar.common.batch.Vector;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Operations on batches that only the executor needs. */
+public final class Batches {
+    private Batches() {}
+
+    /** Returns the columns of {@code left} and then those of {@code right}, which has as many rows. */
+    public static Batch appendColumns(Batch left, Batch right) {
+        List<Vector> columns = new ArrayList<>(left.columns());
+        columns.addAll(right.columns());
+        return new Batch(columns, left.rowCount());
+    }
+
+    /** Appends a bigint column that counts from {@code firstNumber}. */
+    public static Batch appendRowNumbers(Batch batch, long firstNumber) {
+        long[] numbers = new long[batch.rowCount()];
+        Arrays.setAll(numbers, row -> firstNumber + row);
+        return appendColumns(batch, Batch.of(LongVector.of(numbers)));
+    }
+
+    /** Returns the columns from {@code start} to {@code end}, exclusive. */
+    public static Batch sliceColumns(Batch batch, int start, int end) {
+        return new Batch(List.copyOf(batch.columns().subList(start, end)), batch.rowCount());
+    }
+
+    /** Returns the rows in batches of at most {@link Batch#TARGET_ROW_COUNT}, each copied when it is read. */
+    public static BatchStream splitRows(Batch batch) {
+        return new BatchStream() {
+            private int start;
+
+            @Override
+            public @Nullable Batch readNext() {
+                if (start == batch.rowCount()) {
+                    return null;
+                }
+                int end = start + Math.min(batch.rowCount() - start, Batch.TARGET_ROW_COUNT);
+                Batch slice = batch.slice(start, end);
+                start = end;
+                return slice;
+            }
+        };
+    }
+
+    /** Writes the indexes of the rows in which no column is NULL to {@code selected}, and returns their number. */
+    public static int selectNonNullRows(List<Vector> columns, int rowCount, int[] selected) {
+        Arrays.setAll(selected, row -> row);
+        int count = rowCount;
+        for (Vector column : columns) {
+            boolean[] nulls = column.nulls();
+            if (nulls != null) {
+                int keptCount = 0;
+                for (int i = 0; i < count; i++) {
+                    int row = selected[i];
+                    selected[keptCount] = row;
+                    keptCount += nulls[row] ? 0 : 1;
+                }
+                count = keptCount;
+            }
+        }
+        return count;
+    }
+
+    /** Returns the size of {@code batch} once its dictionaries are expanded, with a sort index for each row. */
+    public static long getFlatSizeInBytes(Batch batch) {
+        long size = (long) Integer.BYTES * batch.rowCount();
+        for (Vector column : batch.columns()) {
+            if (column instanceof DictionaryVector encoded) {
+                for (int row = 0; row < encoded.size(); row++) {
+                    size += Integer.BYTES + encoded.getEnd(row) - encoded.getStart(row);
+                }
+            } else {
+                size += column.getSizeInBytes();
+            }
+        }
+        return size;
+    }
+}

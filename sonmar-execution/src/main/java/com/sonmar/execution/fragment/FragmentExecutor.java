@@ -1,0 +1,82 @@
+package com.sonmar.execution.fragment;
+
+import com.sonmar.common.batch.Batch;
+import com.sonmar.execution.join.BroadcastJoin;
+import com.sonmar.execution.memory.Cancellation;
+import com.sonmar.execution.memory.MemoryBudget;
+import com.sonmar.functions.evaluate.ExpressionCompiler;
+import com.sonmar.functions.evaluate.RowFilter;
+import com.sonmar.functions.expression.EvaluationContext;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** Runs the stages and the output of a fragment over the batches of its scan, on any number of threads. */
+public final class FragmentExecutor {
+    /** Each wraps the consumer of a stage's output in the consumer of its input. */
+    private final List<Function<Consumer<Batch>, Consumer<Batch>>> operatorFactories = new ArrayList<>();
+
+    private final OutputCollector collector;
+    private final MemoryBudget.Reservation indexMemory;
+
+    public FragmentExecutor(Fragment fragment, long memoryLimitBytes) {
+        this(fragment.stages(), fragment.output(), fragment.context(), new MemoryBudget(memoryLimitBytes));
+    }
+
+    public FragmentExecutor(List<Stage> stages, FragmentOutput output, EvaluationContext context, MemoryBudget budget) {
+        indexMemory = budget.createReservation();
+        for (Stage stage : stages) {
+            switch (stage) {
+                case Stage.Filter filter -> {
+                    RowFilter predicate = ExpressionCompiler.compileFilter(filter.predicate(), context);
+                    operatorFactories.add(next -> new FilterOperator(predicate, filter.outputColumns(), next));
+                }
+                case Stage.Join join -> {
+                    BroadcastJoin operator = new BroadcastJoin(join, context);
+                    indexMemory.grow(operator.getSizeInBytes());
+                    operatorFactories.add(operator::createProbe);
+                }
+            }
+        }
+        collector = switch (output) {
+            case FragmentOutput.Rows rows -> new RowsCollector(rows, context, budget);
+            case FragmentOutput.TopN topN -> new TopNCollector(topN, context, budget);
+            case FragmentOutput.PartialAggregate aggregate -> new AggregateCollector(aggregate, context, budget);
+        };
+    }
+
+    /** Returns a consumer of scan batches for one thread at a time. Any thread may call this method. */
+    public Consumer<Batch> createSink() {
+        Consumer<Batch> operator = collector.createSink();
+        for (Function<Consumer<Batch>, Consumer<Batch>> factory : operatorFactories.reversed()) {
+            operator = factory.apply(operator);
+        }
+        Consumer<Batch> firstOperator = operator;
+        return batch -> {
+            Cancellation.checkInterrupted();
+            if (batch.rowCount() > 0) {
+                firstOperator.accept(batch);
+            }
+        };
+    }
+
+    /**
+     * Returns a value of the time column such that no row with a lower or NULL time can be in the output, or {@code
+     * Long.MIN_VALUE} if every row is still needed. The value only grows, and any thread may read it.
+     */
+    public long getMinRequiredTime() {
+        return collector.getMinRequiredTime();
+    }
+
+    /** Returns whether a sink of a {@link FragmentOutput.TopN} has its full count, so that only earlier rows matter. */
+    public boolean isLimitReached() {
+        return collector.isLimitReached();
+    }
+
+    /** Merges the outputs of all sinks. Call it once, after the last batch has been consumed. */
+    public List<Batch> finish() {
+        indexMemory.close();
+        return collector.finish();
+    }
+}

@@ -1,0 +1,93 @@
+package com.sonmar.execution.key;
+
+import com.sonmar.common.batch.Batch;
+import com.sonmar.common.type.DataType;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Assigns dense IDs, in the order of first appearance, to composite keys. Each column has its own index, and each
+ * further column is combined by indexing the pair of IDs, so no key is serialized. Without columns, every row has ID 0.
+ */
+public final class GroupIndex {
+    /** The ID of a key that is not in the index. */
+    public static final int ABSENT = KeyIndex.ABSENT;
+
+    /** The low bits of the second ID come below the first ID, so that few small IDs form a small range of pairs. */
+    private static final int LOW_BIT_COUNT = 4;
+
+    private final KeyIndex[] columnIndexes;
+    private final LongIndex[] pairIndexes;
+    private int[] columnIds = {};
+    private long[] pairs = {};
+
+    public GroupIndex(List<DataType> keyTypes) {
+        columnIndexes = new KeyIndex[keyTypes.size()];
+        pairIndexes = new LongIndex[Math.max(0, keyTypes.size() - 1)];
+        Arrays.setAll(columnIndexes, column -> KeyIndex.create(keyTypes.get(column)));
+        Arrays.setAll(pairIndexes, _ -> new LongIndex());
+    }
+
+    /** Writes the ID of each row to {@code ids}, and adds the keys that are new. */
+    public void addAll(Batch keys, int[] ids) {
+        int count = keys.rowCount();
+        if (columnIndexes.length == 0) {
+            Arrays.fill(ids, 0, count, 0);
+            return;
+        }
+        columnIndexes[0].addAll(keys.getColumn(0), ids);
+        if (pairIndexes.length > 0 && pairs.length < count) {
+            columnIds = new int[count];
+            pairs = new long[count];
+        }
+        for (int column = 1; column < columnIndexes.length; column++) {
+            columnIndexes[column].addAll(keys.getColumn(column), columnIds);
+            for (int row = 0; row < count; row++) {
+                pairs[row] = combineIds(ids[row], columnIds[row]);
+            }
+            pairIndexes[column - 1].addAll(pairs, count, ids);
+        }
+    }
+
+    /** Returns the ID of each row, or {@link #ABSENT}. Several threads may call it concurrently. */
+    public int[] findAll(Batch keys) {
+        int count = keys.rowCount();
+        int[] ids = new int[count];
+        if (columnIndexes.length > 0) {
+            columnIndexes[0].findAll(keys.getColumn(0), ids);
+        }
+        for (int column = 1; column < columnIndexes.length; column++) {
+            int[] nextIds = new int[count];
+            columnIndexes[column].findAll(keys.getColumn(column), nextIds);
+            LongIndex pairIndex = pairIndexes[column - 1];
+            for (int row = 0; row < count; row++) {
+                boolean isAbsent = ids[row] == ABSENT || nextIds[row] == ABSENT;
+                ids[row] = isAbsent ? ABSENT : pairIndex.find(combineIds(ids[row], nextIds[row]));
+            }
+        }
+        return ids;
+    }
+
+    public int size() {
+        if (pairIndexes.length > 0) {
+            return pairIndexes[pairIndexes.length - 1].size();
+        }
+        return columnIndexes.length == 0 ? 1 : columnIndexes[0].size();
+    }
+
+    public long getSizeInBytes() {
+        long size = (long) (Integer.BYTES + Long.BYTES) * pairs.length;
+        for (KeyIndex index : columnIndexes) {
+            size += index.getSizeInBytes();
+        }
+        for (KeyIndex index : pairIndexes) {
+            size += index.getSizeInBytes();
+        }
+        return size;
+    }
+
+    private static long combineIds(int firstId, int secondId) {
+        return Long.rotateLeft((long) (secondId >>> LOW_BIT_COUNT) << Integer.SIZE | firstId, LOW_BIT_COUNT)
+                | (secondId & ((1 << LOW_BIT_COUNT) - 1));
+    }
+}

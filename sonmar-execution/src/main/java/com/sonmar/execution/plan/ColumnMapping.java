@@ -1,0 +1,60 @@
+package com.sonmar.execution.plan;
+
+import com.sonmar.common.type.DataType;
+import com.sonmar.functions.expression.Expression;
+import com.sonmar.functions.expression.Expressions;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** A subset of an input's columns, and the translation of expressions to that subset. */
+public final class ColumnMapping {
+    private final List<Integer> columns;
+
+    public ColumnMapping(BitSet columns) {
+        this.columns = columns.stream().boxed().toList();
+    }
+
+    public static BitSet findColumns(List<Expression> expressions) {
+        BitSet columns = new BitSet();
+        expressions.forEach(expression -> columns.or(Expressions.getReferencedColumns(expression)));
+        return columns;
+    }
+
+    /** Returns whether {@code expression} reads no column outside {@code start} to {@code end}, exclusive. */
+    public static boolean readsOnly(Expression expression, int start, int end) {
+        BitSet columns = Expressions.getReferencedColumns(expression);
+        return columns.isEmpty() || (columns.nextSetBit(0) >= start && columns.length() <= end);
+    }
+
+    /** Adds {@code distance} to the index of each column reference. */
+    public static Expression shiftColumns(Expression expression, int distance) {
+        return Expressions.remapColumns(expression, column -> column + distance);
+    }
+
+    /** Returns references to consecutive columns from {@code firstIndex}. */
+    public static List<Expression> createReferences(List<DataType> types, int firstIndex) {
+        return IntStream.range(0, types.size())
+                .<Expression>mapToObj(i -> new Expression.ColumnReference(firstIndex + i, types.get(i)))
+                .toList();
+    }
+
+    public static List<DataType> getTypes(List<Expression> expressions) {
+        return expressions.stream().map(Expression::type).toList();
+    }
+
+    /** Returns the input's indexes of the columns in the subset, in ascending order. */
+    public List<Integer> getColumns() {
+        return columns;
+    }
+
+    /** Returns the index within the subset of one of its columns. */
+    public int mapColumn(int column) {
+        return Collections.binarySearch(columns, column);
+    }
+
+    public Expression mapExpression(Expression expression) {
+        return Expressions.remapColumns(expression, this::mapColumn);
+    }
+}

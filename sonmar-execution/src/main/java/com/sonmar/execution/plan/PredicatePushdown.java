@@ -1,0 +1,109 @@
+package com.sonmar.execution.plan;
+
+import com.sonmar.functions.expression.Expression;
+import com.sonmar.functions.expression.Expressions;
+import com.sonmar.functions.resolve.FunctionResolver;
+import com.sonmar.functions.resolve.Volatility;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Moves each conjunct as close to the scans as the semantics allow, and turns filters above inner joins into join
+ * conditions. Conjuncts keep their order, so one that guards another is still evaluated first.
+ */
+public final class PredicatePushdown {
+    private PredicatePushdown() {}
+
+    public static PlanNode pushPredicates(PlanNode plan) {
+        return pushConjuncts(plan, List.of());
+    }
+
+    /** Returns {@code plan} filtered by {@code conjuncts}, none of which is volatile. */
+    private static PlanNode pushConjuncts(PlanNode plan, List<Expression> conjuncts) {
+        return switch (plan) {
+            case PlanNode.Filter filter -> {
+                List<Expression> movable = new ArrayList<>();
+                List<Expression> fixed = new ArrayList<>();
+                for (Expression conjunct : Expressions.splitConjuncts(filter.predicate())) {
+                    (isVolatile(conjunct) ? fixed : movable).add(conjunct);
+                }
+                (fixed.isEmpty() ? movable : fixed).addAll(conjuncts);
+                yield addFilter(pushConjuncts(filter.input(), movable), fixed);
+            }
+            case PlanNode.Project project -> pushBelow(plan, project.expressions(), conjuncts);
+            case PlanNode.Aggregate aggregate
+            when !aggregate.groupKeys().isEmpty() -> pushBelow(plan, aggregate.groupKeys(), conjuncts);
+            case PlanNode.Join join -> pushIntoJoin(join, conjuncts);
+            case PlanNode.Sort _, PlanNode.UnionAll _ -> pushIntoInputs(plan, conjuncts);
+            default -> addFilter(pushIntoInputs(plan, List.of()), conjuncts);
+        };
+    }
+
+    /** {@code definitions} compute the first output columns of {@code plan} from its input. */
+    private static PlanNode pushBelow(PlanNode plan, List<Expression> definitions, List<Expression> conjuncts) {
+        List<Expression> pushed = new ArrayList<>();
+        List<Expression> kept = new ArrayList<>();
+        for (Expression conjunct : conjuncts) {
+            Expression inlined = ColumnMapping.readsOnly(conjunct, 0, definitions.size())
+                    ? Expressions.substituteColumns(conjunct, definitions)
+                    : null;
+            if (inlined == null || isVolatile(inlined) || (!kept.isEmpty() && FunctionResolver.canFail(inlined))) {
+                kept.add(conjunct);
+            } else {
+                pushed.add(inlined);
+            }
+        }
+        return addFilter(pushIntoInputs(plan, pushed), kept);
+    }
+
+    private static PlanNode pushIntoJoin(PlanNode.Join join, List<Expression> conjuncts) {
+        JoinType joinType = join.joinType();
+        int leftCount = join.left().getOutputTypes().size();
+        boolean preservesLeft = joinType != JoinType.INNER && joinType != JoinType.SEMI && joinType != JoinType.RIGHT;
+        boolean preservesRight = joinType == JoinType.RIGHT || joinType == JoinType.FULL;
+        List<Expression> left = new ArrayList<>();
+        List<Expression> right = new ArrayList<>();
+        List<Expression> condition = new ArrayList<>();
+        List<Expression> above = new ArrayList<>();
+        for (Expression conjunct : Expressions.splitConjuncts(join.condition())) {
+            if (!preservesLeft && isMovable(conjunct, 0, leftCount)) {
+                left.add(conjunct);
+            } else if (!preservesRight && isMovable(conjunct, leftCount, Integer.MAX_VALUE)) {
+                right.add(ColumnMapping.shiftColumns(conjunct, -leftCount));
+            } else {
+                condition.add(conjunct);
+            }
+        }
+        for (Expression conjunct : conjuncts) {
+            if (!preservesRight && isMovable(conjunct, 0, leftCount)) {
+                left.add(conjunct);
+            } else if (!preservesLeft && isMovable(conjunct, leftCount, Integer.MAX_VALUE)) {
+                right.add(ColumnMapping.shiftColumns(conjunct, -leftCount));
+            } else {
+                (joinType == JoinType.INNER ? condition : above).add(conjunct);
+            }
+        }
+        PlanNode pushed = new PlanNode.Join(
+                joinType,
+                pushConjuncts(join.left(), left),
+                pushConjuncts(join.right(), right),
+                Expressions.and(condition));
+        return addFilter(pushed, above);
+    }
+
+    private static PlanNode pushIntoInputs(PlanNode plan, List<Expression> conjuncts) {
+        return Plans.rewriteNode(plan, input -> pushConjuncts(input, conjuncts), expression -> expression);
+    }
+
+    private static PlanNode addFilter(PlanNode plan, List<Expression> conjuncts) {
+        return conjuncts.isEmpty() ? plan : new PlanNode.Filter(plan, Expressions.and(conjuncts));
+    }
+
+    private static boolean isMovable(Expression conjunct, int startColumn, int endColumn) {
+        return ColumnMapping.readsOnly(conjunct, startColumn, endColumn) && !isVolatile(conjunct);
+    }
+
+    private static boolean isVolatile(Expression expression) {
+        return FunctionResolver.getVolatility(expression) == Volatility.VOLATILE;
+    }
+}

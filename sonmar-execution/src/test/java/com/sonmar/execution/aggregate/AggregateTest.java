@@ -1,0 +1,125 @@
+package com.sonmar.execution.aggregate;
+
+import static com.sonmar.execution.TestPlans.CONTEXT;
+import static com.sonmar.execution.TestPlans.createAggregate;
+import static com.sonmar.execution.TestPlans.createBigint;
+import static com.sonmar.execution.TestPlans.createConstant;
+import static com.sonmar.execution.TestPlans.createValues;
+import static com.sonmar.execution.TestPlans.executePlan;
+import static com.sonmar.execution.TestPlans.getColumn;
+import static com.sonmar.execution.TestPlans.toRows;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.LongVector;
+import com.sonmar.common.error.SqlState;
+import com.sonmar.common.type.DataType;
+import com.sonmar.common.type.Interval;
+import com.sonmar.execution.plan.AggregateCall;
+import com.sonmar.execution.plan.PlanNode;
+import com.sonmar.functions.expression.Expression;
+import java.math.BigDecimal;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class AggregateTest {
+    private static final DataType MONEY = DataType.ofNumeric(12, 2);
+
+    @Test
+    void roundsFloatingPointSumOnce() {
+        assertThat(aggregateValues("sum", DataType.DOUBLE, 1e300, 1.0, -1e300, Double.MIN_VALUE))
+                .isEqualTo(1.0);
+        assertThat(aggregateValues("sum", DataType.DOUBLE, Double.MIN_VALUE, Double.MIN_VALUE))
+                .isEqualTo(2 * Double.MIN_VALUE);
+        assertThat(aggregateValues("sum", DataType.DOUBLE, Double.POSITIVE_INFINITY, Double.NEGATIVE_INFINITY))
+                .isEqualTo(Double.NaN);
+        assertThatThrownBy(() -> aggregateValues("sum", DataType.DOUBLE, Double.MAX_VALUE, Double.MAX_VALUE))
+                .extracting("state")
+                .isEqualTo(SqlState.NUMERIC_VALUE_OUT_OF_RANGE);
+    }
+
+    @Test
+    void groupsEqualValuesUnderOneRepresentative() {
+        assertThat(countByValue(DataType.DOUBLE, 0.0, Double.NaN, -0.0, 0.0 / 0.0))
+                .containsExactly(List.of(-0.0, 2L), List.of(Double.NaN, 2L));
+        assertThat(countByValue(
+                        DataType.NUMERIC, new BigDecimal("1.00"), new BigDecimal("1.0"), new BigDecimal("1.000")))
+                .containsExactly(List.of(new BigDecimal("1.0"), 3L));
+        assertThat(countByValue(DataType.INTERVAL, new Interval(1, 0, 0), new Interval(0, 30, 0)))
+                .containsExactly(List.of(new Interval(0, 30, 0), 2L));
+    }
+
+    @Test
+    void subtractsStatesOfCountsAndSums() {
+        Expression value = new Expression.ColumnReference(0, DataType.BIGINT);
+        PartialAggregator aggregator = new PartialAggregator(
+                List.of(), List.of(createAggregate("count"), createAggregate("sum", value)), CONTEXT);
+        GroupTable table = aggregator.createTable();
+        table.mergeStates(computeStates(aggregator, Long.MIN_VALUE, Long.MAX_VALUE, Long.MAX_VALUE, 5));
+        table.subtractStates(computeStates(aggregator, Long.MIN_VALUE));
+        table.subtractStates(computeStates(aggregator, Long.MAX_VALUE, Long.MAX_VALUE));
+        assertThat(table.isSubtractable()).isTrue();
+        assertThat(toRows(List.of(table.getResults()))).containsExactly(List.of(1L, BigDecimal.valueOf(5)));
+    }
+
+    @Test
+    void mergesSketchesIndependentlyOfDivision() {
+        Expression value = new Expression.ColumnReference(0, DataType.BIGINT);
+        PartialAggregator aggregator = new PartialAggregator(
+                List.of(),
+                List.of(
+                        createAggregate("approx_count_distinct", value),
+                        createAggregate("approx_percentile", value, createConstant(DataType.DOUBLE, 0.9))),
+                CONTEXT);
+        for (int count : new int[] {1, 100, 512, 513, 20_000, 500_000}) {
+            long[] values = LongStream.rangeClosed(1, count).toArray();
+            GroupTable whole = aggregator.createTable();
+            aggregator.addRows(whole, Batch.of(LongVector.of(values)));
+            GroupTable merged = aggregator.createTable();
+            Random random = new Random(count);
+            for (int end = count, start; end > 0; end = start) {
+                start = Math.max(0, end - 1 - random.nextInt(1000));
+                merged.mergeStates(computeStates(aggregator, Arrays.copyOfRange(values, start, end)));
+            }
+            List<Object> results = toRows(List.of(whole.getResults())).getFirst();
+            assertThat(toRows(List.of(merged.getResults()))).containsExactly(results);
+            assertThat((Long) results.get(0)).isCloseTo(count, withinPercentage(count <= 512 ? 0 : 3));
+            assertThat((Double) results.get(1)).isCloseTo(Math.ceil(0.9 * count), withinPercentage(0.8));
+        }
+    }
+
+    @Test
+    void rejectsUnknownSignatureAndInvalidFraction() {
+        assertThatThrownBy(() -> AggregateResolver.resolve("sum", List.of(DataType.TEXT)))
+                .hasMessage("function sum(text) does not exist");
+        PlanNode input = createValues(MONEY, 1L);
+        AggregateCall call = createAggregate("approx_percentile", getColumn(input, 0), createBigint(2));
+        assertThatThrownBy(() -> executePlan(new PlanNode.Aggregate(input, List.of(), List.of(call))))
+                .hasMessage("percentile value 2.0 is not between 0 and 1");
+    }
+
+    private static Batch computeStates(PartialAggregator aggregator, long... values) {
+        GroupTable table = aggregator.createTable();
+        aggregator.addRows(table, Batch.of(LongVector.of(values)));
+        return table.getStates();
+    }
+
+    private static Object aggregateValues(String function, DataType type, Object... values) {
+        PlanNode input = createValues(type, values);
+        List<AggregateCall> calls = List.of(createAggregate(function, getColumn(input, 0)));
+        return executePlan(new PlanNode.Aggregate(input, List.of(), calls))
+                .getFirst()
+                .getFirst();
+    }
+
+    private static List<List<Object>> countByValue(DataType type, Object... values) {
+        PlanNode input = createValues(type, values);
+        return executePlan(
+                new PlanNode.Aggregate(input, List.of(getColumn(input, 0)), List.of(createAggregate("count"))));
+    }
+}
