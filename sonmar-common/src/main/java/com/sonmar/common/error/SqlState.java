@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 
 /** PostgreSQL's SQLSTATE codes, under PostgreSQL's condition names. */
 public enum SqlState {
+    SUCCESSFUL_COMPLETION("00000"),
     CONNECTION_FAILURE("08006"),
     PROTOCOL_VIOLATION("08P01"),
     FEATURE_NOT_SUPPORTED("0A000"),

@@ -21,6 +21,11 @@ public final class ByteOutput {
         size = 0;
     }
 
+    /** Discards the bytes from {@code newSize} on. */
+    public void truncate(int newSize) {
+        size = Math.min(size, newSize);
+    }
+
     public byte[] toByteArray() {
         return Arrays.copyOf(bytes, size);
     }

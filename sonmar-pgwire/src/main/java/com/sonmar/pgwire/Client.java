@@ -1,0 +1,37 @@
+package com.sonmar.pgwire;
+
+import com.sonmar.common.error.SqlState;
+import java.io.InputStream;
+
+/** What a running statement can do with its connection. */
+public interface Client {
+    /** Returns the ID in the connection's cancel key, which is unique within the server. */
+    int getProcessId();
+
+    void sendNotice(Severity severity, SqlState state, String message);
+
+    /** Asks the client for the data of COPY FROM STDIN. The stream ends at CopyDone and throws at CopyFail. */
+    InputStream startCopyIn(int columnCount);
+
+    /** Starts the output of COPY TO STDOUT. */
+    CopyOutput startCopyOut(int columnCount);
+
+    /** Removes a named prepared statement, or throws SQLSTATE 26000. */
+    void deallocate(String statementName);
+
+    void deallocateAll();
+
+    enum Severity {
+        NOTICE,
+        WARNING
+    }
+
+    /** The rows of one COPY TO STDOUT. */
+    interface CopyOutput {
+        /** Sends the first {@code length} bytes of {@code line}, which include the line terminator. */
+        void writeLine(byte[] line, int length);
+
+        /** Tells the client that no row is missing. */
+        void finish();
+    }
+}

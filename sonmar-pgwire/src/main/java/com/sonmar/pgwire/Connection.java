@@ -1,0 +1,229 @@
+package com.sonmar.pgwire;
+
+import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.error.SqlState;
+import com.sonmar.pgwire.PgwireServer.CancelKey;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.Socket;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One connection's message loop.
+ *
+ * <pre>
+ * start-up:  [SSLRequest | GSSENCRequest, declined]* (StartupMessage | CancelRequest)
+ * simple:    Query -> results, or an error -> ReadyForQuery
+ * extended:  (Parse | Bind | Describe | Execute | Close | Flush)* Sync -> ReadyForQuery;
+ *            after an error, messages are skipped until Sync
+ * </pre>
+ */
+final class Connection implements Client {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Connection.class);
+    private static final int PROTOCOL_MAJOR_VERSION = 3;
+    private static final int CANCEL_REQUEST_CODE = 80_877_102;
+    private static final int SSL_REQUEST_CODE = 80_877_103;
+    private static final int GSS_REQUEST_CODE = 80_877_104;
+    private static final int MAX_STARTUP_BYTES = 10_000;
+    private static final int STARTUP_TIMEOUT_MILLIS = 60_000;
+
+    private final Socket socket;
+    private final CancelKey key;
+    private final Cancellation cancellation;
+    private final int maxMessageBytes;
+    private final MessageReader reader;
+    private final MessageWriter writer;
+    private final PreparedStatements statements = new PreparedStatements();
+    private Runnable inputExhaustedListener = () -> {};
+    private Map<String, String> reportedParameters = Map.of();
+    private boolean skippingUntilSync;
+
+    Connection(Socket socket, CancelKey key, Cancellation cancellation, int maxMessageBytes) throws IOException {
+        this.socket = socket;
+        this.key = key;
+        this.cancellation = cancellation;
+        this.maxMessageBytes = maxMessageBytes;
+        reader = new MessageReader(socket.getInputStream(), cancellation, () -> inputExhaustedListener.run());
+        writer = new MessageWriter(socket.getOutputStream(), cancellation);
+    }
+
+    /** Returns the start-up message, or null if the connection was a CancelRequest or has been refused. */
+    @Nullable
+    StartupMessage readStartup(Consumer<CancelKey> cancelHandler) throws IOException {
+        socket.setSoTimeout(STARTUP_TIMEOUT_MILLIS);
+        try {
+            while (true) {
+                reader.readLength();
+                MessageBody body = reader.readBody(MAX_STARTUP_BYTES);
+                int code = body.readInt();
+                if (code == SSL_REQUEST_CODE || code == GSS_REQUEST_CODE) {
+                    writer.declineEncryption();
+                } else if (code == CANCEL_REQUEST_CODE) {
+                    cancelHandler.accept(new CancelKey(body.readInt(), body.readInt()));
+                    return null;
+                } else {
+                    socket.setSoTimeout(0);
+                    return negotiateVersion(code >>> 16, code & 0xffff, body);
+                }
+            }
+        } catch (SonmarException e) {
+            sendFatalError(e);
+            return null;
+        }
+    }
+
+    /** Serves messages until the client terminates. */
+    void runSession(SessionFactory sessionFactory, StartupMessage startup) {
+        try (Session session =
+                        sessionFactory.openSession(startup.user(), startup.database(), startup.settings(), this);
+                QueryHandler handler = new QueryHandler(session, statements, writer, cancellation)) {
+            inputExhaustedListener = session::onInputExhausted;
+            writer.writeAuthenticationOk();
+            reportParameters(session);
+            writer.writeBackendKeyData(key);
+            sendReadyForQuery(session);
+            for (char type = reader.readHeader(); type != 'X'; type = reader.readHeader()) {
+                if ("QPBDECHSFdcf".indexOf(type) < 0) {
+                    throw SqlState.PROTOCOL_VIOLATION.toException("invalid frontend message type 0x%02X", (int) type);
+                }
+                if (type == 'S' || !skippingUntilSync) {
+                    serveMessage(type, session, handler);
+                }
+            }
+        } catch (SonmarException e) {
+            sendFatalError(e);
+        }
+    }
+
+    void sendFatalError(SonmarException error) {
+        writer.discardHeldOutput();
+        writer.writeError("FATAL", error);
+        writer.flush();
+    }
+
+    @Override
+    public int getProcessId() {
+        return key.processId();
+    }
+
+    @Override
+    public void sendNotice(Severity severity, SqlState state, String message) {
+        writer.writeNotice(severity.name(), state, message);
+    }
+
+    @Override
+    public InputStream startCopyIn(int columnCount) {
+        writer.writeCopyResponse('G', columnCount);
+        writer.flush();
+        return new CopyInputStream(reader, cancellation);
+    }
+
+    @Override
+    public CopyOutput startCopyOut(int columnCount) {
+        writer.writeCopyResponse('H', columnCount);
+        return new CopyOutput() {
+            @Override
+            public void writeLine(byte[] line, int length) {
+                writer.writeCopyData(line, length);
+            }
+
+            @Override
+            public void finish() {
+                writer.writeEmptyMessage('c');
+            }
+        };
+    }
+
+    @Override
+    public void deallocate(String statementName) {
+        statements.getStatement(statementName);
+        statements.removeStatement(statementName);
+    }
+
+    @Override
+    public void deallocateAll() {
+        statements.removeAll();
+    }
+
+    private StartupMessage negotiateVersion(int majorVersion, int minorVersion, MessageBody body) {
+        if (majorVersion != PROTOCOL_MAJOR_VERSION) {
+            throw SqlState.FEATURE_NOT_SUPPORTED.toException(
+                    "unsupported frontend protocol %d.%d: the server supports 3.0", majorVersion, minorVersion);
+        }
+        StartupMessage startup = StartupMessage.read(body);
+        if (minorVersion > 0 || !startup.protocolOptions().isEmpty()) {
+            writer.writeNegotiateProtocolVersion(PROTOCOL_MAJOR_VERSION << 16, startup.protocolOptions());
+        }
+        return startup;
+    }
+
+    private void serveMessage(char type, Session session, QueryHandler handler) {
+        boolean endsCycle = type == 'Q' || type == 'S' || type == 'F';
+        try {
+            cancellation.startOperation(session.getStatementTimeout());
+            dispatchMessage(type, handler);
+        } catch (ConnectionLostException e) {
+            throw e;
+        } catch (RuntimeException | StackOverflowError e) {
+            SonmarException error = cancellation.explainError(SonmarException.from(e));
+            if (error.getState() == SqlState.INTERNAL_ERROR) {
+                LOGGER.error("A message of type {} failed", type, e);
+            }
+            cancellation.endOperation();
+            handler.abort(error);
+            writer.writeError("ERROR", error);
+            skippingUntilSync = true;
+            if (!endsCycle) {
+                writer.flush();
+            }
+        } finally {
+            cancellation.endOperation();
+        }
+        if (endsCycle) {
+            skippingUntilSync = false;
+            handler.endImplicitTransaction();
+            sendReadyForQuery(session);
+        }
+    }
+
+    private void dispatchMessage(char type, QueryHandler handler) {
+        switch (type) {
+            case 'Q' -> handler.runSimpleQuery(reader.readBody(maxMessageBytes));
+            case 'P' -> handler.parseStatement(reader.readBody(maxMessageBytes));
+            case 'B' -> handler.bindPortal(reader.readBody(maxMessageBytes));
+            case 'D' -> handler.describeTarget(reader.readBody(maxMessageBytes));
+            case 'E' -> handler.executePortal(reader.readBody(maxMessageBytes));
+            case 'C' -> handler.closeTarget(reader.readBody(maxMessageBytes));
+            case 'S' -> handler.commitWriteGroup();
+            case 'H' -> {
+                handler.commitWriteGroup();
+                writer.flush();
+            }
+            case 'F' -> throw SqlState.FEATURE_NOT_SUPPORTED.toException("FunctionCall messages are not supported");
+            // A client may still be sending the data of a COPY that has failed.
+            default -> LOGGER.trace("Skipped a copy message of type {}", type);
+        }
+    }
+
+    private void sendReadyForQuery(Session session) {
+        reportParameters(session);
+        writer.writeReadyForQuery(session.getTransactionStatus());
+        writer.flush();
+    }
+
+    private void reportParameters(Session session) {
+        Map<String, String> current = session.getReportedParameters();
+        if (current != reportedParameters) {
+            current.forEach((name, value) -> {
+                if (!value.equals(reportedParameters.get(name))) {
+                    writer.writeParameterStatus(name, value);
+                }
+            });
+            reportedParameters = current;
+        }
+    }
+}

@@ -1,0 +1,106 @@
+package com.sonmar.pgwire;
+
+import com.sonmar.common.error.SqlState;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Arrays;
+
+/**
+ * Splits the client's byte stream into messages. A body that the caller does not read is skipped. A failed socket or
+ * invalid framing gives {@link ConnectionLostException}, which ends the connection.
+ */
+final class MessageReader {
+    private static final int BUFFER_BYTES = 16 * 1024;
+
+    private final InputStream input;
+    private final Cancellation cancellation;
+    private final Runnable beforeSocketRead;
+    private final byte[] buffer = new byte[BUFFER_BYTES];
+    private int position;
+    private int limit;
+    private int remainingBodyBytes;
+
+    MessageReader(InputStream input, Cancellation cancellation, Runnable beforeSocketRead) {
+        this.input = input;
+        this.cancellation = cancellation;
+        this.beforeSocketRead = beforeSocketRead;
+    }
+
+    /** Moves to the next message and returns its type. */
+    char readHeader() {
+        while (remainingBodyBytes > 0) {
+            int count = Math.min(remainingBodyBytes, fillBuffer());
+            position += count;
+            remainingBodyBytes -= count;
+        }
+        char type = (char) readByte();
+        readLength();
+        return type;
+    }
+
+    /** Reads a length field, which is the whole header of a start-up message. */
+    void readLength() {
+        int length = readByte() << 24 | readByte() << 16 | readByte() << 8 | readByte();
+        if (length < Integer.BYTES) {
+            throw new ConnectionLostException(new IOException("invalid message length " + length));
+        }
+        remainingBodyBytes = length - Integer.BYTES;
+    }
+
+    /** Reads the whole body. Memory grows with the bytes received, not with the declared length. */
+    MessageBody readBody(int maxBytes) {
+        int length = remainingBodyBytes;
+        if (length > maxBytes) {
+            throw SqlState.PROGRAM_LIMIT_EXCEEDED.toException(
+                    "the message of %d bytes exceeds the limit of %d bytes", length, maxBytes);
+        }
+        byte[] body = new byte[Math.min(length, BUFFER_BYTES)];
+        int size = 0;
+        while (size < length) {
+            if (size == body.length) {
+                body = Arrays.copyOf(body, (int) Math.min(length, 4L * size));
+            }
+            size += readBodyPart(body, size, body.length - size);
+        }
+        return new MessageBody(body);
+    }
+
+    /** Reads up to {@code length} bytes of the body and returns their count, which is 0 at the body's end. */
+    int readBodyPart(byte[] target, int offset, int length) {
+        if (remainingBodyBytes == 0) {
+            return 0;
+        }
+        int count = Math.min(Math.min(length, remainingBodyBytes), fillBuffer());
+        System.arraycopy(buffer, position, target, offset, count);
+        position += count;
+        remainingBodyBytes -= count;
+        return count;
+    }
+
+    private int readByte() {
+        fillBuffer();
+        return buffer[position++] & 0xff;
+    }
+
+    /** Returns the number of buffered bytes, after blocking until there is one. */
+    private int fillBuffer() {
+        if (position == limit) {
+            beforeSocketRead.run();
+            cancellation.enterSocketCall();
+            try {
+                int count = input.read(buffer);
+                if (count < 0) {
+                    throw new EOFException("the client closed the connection");
+                }
+                position = 0;
+                limit = count;
+            } catch (IOException e) {
+                throw new ConnectionLostException(e);
+            } finally {
+                cancellation.exitSocketCall();
+            }
+        }
+        return limit - position;
+    }
+}

@@ -1,0 +1,141 @@
+package com.sonmar.pgwire;
+
+import com.sonmar.common.concurrent.Futures;
+import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.error.SqlState;
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A server of the PostgreSQL protocol, version 3.0, with one virtual thread per connection. */
+public final class PgwireServer implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(PgwireServer.class);
+    private static final int ACCEPT_BACKLOG = 4096;
+    private static final Duration ACCEPT_RETRY_DELAY = Duration.ofMillis(100);
+
+    private final ServerSocket listener;
+    private final SessionFactory sessionFactory;
+    private final Limits limits;
+    private final Semaphore sessionPermits;
+    private final SecureRandom random = new SecureRandom();
+    private final AtomicInteger lastProcessId = new AtomicInteger();
+    private final Map<CancelKey, Cancellation> cancellations = new ConcurrentHashMap<>();
+    private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
+    private final ScheduledThreadPoolExecutor timer = new ScheduledThreadPoolExecutor(
+            1, Thread.ofPlatform().name("pgwire-timer").daemon().factory());
+
+    /** The number of sessions, and the size of a message other than CopyData, above which the server refuses. */
+    public record Limits(int maxSessions, int maxMessageBytes) {}
+
+    /** What a CancelRequest must present. */
+    record CancelKey(int processId, int secret) {}
+
+    private PgwireServer(ServerSocket listener, SessionFactory sessionFactory, Limits limits) {
+        this.listener = listener;
+        this.sessionFactory = sessionFactory;
+        this.limits = limits;
+        sessionPermits = new Semaphore(limits.maxSessions());
+        timer.setRemoveOnCancelPolicy(true);
+    }
+
+    public static PgwireServer start(InetSocketAddress address, SessionFactory sessionFactory, Limits limits) {
+        ServerSocket listener;
+        try {
+            listener = new ServerSocket(address.getPort(), ACCEPT_BACKLOG, address.getAddress());
+        } catch (IOException e) {
+            throw new SonmarException(SqlState.IO_ERROR, "cannot listen on " + address + ": " + e.getMessage(), e);
+        }
+        PgwireServer server = new PgwireServer(listener, sessionFactory, limits);
+        Thread.ofPlatform().name("pgwire-accept").daemon().start(server::acceptConnections);
+        return server;
+    }
+
+    public int getPort() {
+        return listener.getLocalPort();
+    }
+
+    public int getSessionCount() {
+        return limits.maxSessions() - sessionPermits.availablePermits();
+    }
+
+    /** Stops listening, closes every connection and cancels its statement. */
+    @Override
+    public void close() {
+        closeSocket(listener);
+        sockets.forEach(PgwireServer::closeSocket);
+        cancellations.values().forEach(cancellation -> cancellation.cancelOperation("server shutdown"));
+        timer.shutdownNow();
+    }
+
+    private void acceptConnections() {
+        while (!listener.isClosed()) {
+            try {
+                Socket socket = listener.accept();
+                sockets.add(socket);
+                Thread.ofVirtual().name("pgwire-" + socket.getPort()).start(() -> serveConnection(socket));
+            } catch (IOException e) {
+                if (!listener.isClosed()) {
+                    LOGGER.warn("Cannot accept a connection on port {}", getPort(), e);
+                    Futures.sleep(ACCEPT_RETRY_DELAY);
+                }
+            }
+        }
+    }
+
+    private void serveConnection(Socket socket) {
+        CancelKey key = new CancelKey(lastProcessId.incrementAndGet() & Integer.MAX_VALUE, random.nextInt());
+        Cancellation cancellation = new Cancellation(timer);
+        cancellations.put(key, cancellation);
+        try (socket) {
+            socket.setTcpNoDelay(true);
+            socket.setKeepAlive(true);
+            Connection connection = new Connection(socket, key, cancellation, limits.maxMessageBytes());
+            StartupMessage startup = connection.readStartup(this::cancelStatement);
+            if (startup == null || listener.isClosed()) {
+                return;
+            }
+            if (!sessionPermits.tryAcquire()) {
+                connection.sendFatalError(SqlState.TOO_MANY_CONNECTIONS.toException(
+                        "too many connections: the limit is %d", limits.maxSessions()));
+                return;
+            }
+            try {
+                connection.runSession(sessionFactory, startup);
+            } finally {
+                sessionPermits.release();
+            }
+        } catch (IOException | ConnectionLostException e) {
+            LOGGER.debug("The connection from {} ended", socket.getRemoteSocketAddress(), e);
+        } finally {
+            cancellations.remove(key);
+            sockets.remove(socket);
+        }
+    }
+
+    private void cancelStatement(CancelKey key) {
+        Cancellation cancellation = cancellations.get(key);
+        if (cancellation != null) {
+            cancellation.cancelOperation("user request");
+        }
+    }
+
+    private static void closeSocket(Closeable socket) {
+        try {
+            socket.close();
+        } catch (IOException e) {
+            LOGGER.debug("Cannot close {}", socket, e);
+        }
+    }
+}

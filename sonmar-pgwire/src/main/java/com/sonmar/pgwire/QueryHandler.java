@@ -1,0 +1,252 @@
+package com.sonmar.pgwire;
+
+import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.error.SqlState;
+import com.sonmar.common.type.DataType;
+import com.sonmar.common.type.Value;
+import com.sonmar.pgwire.PreparedStatements.Prepared;
+import com.sonmar.pgwire.SessionStatement.Description;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Handles the messages of the simple and the extended query protocol.
+ *
+ * <p>From the first completion tag of a write group, all output is held. If the group is not acknowledged, the held
+ * output is dropped, so the client sees the error at the group's first statement and none of the group as complete.
+ */
+final class QueryHandler implements AutoCloseable {
+    private static final int MAX_PORTAL_COUNT = 256;
+    private static final int MAX_HELD_OUTPUT_BYTES = 4 << 20;
+
+    private final Session session;
+    private final PreparedStatements statements;
+    private final MessageWriter writer;
+    private final Cancellation cancellation;
+    private final Map<String, Portal> portals = new HashMap<>();
+    /** The statements whose ParseComplete is in the held output. */
+    private final List<String> heldStatementNames = new ArrayList<>();
+
+    QueryHandler(Session session, PreparedStatements statements, MessageWriter writer, Cancellation cancellation) {
+        this.session = session;
+        this.statements = statements;
+        this.writer = writer;
+        this.cancellation = cancellation;
+    }
+
+    void runSimpleQuery(MessageBody body) {
+        String sql = body.readString();
+        body.requireEnd();
+        statements.removeStatement("");
+        closePortal("");
+        List<SessionStatement> parsed = session.parse(sql);
+        if (parsed.isEmpty()) {
+            writer.writeEmptyMessage('I');
+        }
+        for (SessionStatement statement : parsed) {
+            cancellation.throwIfCanceled();
+            cancellation.startOperation(session.getStatementTimeout());
+            if (executeStatement(statement, List.of()) instanceof StatementResult.Rows rows) {
+                try (RowSender sender = new RowSender(rows, Formats.TEXT, session.getTimeZone())) {
+                    writer.writeRowDescription(rows.columns(), Formats.TEXT);
+                    sender.sendRows(writer, cancellation, Long.MAX_VALUE);
+                }
+            }
+        }
+        commitWriteGroup();
+    }
+
+    void parseStatement(MessageBody body) {
+        String name = body.readString();
+        String sql = body.readString();
+        List<Integer> oids = new ArrayList<>();
+        for (int remaining = body.readUnsignedShort(); remaining > 0; remaining--) {
+            oids.add(body.readInt());
+        }
+        body.requireEnd();
+        if (name.isEmpty()) {
+            statements.removeStatement(name);
+        }
+        List<SessionStatement> parsed = session.parse(sql);
+        if (parsed.size() > 1) {
+            throw SqlState.SYNTAX_ERROR.toException("cannot insert multiple commands into a prepared statement");
+        }
+        List<DataType> declaredTypes =
+                oids.stream().map(BindParameters::getDeclaredType).toList();
+        SessionStatement statement = parsed.isEmpty() ? null : parsed.getFirst();
+        Description description =
+                statement == null ? new Description(declaredTypes, null) : statement.describe(declaredTypes);
+        statements.addStatement(
+                name,
+                new Prepared(statement, description, BindParameters.resolveOids(oids, description.parameterTypes())));
+        if (writer.isHoldingOutput() && !name.isEmpty()) {
+            heldStatementNames.add(name);
+        }
+        writer.writeEmptyMessage('1');
+    }
+
+    void bindPortal(MessageBody body) {
+        String portalName = body.readString();
+        Prepared prepared = statements.getStatement(body.readString());
+        List<Value> parameters =
+                BindParameters.readValues(body, prepared.description().parameterTypes(), session.getTimeZone());
+        Formats resultFormats = Formats.read(body);
+        body.requireEnd();
+        List<ResultColumn> columns = prepared.description().columns();
+        if (columns != null) {
+            resultFormats.requireValueCount(columns.size(), "result columns");
+        }
+        if (portalName.isEmpty()) {
+            closePortal(portalName);
+        }
+        if (portals.size() >= MAX_PORTAL_COUNT) {
+            throw SqlState.PROGRAM_LIMIT_EXCEEDED.toException(
+                    "a session can have at most %d open portals", MAX_PORTAL_COUNT);
+        }
+        if (portals.putIfAbsent(portalName, new Portal(prepared, parameters, resultFormats)) != null) {
+            throw SqlState.DUPLICATE_CURSOR.toException("portal \"%s\" already exists", portalName);
+        }
+        writer.writeEmptyMessage('2');
+    }
+
+    void describeTarget(MessageBody body) {
+        boolean isPortal = readIsPortal(body);
+        String name = body.readString();
+        if (isPortal) {
+            Portal portal = getPortal(name);
+            describeColumns(portal.getPrepared(), portal.getResultFormats());
+        } else {
+            Prepared prepared = statements.getStatement(name);
+            writer.writeParameterDescription(prepared.parameterOids());
+            describeColumns(prepared, Formats.TEXT);
+        }
+    }
+
+    void executePortal(MessageBody body) {
+        String name = body.readString();
+        int maxRows = body.readInt();
+        body.requireEnd();
+        Portal portal = getPortal(name);
+        SessionStatement statement = portal.getPrepared().statement();
+        if (statement == null) {
+            writer.writeEmptyMessage('I');
+            return;
+        }
+        RowSender sender = portal.getRowSender();
+        if (sender != null) {
+            commitWriteGroup();
+        } else if (executeStatement(statement, portal.startExecution(name)) instanceof StatementResult.Rows rows) {
+            sender = portal.openRows(rows, session.getTimeZone());
+        } else {
+            return;
+        }
+        sender.sendRows(writer, cancellation, maxRows > 0 ? maxRows : Long.MAX_VALUE);
+    }
+
+    void closeTarget(MessageBody body) {
+        boolean isPortal = readIsPortal(body);
+        String name = body.readString();
+        if (isPortal) {
+            closePortal(name);
+        } else {
+            statements.removeStatement(name);
+        }
+        writer.writeEmptyMessage('3');
+    }
+
+    void commitWriteGroup() {
+        if (session.hasWriteGroup()) {
+            writer.replaceHeldTags(session.commitWriteGroup());
+        }
+        releaseHeldOutput();
+    }
+
+    /** Ends a simple query or a pipeline. Portals outlive it only inside a transaction block. */
+    void endImplicitTransaction() {
+        session.endImplicitTransaction();
+        if (session.getTransactionStatus() == TransactionStatus.IDLE) {
+            closePortals();
+        }
+    }
+
+    /** Undoes all that an error invalidates, before the error is sent. */
+    void abort(SonmarException error) {
+        writer.discardHeldOutput();
+        heldStatementNames.forEach(statements::removeStatement);
+        heldStatementNames.clear();
+        closePortals();
+        session.abort(error);
+    }
+
+    @Override
+    public void close() {
+        closePortals();
+    }
+
+    /** Executes a statement, and writes its completion unless it has a result set. */
+    private StatementResult executeStatement(SessionStatement statement, List<Value> parameters) {
+        if (session.hasWriteGroup()
+                && (writer.getBufferedBytes() > MAX_HELD_OUTPUT_BYTES || !statement.canJoinWriteGroup())) {
+            commitWriteGroup();
+        }
+        boolean wasInBlock = session.getTransactionStatus() != TransactionStatus.IDLE;
+        StatementResult result = statement.execute(parameters);
+        if (result instanceof StatementResult.Completion completion) {
+            if (session.hasWriteGroup()) {
+                writer.holdCommandComplete(completion.tag());
+            } else {
+                // BEGIN and ROLLBACK end a write group without committing it.
+                releaseHeldOutput();
+                writer.writeCommandComplete(completion.tag());
+            }
+        }
+        if (wasInBlock && session.getTransactionStatus() == TransactionStatus.IDLE) {
+            closePortals();
+        }
+        return result;
+    }
+
+    private void releaseHeldOutput() {
+        writer.releaseHeldOutput();
+        heldStatementNames.clear();
+    }
+
+    private void describeColumns(Prepared prepared, Formats formats) {
+        List<ResultColumn> columns = prepared.description().columns();
+        if (columns == null) {
+            writer.writeEmptyMessage('n');
+        } else {
+            writer.writeRowDescription(columns, formats);
+        }
+    }
+
+    private static boolean readIsPortal(MessageBody body) {
+        char kind = body.readByte();
+        if (kind != 'P' && kind != 'S') {
+            throw SqlState.PROTOCOL_VIOLATION.toException("invalid Describe or Close subtype 0x%02X", (int) kind);
+        }
+        return kind == 'P';
+    }
+
+    private Portal getPortal(String name) {
+        Portal portal = portals.get(name);
+        if (portal == null) {
+            throw SqlState.INVALID_CURSOR_NAME.toException("portal \"%s\" does not exist", name);
+        }
+        return portal;
+    }
+
+    private void closePortal(String name) {
+        Portal portal = portals.remove(name);
+        if (portal != null) {
+            portal.close();
+        }
+    }
+
+    private void closePortals() {
+        portals.values().forEach(Portal::close);
+        portals.clear();
+    }
+}

@@ -1,0 +1,45 @@
+package com.sonmar.pgwire;
+
+import com.sonmar.common.error.SonmarException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The SQL side of one connection. One thread calls all methods; interrupting that thread cancels the running call.
+ *
+ * <p>Outside a transaction block, consecutive writes may form a <em>write group</em> that is appended as one. The
+ * connection withholds their completion tags until {@link #commitWriteGroup} returns, and drops the tags if the group
+ * is discarded.
+ */
+public interface Session extends AutoCloseable {
+    /** Splits {@code sql} into its statements, of which there may be none. */
+    List<SessionStatement> parse(String sql);
+
+    boolean hasWriteGroup();
+
+    /** Appends the write group and returns, once it is acknowledged, the final tag of each write. */
+    List<String> commitWriteGroup();
+
+    /** Marks a Sync message or the end of a simple query. There is no write group at this point. */
+    void endImplicitTransaction();
+
+    /** Reacts to an error: discards buffered writes and marks a transaction block as failed. */
+    void abort(SonmarException error);
+
+    /** Called before each socket read: later statements may have been sent after this call. */
+    void onInputExhausted();
+
+    TransactionStatus getTransactionStatus();
+
+    /** Returns the settings that ParameterStatus messages report. The instance changes only if a value may have. */
+    Map<String, String> getReportedParameters();
+
+    String getTimeZone();
+
+    /** Returns the limit on each statement's duration; zero means none. */
+    Duration getStatementTimeout();
+
+    @Override
+    void close();
+}

@@ -1,0 +1,24 @@
+package com.sonmar.pgwire;
+
+import com.sonmar.common.type.DataType;
+import com.sonmar.common.type.Value;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One parsed statement, which may be executed many times. */
+public interface SessionStatement {
+    /**
+     * Resolves the statement's types. Parameters that are UNKNOWN in {@code declaredTypes}, or beyond its end, are
+     * inferred. A statement that is executed without this call has no parameters.
+     */
+    Description describe(List<DataType> declaredTypes);
+
+    /** Returns false if the session's write group must be committed before this statement is executed. */
+    boolean canJoinWriteGroup();
+
+    StatementResult execute(List<Value> parameters);
+
+    /** A statement's parameter types and result columns; {@code columns} is null if it has no result set. */
+    record Description(
+            List<DataType> parameterTypes, @Nullable List<ResultColumn> columns) {}
+}
