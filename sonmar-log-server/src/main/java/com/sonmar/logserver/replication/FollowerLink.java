@@ -60,21 +60,23 @@ final class FollowerLink {
         }
         isReading = true;
         int readGeneration = generation;
-        log.readEntries(nextPosition, log.getHighestEnd(), MAX_REQUEST_BYTES, entries -> {
+        // A trim may advance nextPosition while the read waits for the disk.
+        long firstPosition = nextPosition;
+        log.readEntries(firstPosition, log.getHighestEnd(), MAX_REQUEST_BYTES, entries -> {
             isReading = false;
             if (readGeneration == generation && entries.isEmpty()) {
                 scheduleProbe();
             } else if (readGeneration == generation) {
-                sendRequest(entries);
+                sendRequest(firstPosition, entries);
             }
             sendEntries();
         });
     }
 
-    private void sendRequest(List<byte[]> entries) {
-        var request = new PeerProtocol.Replicate(shard, log.getEpoch(), nextPosition, entries);
+    private void sendRequest(long firstPosition, List<byte[]> entries) {
+        var request = new PeerProtocol.Replicate(shard, log.getEpoch(), firstPosition, entries);
         int requestGeneration = generation;
-        nextPosition += entries.size();
+        nextPosition = firstPosition + entries.size();
         inFlightCount++;
         context.loop()
                 .handleResult(
@@ -113,7 +115,7 @@ final class FollowerLink {
         isProbing = true;
         context.loop().schedule(PROBE_DELAY, () -> {
             if (!isStopped) {
-                sendRequest(List.of());
+                sendRequest(nextPosition, List.of());
             }
         });
     }

@@ -42,6 +42,12 @@ class LogSimulationTest {
         }
     }
 
+    /** A trim overtakes a follower while the leader reads that follower's next entries from the disk. */
+    @Test
+    void keepsPositionsWhenATrimOvertakesAFollower() {
+        assertThat(runSeed(531).committedCount()).isPositive();
+    }
+
     @Test
     void repeatsASeedExactly() {
         assertThat(runSeed(1)).isEqualTo(runSeed(1));
