@@ -12,7 +12,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
         name = "sonmar",
         description = "Distributed SQL over a replicated log and an Iceberg archive.",
-        subcommands = {ClusterCommand.class, NodeCommand.class, SettingsCommand.class})
+        subcommands = {ClusterCommand.class, ImportCommand.class, NodeCommand.class, SettingsCommand.class})
 public final class Sonmar {
     @Option(
             names = {"-h", "--help"},

@@ -1,0 +1,144 @@
+package com.sonmar.tiering.importer;
+
+import com.sonmar.archive.Archive;
+import com.sonmar.archive.ArchiveCommitter;
+import com.sonmar.archive.DataFileWriter;
+import com.sonmar.archive.ImportLedger;
+import com.sonmar.archive.LogCoverage;
+import com.sonmar.archive.ObjectLocations;
+import com.sonmar.archive.SnapshotChange;
+import com.sonmar.archive.WrittenFile;
+import com.sonmar.common.concurrent.Futures;
+import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.log.LogClient;
+import com.sonmar.log.ReadRequest;
+import com.sonmar.log.ReadResult;
+import com.sonmar.log.entry.BucketRouter;
+import com.sonmar.metadata.Catalog;
+import com.sonmar.metadata.MetadataClient;
+import com.sonmar.metadata.Pin;
+import com.sonmar.metadata.TableEntry;
+import com.sonmar.metadata.TaskLease;
+import com.sonmar.tiering.LatestPins;
+import com.sonmar.tiering.WriterPool;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+
+/** Writes checked source files in parallel, and commits the completed ones every few seconds. */
+final class ImportWriter {
+    private static final Duration COMMIT_INTERVAL = Duration.ofSeconds(10);
+    private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(1);
+    private static final long UNIT_ROW_COUNT = DataFileWriter.MAX_ROW_COUNT / 2;
+
+    private final MetadataClient metadata;
+    private final LogClient log;
+    private final Archive archive;
+    private final TableDefinition table;
+    private final ObjectLocations locations;
+    private final ArchiveCommitter committer;
+    private final Consumer<String> progress;
+    private final List<WrittenFile> pendingFiles = new ArrayList<>();
+    private final List<ImportLedger.Source> pendingSources = new ArrayList<>();
+    private long writtenRowCount;
+    private int committedSourceCount;
+    private long lastCommitNanos = System.nanoTime();
+    private long lastProgressNanos = System.nanoTime();
+
+    private record WrittenUnit(ImportUnit unit, List<WrittenFile> files) {}
+
+    ImportWriter(
+            MetadataClient metadata,
+            LogClient log,
+            Archive archive,
+            TableDefinition table,
+            TaskLease lease,
+            Consumer<String> progress) {
+        this.metadata = metadata;
+        this.log = log;
+        this.archive = archive;
+        this.table = table;
+        this.progress = progress;
+        locations = new ObjectLocations(
+                ObjectLocations.getTableLocation(
+                        archive.getStore(), metadata.getClusterInfo().clusterId(), table.id()),
+                lease.getId());
+        committer = new ArchiveCommitter(archive, metadata.getCatalogStore(), lease, locations);
+    }
+
+    /** Throws if the table has a row in the log. The caller holds a pin on the version of {@code entry}. */
+    static void checkNoLoggedWrite(Archive archive, LogClient log, TableEntry entry) {
+        LogCoverage coverage = archive.loadCoverage(entry);
+        List<Long> endPositions = Futures.getResult(log.runCutRound()).positions();
+        boolean hasWrite = coverage.hasRows();
+        for (int shard = 0; shard < endPositions.size(); shard++) {
+            long position = coverage.positions().get(shard);
+            while (!hasWrite && position < endPositions.get(shard)) {
+                ReadResult result = Futures.getResult(log.read(new ReadRequest(
+                        shard, position, entry.definition().id(), LogClient.MAX_PAYLOAD_BYTES, PROGRESS_INTERVAL)));
+                hasWrite = result.entries().stream().anyMatch(logged -> logged.rowCount() > 0);
+                position = result.nextPosition();
+            }
+        }
+        if (hasWrite) {
+            throw SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.toException(
+                    "table \"%s\" has a primary key and has been written to; a keyed table takes imports only before its first logged write",
+                    entry.definition().name());
+        }
+    }
+
+    /** Writes and commits {@code files}, and returns their row count. */
+    long writeFiles(List<SourceFile> files, long firstImportRow, WriterPool pool) {
+        long totalRowCount = files.stream().mapToLong(SourceFile::getRowCount).sum();
+        int shardCount = metadata.getClusterInfo().shardCount();
+        int writerCount = table.isKeyed() ? BucketRouter.getUsedShardCount(table, shardCount) : 1;
+        IntFunction<DataFileWriter> writerFactory = shard ->
+                new DataFileWriter(archive.getStore(), locations, table, shard, pool.getBufferBytes() / writerCount);
+        pool.runJobs(
+                ImportUnit.planUnits(files, firstImportRow, UNIT_ROW_COUNT),
+                unit -> new WrittenUnit(unit, unit.writeFiles(table, shardCount, writerFactory)),
+                written -> {
+                    addUnit(written);
+                    if (System.nanoTime() - lastProgressNanos >= PROGRESS_INTERVAL.toNanos()) {
+                        lastProgressNanos = System.nanoTime();
+                        progress.accept("Wrote %,d of %,d rows; committed %,d of %,d files"
+                                .formatted(writtenRowCount, totalRowCount, committedSourceCount, files.size()));
+                    }
+                });
+        if (!pendingSources.isEmpty()) {
+            commitPendingSources();
+        }
+        return totalRowCount;
+    }
+
+    private void addUnit(WrittenUnit written) {
+        pendingFiles.addAll(written.files());
+        pendingSources.addAll(written.unit().completedSources());
+        writtenRowCount += written.unit().getRowCount();
+        if (!written.unit().completedSources().isEmpty()
+                && System.nanoTime() - lastCommitNanos >= COMMIT_INTERVAL.toNanos()) {
+            commitPendingSources();
+        }
+    }
+
+    private void commitPendingSources() {
+        Catalog catalog;
+        try (Pin pin = LatestPins.pinLatestVersion(metadata)) {
+            TableEntry head =
+                    metadata.getCatalogStore().getVersion(pin.getVersion()).getTable(table.id());
+            if (table.isKeyed()) {
+                checkNoLoggedWrite(archive, log, head);
+            }
+            catalog = committer.commitChange(
+                    head, new SnapshotChange.Import(List.copyOf(pendingSources), List.copyOf(pendingFiles)));
+        }
+        Futures.getResult(log.writeBarrier(catalog.getContentVersion()));
+        committedSourceCount += pendingSources.size();
+        pendingSources.clear();
+        pendingFiles.clear();
+        lastCommitNanos = System.nanoTime();
+    }
+}

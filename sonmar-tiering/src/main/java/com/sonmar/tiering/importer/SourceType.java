@@ -1,0 +1,146 @@
+package com.sonmar.tiering.importer;
+
+import static java.util.Objects.requireNonNull;
+
+import com.sonmar.common.batch.BinaryVector;
+import com.sonmar.common.batch.DoubleVector;
+import com.sonmar.common.batch.LongVector;
+import com.sonmar.common.batch.Vector;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.Locale;
+import java.util.UUID;
+import org.apache.parquet.format.ConvertedType;
+import org.apache.parquet.format.LogicalType;
+import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.format.TimeUnit;
+import org.apache.parquet.format.Type;
+
+/**
+ * What the values of a Parquet column mean.
+ *
+ * @param scale the digits after the decimal point of a decimal, or of a timestamp's seconds
+ */
+record SourceType(Kind kind, int scale) {
+    private static final int MILLIS_SCALE = 3;
+    private static final int MICROS_SCALE = 6;
+    private static final int NANOS_SCALE = 9;
+    private static final int UUID_BYTES = 16;
+
+    enum Kind {
+        /** Every value is null. */
+        NULL,
+        BOOLEAN,
+        /** A signed integer has scale 0. */
+        DECIMAL,
+        UNSIGNED_INT32,
+        UNSIGNED_INT64,
+        FLOAT,
+        DOUBLE,
+        STRING,
+        BINARY,
+        UUID,
+        DATE,
+        TIMESTAMP,
+        INT96_TIMESTAMP,
+        UNSUPPORTED
+    }
+
+    private SourceType(Kind kind) {
+        this(kind, 0);
+    }
+
+    static SourceType fromSchema(SchemaElement column) {
+        LogicalType logicalType = column.getLogicalType();
+        ConvertedType convertedType = column.getConverted_type();
+        Type physicalType = requireNonNull(column.getType());
+        Kind unsignedKind = physicalType == Type.INT32 ? Kind.UNSIGNED_INT32 : Kind.UNSIGNED_INT64;
+        if (logicalType != null) {
+            return fromLogicalType(logicalType, unsignedKind);
+        }
+        if (convertedType != null) {
+            return switch (convertedType) {
+                case UTF8, ENUM, JSON -> new SourceType(Kind.STRING);
+                case DECIMAL -> new SourceType(Kind.DECIMAL, column.getScale());
+                case INT_8, INT_16, INT_32, INT_64 -> new SourceType(Kind.DECIMAL);
+                case UINT_8, UINT_16, UINT_32, UINT_64 -> new SourceType(unsignedKind);
+                case DATE -> new SourceType(Kind.DATE);
+                case TIMESTAMP_MILLIS -> new SourceType(Kind.TIMESTAMP, MILLIS_SCALE);
+                case TIMESTAMP_MICROS -> new SourceType(Kind.TIMESTAMP, MICROS_SCALE);
+                default -> new SourceType(Kind.UNSUPPORTED);
+            };
+        }
+        return new SourceType(
+                switch (physicalType) {
+                    case BOOLEAN -> Kind.BOOLEAN;
+                    case INT32, INT64 -> Kind.DECIMAL;
+                    case INT96 -> Kind.INT96_TIMESTAMP;
+                    case FLOAT -> Kind.FLOAT;
+                    case DOUBLE -> Kind.DOUBLE;
+                    case BYTE_ARRAY -> Kind.BINARY;
+                    case FIXED_LEN_BYTE_ARRAY -> column.getType_length() == UUID_BYTES ? Kind.UUID : Kind.BINARY;
+                });
+    }
+
+    private static SourceType fromLogicalType(LogicalType type, Kind unsignedKind) {
+        return switch (type.getSetField()) {
+            case STRING, ENUM, JSON -> new SourceType(Kind.STRING);
+            case DECIMAL -> new SourceType(Kind.DECIMAL, type.getDECIMAL().getScale());
+            case INTEGER -> new SourceType(type.getINTEGER().isIsSigned() ? Kind.DECIMAL : unsignedKind);
+            case DATE -> new SourceType(Kind.DATE);
+            case TIMESTAMP -> {
+                TimeUnit unit = requireNonNull(type.getTIMESTAMP().getUnit());
+                yield new SourceType(
+                        Kind.TIMESTAMP,
+                        unit.isSetMILLIS() ? MILLIS_SCALE : unit.isSetMICROS() ? MICROS_SCALE : NANOS_SCALE);
+            }
+            case UUID -> new SourceType(Kind.UUID);
+            case UNKNOWN -> new SourceType(Kind.NULL);
+            case null, default -> new SourceType(Kind.UNSUPPORTED);
+        };
+    }
+
+    boolean isNumber() {
+        return switch (kind) {
+            case DECIMAL, UNSIGNED_INT32, UNSIGNED_INT64, FLOAT, DOUBLE -> true;
+            default -> false;
+        };
+    }
+
+    /** Returns a number's value. A floating-point number gives the shortest decimal that converts back to it. */
+    BigDecimal readNumber(Vector vector, int row) {
+        return switch (vector) {
+            case LongVector longs
+            when kind == Kind.UNSIGNED_INT32 -> BigDecimal.valueOf(Integer.toUnsignedLong((int) longs.values()[row]));
+            case LongVector longs
+            when kind == Kind.UNSIGNED_INT64 -> new BigDecimal(Long.toUnsignedString(longs.values()[row]));
+            case LongVector longs -> BigDecimal.valueOf(longs.values()[row], scale);
+            case DoubleVector doubles
+            when kind == Kind.FLOAT -> new BigDecimal(Float.toString((float) doubles.values()[row]));
+            case DoubleVector doubles -> BigDecimal.valueOf(doubles.values()[row]);
+            default -> {
+                BinaryVector digits = (BinaryVector) vector;
+                yield new BigDecimal(
+                        new BigInteger(digits.data(), digits.getStart(row), digits.getEnd(row) - digits.getStart(row)),
+                        scale);
+            }
+        };
+    }
+
+    /** Returns a value's text, for an error message. */
+    String formatValue(Vector vector, int row) {
+        if (kind == Kind.TIMESTAMP) {
+            return readNumber(vector, row).toPlainString() + " seconds since 1970";
+        }
+        return isNumber() && !(vector instanceof DoubleVector)
+                ? readNumber(vector, row).toPlainString()
+                : String.valueOf(vector.getObject(row));
+    }
+
+    @Override
+    public String toString() {
+        return kind == Kind.DECIMAL && scale == 0
+                ? "integer"
+                : kind.name().toLowerCase(Locale.ROOT).replace('_', ' ');
+    }
+}

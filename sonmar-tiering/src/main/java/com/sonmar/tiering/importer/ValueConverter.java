@@ -1,0 +1,157 @@
+package com.sonmar.tiering.importer;
+
+import com.google.common.math.LongMath;
+import com.sonmar.common.batch.BinaryVector;
+import com.sonmar.common.batch.DoubleVector;
+import com.sonmar.common.batch.LongVector;
+import com.sonmar.common.batch.ObjectVector;
+import com.sonmar.common.batch.Vector;
+import com.sonmar.common.batch.VectorBuilder;
+import com.sonmar.common.type.DataType;
+import com.sonmar.common.type.Interval;
+import com.sonmar.common.type.Representation;
+import com.sonmar.common.type.TypeKind;
+import com.sonmar.functions.format.TextFormat;
+import com.sonmar.tiering.importer.SourceType.Kind;
+import java.math.BigDecimal;
+import java.time.Instant;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Converts the non-null values of a Parquet column to a table column's type, and only without loss. */
+interface ValueConverter {
+    int MICROS_SCALE = 6;
+    /** PostgreSQL's first day, 4714-11-24 BC, and last day, 5874897-12-31, in days since 1970. */
+    long MIN_DAY = -2_440_588;
+
+    long MAX_DAY = 2_145_042_905;
+
+    /** Appends a row's value. It throws a SonmarException, ArithmeticException or NumberFormatException if it does not fit. */
+    void appendValue(Vector source, int row, VectorBuilder target);
+
+    /** Returns nothing if values of {@code source} cannot be values of {@code target}. Times without a zone are UTC. */
+    static Optional<ValueConverter> find(SourceType source, DataType target) {
+        Kind kind = source.kind();
+        ValueConverter copy = (vector, row, builder) -> builder.appendRow(vector, row);
+        if (kind == Kind.NULL) {
+            return Optional.of((vector, row, builder) -> builder.appendNull());
+        }
+        boolean isText = kind == Kind.STRING || kind == Kind.BINARY;
+        ValueConverter converter = switch (target.kind()) {
+            case BOOLEAN -> kind == Kind.BOOLEAN ? copy : null;
+            case SMALLINT -> createScaledConverter(source, 0, Short.MIN_VALUE, Short.MAX_VALUE);
+            case INTEGER -> createScaledConverter(source, 0, Integer.MIN_VALUE, Integer.MAX_VALUE);
+            case BIGINT -> createScaledConverter(source, 0, Long.MIN_VALUE, Long.MAX_VALUE);
+            case NUMERIC -> createNumericConverter(source, target);
+            case REAL, DOUBLE -> source.isNumber() ? createFloatConverter(source, target) : null;
+            case TEXT, VARCHAR, JSONB -> isText ? createParser(target) : null;
+            case UUID -> kind == Kind.UUID ? copy : kind == Kind.STRING ? createParser(target) : null;
+            case BYTEA -> isText || kind == Kind.UUID ? copy : null;
+            case DATE -> kind == Kind.DATE ? createRescaler(0, 0, MIN_DAY, MAX_DAY) : null;
+            case TIMESTAMP, TIMESTAMPTZ -> createTimestampConverter(source);
+            default -> null;
+        };
+        return Optional.ofNullable(converter);
+    }
+
+    private static ValueConverter createParser(DataType target) {
+        TextFormat format = new TextFormat("UTC");
+        return (vector, row, builder) -> {
+            BinaryVector strings = (BinaryVector) vector;
+            format.parse(target, strings.data(), strings.getStart(row), strings.getEnd(row), builder);
+        };
+    }
+
+    private static @Nullable ValueConverter createNumericConverter(SourceType source, DataType target) {
+        if (target.getRepresentation() == Representation.LONG) {
+            long max = LongMath.pow(10, target.precision()) - 1;
+            return createScaledConverter(source, target.scale(), -max, max);
+        }
+        if (!source.isNumber()) {
+            return null;
+        }
+        return (vector, row, builder) -> {
+            BigDecimal number = source.readNumber(vector, row);
+            BigDecimal scaled = number.setScale(target.precision() == 0 ? Math.max(0, number.scale()) : target.scale());
+            checkLossless(target.precision() == 0 || scaled.precision() <= target.precision());
+            builder.appendObject(scaled);
+        };
+    }
+
+    /** Converts a number to an unscaled long from {@code min} to {@code max}. */
+    private static @Nullable ValueConverter createScaledConverter(SourceType source, int scale, long min, long max) {
+        if (!source.isNumber()) {
+            return null;
+        }
+        boolean hasLongFactor =
+                source.kind() == Kind.DECIMAL && Math.abs(source.scale() - scale) <= DataType.MAX_LONG_PRECISION;
+        ValueConverter rescaler = hasLongFactor ? createRescaler(source.scale(), scale, min, max) : null;
+        return (vector, row, builder) -> {
+            if (rescaler != null && vector instanceof LongVector) {
+                rescaler.appendValue(vector, row, builder);
+                return;
+            }
+            // The shortest decimal of a large floating-point integer is another integer.
+            BigDecimal number = scale == 0 && vector instanceof DoubleVector doubles
+                    ? new BigDecimal(doubles.values()[row])
+                    : source.readNumber(vector, row);
+            long value = number.movePointRight(scale).longValueExact();
+            checkLossless(value >= min && value <= max);
+            builder.appendLong(value);
+        };
+    }
+
+    private static ValueConverter createRescaler(int sourceScale, int targetScale, long min, long max) {
+        long factor = LongMath.pow(10, Math.abs(targetScale - sourceScale));
+        return (vector, row, builder) -> {
+            long value = ((LongVector) vector).values()[row];
+            checkLossless(targetScale >= sourceScale || value % factor == 0);
+            long scaled = targetScale >= sourceScale ? Math.multiplyExact(value, factor) : value / factor;
+            checkLossless(scaled >= min && scaled <= max);
+            builder.appendLong(scaled);
+        };
+    }
+
+    private static ValueConverter createFloatConverter(SourceType source, DataType target) {
+        boolean isReal = target.kind() == TypeKind.REAL;
+        return (vector, row, builder) -> {
+            if (vector instanceof DoubleVector doubles) {
+                double value = doubles.values()[row];
+                checkLossless(!isReal || Double.isNaN(value) || (float) value == value);
+                builder.appendDouble(value);
+                return;
+            }
+            BigDecimal number = source.readNumber(vector, row);
+            double value = isReal ? number.floatValue() : number.doubleValue();
+            checkLossless(new BigDecimal(value).compareTo(number) == 0
+                    || new BigDecimal(isReal ? Float.toString((float) value) : Double.toString(value)).compareTo(number)
+                            == 0);
+            builder.appendDouble(value);
+        };
+    }
+
+    private static @Nullable ValueConverter createTimestampConverter(SourceType source) {
+        long min = MIN_DAY * Interval.MICROS_PER_DAY;
+        if (source.kind() == Kind.TIMESTAMP) {
+            return createRescaler(source.scale(), MICROS_SCALE, min, Long.MAX_VALUE - 1);
+        }
+        if (source.kind() != Kind.INT96_TIMESTAMP) {
+            return null;
+        }
+        return (vector, row, builder) -> {
+            Instant time = (Instant) ((ObjectVector) vector).values()[row];
+            long micros =
+                    TimeUnit.SECONDS.toMicros(time.getEpochSecond()) + TimeUnit.NANOSECONDS.toMicros(time.getNano());
+            checkLossless(time.getNano() % TimeUnit.MICROSECONDS.toNanos(1) == 0 && micros >= min);
+            builder.appendLong(micros);
+        };
+    }
+
+    private static void checkLossless(boolean condition) {
+        if (!condition) {
+            throw new ArithmeticException("the value is out of range or would be rounded");
+        }
+    }
+}

@@ -1,0 +1,295 @@
+package com.sonmar.tiering.importer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.LongVector;
+import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.schema.Column;
+import com.sonmar.common.schema.HiddenColumn;
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.common.type.ByteString;
+import com.sonmar.common.type.DataType;
+import com.sonmar.common.type.Interval;
+import com.sonmar.tiering.TieringFixture;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.apache.parquet.column.ParquetProperties.WriterVersion;
+import org.apache.parquet.example.data.Group;
+import org.apache.parquet.example.data.simple.NanoTime;
+import org.apache.parquet.example.data.simple.SimpleGroup;
+import org.apache.parquet.hadoop.ParquetWriter;
+import org.apache.parquet.hadoop.example.ExampleParquetWriter;
+import org.apache.parquet.hadoop.metadata.CompressionCodecName;
+import org.apache.parquet.io.LocalOutputFile;
+import org.apache.parquet.io.api.Binary;
+import org.apache.parquet.schema.MessageType;
+import org.apache.parquet.schema.MessageTypeParser;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Imports files that parquet-java wrote. */
+class ImporterTest {
+    private static final Column ID = new Column(1, "id", DataType.BIGINT, false);
+    private static final List<Column> EVENT_COLUMNS = List.of(
+            ID,
+            new Column(2, "time", DataType.TIMESTAMPTZ, true),
+            new Column(3, "channel", DataType.TEXT, true),
+            new Column(4, "note", DataType.TEXT, true));
+    private static final String EVENT_SCHEMA =
+            "optional binary Channel (STRING); optional int64 time (TIMESTAMP(MILLIS,true)); required int32 id;";
+    private static final int JULIAN_DAY_OF_EPOCH = 2_440_588;
+
+    private static TieringFixture fixture;
+
+    @TempDir
+    private Path directory;
+
+    @BeforeAll
+    static void startCluster(@TempDir Path clusterDirectory) {
+        fixture = new TieringFixture(clusterDirectory, Map.of());
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        fixture.close();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "UNCOMPRESSED, PARQUET_1_0",
+        "SNAPPY, PARQUET_1_0",
+        "GZIP, PARQUET_2_0",
+        "ZSTD, PARQUET_2_0",
+        "LZ4_RAW, PARQUET_1_0"
+    })
+    void readsCodecsAndPageVersions(CompressionCodecName codec, WriterVersion version) throws IOException {
+        TableDefinition table = fixture.createTable(EVENT_COLUMNS, List.of(), 1);
+        writeFile("a.parquet", EVENT_SCHEMA, createEvents(0, 30_000), codec, version);
+
+        assertThat(importDirectory(table)).isEqualTo(new ImportResult(1, 30_000, 0));
+
+        assertThat(fixture.readRows(fixture.readHead(table), List.of(0, 1, 2, 3, HiddenColumn.OFFSET.getIndex())))
+                .isEqualTo(LongStream.range(0, 30_000)
+                        .mapToObj(id -> Arrays.<Object>asList(
+                                id, id * 1000, id % 7 == 0 ? null : ByteString.ofUtf8("c" + id % 3), null, null))
+                        .toList());
+    }
+
+    @Test
+    void rerunLoadsOnlyNewContentAndCompactionKeepsRowIdentities() throws IOException {
+        TableDefinition table = fixture.createTable(EVENT_COLUMNS, List.of(), 1);
+        writeFile("a.parquet", EVENT_SCHEMA, createEvents(0, 10));
+        Files.writeString(directory.resolve("_SUCCESS"), "");
+        Files.writeString(directory.resolve("README.txt"), "text");
+        importDirectory(table);
+        Files.move(directory.resolve("a.parquet"), directory.resolve("renamed.parquet"));
+        writeFile("b.parquet", EVENT_SCHEMA, createEvents(10, 30));
+
+        assertThat(importDirectory(table)).isEqualTo(new ImportResult(1, 20, 1));
+        assertThat(fixture.log.runCutRound().join().getMinBarrierVersion())
+                .isEqualTo(fixture.metadata.getCatalogStore().readLatest().getVersion());
+
+        List<Integer> columns = List.of(0, HiddenColumn.ROW_IDENTITY.getIndex());
+        List<List<Object>> rows = fixture.readRows(fixture.readHead(table), columns);
+        assertThat(rows)
+                .map(row -> (Long) row.getLast())
+                .hasSize(30)
+                .doesNotHaveDuplicates()
+                .allMatch(identity -> identity < 0);
+
+        fixture.maintenance.compact(table.id());
+
+        assertThat(fixture.listFiles(fixture.readHead(table))).hasSize(1);
+        assertThat(fixture.readRows(fixture.readHead(table), columns)).containsExactlyInAnyOrderElementsOf(rows);
+        assertThat(importDirectory(table)).isEqualTo(new ImportResult(0, 0, 2));
+    }
+
+    @Test
+    void keyedTableRejectsDuplicateKeysAndImportsAfterWrites() throws IOException {
+        TableDefinition table = fixture.createTable(List.of(ID), List.of(0), null);
+        writeIds("a.parquet", 1, 2, 3);
+        writeIds("b.parquet", 4, 3);
+        assertThatThrownBy(() -> importDirectory(table))
+                .hasMessageContainingAll("b.parquet, row 2", "(id)=(3)", "a.parquet, row 3");
+        assertThat(fixture.readHead(table).archive()).isNull();
+
+        Files.delete(directory.resolve("b.parquet"));
+        importDirectory(table);
+        writeIds("c.parquet", 2);
+        assertThatThrownBy(() -> importDirectory(table))
+                .hasMessageContainingAll("c.parquet, row 1", "an earlier import");
+
+        Files.delete(directory.resolve("c.parquet"));
+        writeIds("d.parquet", 9);
+        fixture.appendChanges(table, Batch.of(LongVector.of(2)), new boolean[] {true});
+        assertThatThrownBy(() -> importDirectory(table)).hasMessageContaining("only before its first logged write");
+
+        fixture.tierTable(table);
+        assertThatThrownBy(() -> importDirectory(table)).hasMessageContaining("only before its first logged write");
+        assertThat(fixture.readRows(fixture.readHead(table), List.of(0)))
+                .map(List::getFirst)
+                .containsExactlyInAnyOrder(1L, 3L);
+    }
+
+    static Stream<Arguments> listLosslessValues() {
+        UUID uuid = new UUID(1, -2);
+        return Stream.of(
+                Arguments.of("int64 v (TIMESTAMP(NANOS,false))", -5000L, DataType.TIMESTAMP, -5L),
+                Arguments.of(
+                        "int96 v",
+                        new NanoTime(JULIAN_DAY_OF_EPOCH + 1, 7000),
+                        DataType.TIMESTAMPTZ,
+                        Interval.MICROS_PER_DAY + 7),
+                Arguments.of("int32 v (DATE)", -1, DataType.DATE, -1L),
+                Arguments.of("int32 v (INTEGER(32,false))", -1, DataType.BIGINT, 4_294_967_295L),
+                Arguments.of("int32 v (DECIMAL(5,1))", -123, DataType.ofNumeric(12, 2), -1230L),
+                Arguments.of(
+                        "fixed_len_byte_array(2) v (DECIMAL(4,2))",
+                        new byte[] {-1, -2},
+                        DataType.ofNumeric(12, 2),
+                        -2L),
+                Arguments.of("int64 v", 5L, DataType.ofNumeric(30, 2), new BigDecimal("5.00")),
+                Arguments.of("double v", 19.99, DataType.ofNumeric(12, 2), 1999L),
+                Arguments.of("double v", 3.0, DataType.INTEGER, 3L),
+                Arguments.of("float v", 0.5f, DataType.DOUBLE, 0.5),
+                Arguments.of(
+                        "binary v (JSON)",
+                        "{\"b\":1,\"a\":2}",
+                        DataType.JSONB,
+                        ByteString.ofUtf8("{\"a\": 2, \"b\": 1}")),
+                Arguments.of(
+                        "binary v (STRING)",
+                        uuid.toString(),
+                        DataType.UUID,
+                        new ByteString(
+                                ByteBuffer.allocate(16).putLong(1).putLong(-2).array())));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listLosslessValues")
+    void convertsWithoutLoss(String field, Object value, DataType type, Object expected) throws IOException {
+        TableDefinition table = fixture.createTable(List.of(ID, new Column(2, "v", type, true)), List.of(), null);
+        writeFile(
+                "a.parquet",
+                "required int64 id; optional " + field + ";",
+                List.of(Arrays.asList(1L, null), List.of(2L, value)));
+
+        importDirectory(table);
+
+        assertThat(fixture.readRows(fixture.readHead(table), List.of(1)))
+                .map(List::getFirst)
+                .containsExactly(null, expected);
+    }
+
+    static Stream<Arguments> listInvalidValues() {
+        return Stream.of(
+                Arguments.of("int64 v", 40_000L, DataType.SMALLINT, "row 1, column \"v\": value \"40000\""),
+                Arguments.of(
+                        "int32 v (DECIMAL(5,3))",
+                        1234,
+                        DataType.ofNumeric(12, 2),
+                        "row 1, column \"v\": value \"1.234\""),
+                Arguments.of("double v", Double.NaN, DataType.ofNumeric(12, 2), "value \"NaN\""),
+                Arguments.of("double v", 0.1, DataType.REAL, "value \"0.1\""),
+                Arguments.of(
+                        "int64 v (TIMESTAMP(NANOS,true))",
+                        1L,
+                        DataType.TIMESTAMPTZ,
+                        "value \"0.000000001 seconds since 1970\""),
+                Arguments.of("binary v (STRING)", "abcd", DataType.ofVarchar(3), "value \"abcd\""),
+                Arguments.of("int64 v", null, DataType.BIGINT, "row 1, column \"v\": null value"),
+                Arguments.of("int64 v", 1L, DataType.TIMESTAMPTZ, "has Parquet type integer"),
+                Arguments.of("int64 other", 1L, DataType.BIGINT, "column \"other\" does not exist"));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listInvalidValues")
+    void rejectsInvalidValueAndCommitsNothing(String field, Object value, DataType type, String message)
+            throws IOException {
+        TableDefinition table = fixture.createTable(List.of(ID, new Column(2, "v", type, false)), List.of(), null);
+        writeFile("a.parquet", "required int64 id; optional " + field + ";", List.of(Arrays.asList(1L, value)));
+
+        assertThatThrownBy(() -> importDirectory(table))
+                .isInstanceOf(SonmarException.class)
+                .hasMessageContainingAll("a.parquet", message);
+        assertThat(fixture.readHead(table).archive()).isNull();
+    }
+
+    @Test
+    void rejectsTruncatedFile() throws IOException {
+        TableDefinition table = fixture.createTable(List.of(ID), List.of(), null);
+        Files.writeString(directory.resolve("a.parquet"), "PAR1 and then nothing more");
+
+        assertThatThrownBy(() -> importDirectory(table)).hasMessageContaining("a.parquet is not a Parquet file");
+    }
+
+    private ImportResult importDirectory(TableDefinition table) {
+        return new Importer(fixture.metadata, fixture.log, fixture.store, line -> {})
+                .importFiles(table.name(), List.of(directory));
+    }
+
+    private static List<List<Object>> createEvents(int firstId, int endId) {
+        return IntStream.range(firstId, endId)
+                .mapToObj(id -> Arrays.<Object>asList(id % 7 == 0 ? null : "c" + id % 3, (long) id, id))
+                .toList();
+    }
+
+    private void writeIds(String name, long... ids) throws IOException {
+        writeFile(
+                name,
+                "required int64 id;",
+                Arrays.stream(ids).mapToObj(id -> List.<Object>of(id)).toList());
+    }
+
+    private void writeFile(String name, String fields, List<List<Object>> rows) throws IOException {
+        writeFile(name, fields, rows, CompressionCodecName.UNCOMPRESSED, WriterVersion.PARQUET_1_0);
+    }
+
+    private void writeFile(
+            String name, String fields, List<List<Object>> rows, CompressionCodecName codec, WriterVersion version)
+            throws IOException {
+        MessageType schema = MessageTypeParser.parseMessageType("message source { " + fields + " }");
+        try (ParquetWriter<Group> writer = ExampleParquetWriter.builder(new LocalOutputFile(directory.resolve(name)))
+                .withType(schema)
+                .withCompressionCodec(codec)
+                .withWriterVersion(version)
+                .withPageRowCountLimit(3000)
+                .withRowGroupRowCountLimit(20_000)
+                .build()) {
+            for (List<Object> row : rows) {
+                Group group = new SimpleGroup(schema);
+                for (int field = 0; field < row.size(); field++) {
+                    switch (row.get(field)) {
+                        case null -> {}
+                        case Integer value -> group.add(field, value);
+                        case Long value -> group.add(field, value);
+                        case Float value -> group.add(field, value);
+                        case Double value -> group.add(field, value);
+                        case NanoTime value -> group.add(field, value);
+                        case byte[] value -> group.add(field, Binary.fromConstantByteArray(value));
+                        default -> group.add(field, row.get(field).toString());
+                    }
+                }
+                writer.write(group);
+            }
+        }
+    }
+}
