@@ -1,0 +1,220 @@
+package com.sonmar.ingest;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.execution.plan.PlanNode;
+import com.sonmar.execution.plan.Plans;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Evaluates and validates each command when it is added, and appends the resulting parts at the commit. */
+final class BufferedTransaction implements WriteTransaction {
+    private final WriteContext context;
+    private final MemoryBudget.Reservation memory;
+    private final WriteOutcome outcome = new WriteOutcome();
+    private final List<BufferedWrite> writes = new ArrayList<>();
+    private final Map<Long, TableWrites> writesByTableId = new HashMap<>();
+    private boolean usable = true;
+
+    /** A table's writes, whose rows are indexed by key only when a later statement reads them. */
+    private record TableWrites(BufferedRows indexedRows, Deque<BufferedWrite> unindexedWrites) {}
+
+    BufferedTransaction(WriteContext context, MemoryBudget.Reservation memory) {
+        this.context = context;
+        this.memory = memory;
+    }
+
+    @Override
+    public long add(WriteCommand command, WriteOptions options) {
+        checkState(usable, "the transaction has failed or ended");
+        usable = false;
+        String key = options.idempotencyKey();
+        IdempotentRequest request =
+                key == null ? null : new IdempotentRequest(context.log(), command.table(), key, outcome);
+        try (CutEvaluator cut = new CutEvaluator(context, command.table(), options.timeZone())) {
+            long rowCount = addCommand(command, options.timeZone(), request, cut);
+            usable = true;
+            return rowCount;
+        } catch (SonmarException e) {
+            // An earlier attempt with the key may have written, unless the data is invalid (class 2x), as it was then.
+            throw e.getState().getCode().startsWith("2") ? e : outcome.translateFailure(e);
+        }
+    }
+
+    @Override
+    public boolean hasWrites(long tableId) {
+        return writesByTableId.containsKey(tableId);
+    }
+
+    @Override
+    public List<Long> commit() {
+        return appendWrites(BufferedWrite.CountChange.ACCEPT);
+    }
+
+    @Override
+    public void commitReportedCounts() {
+        appendWrites(BufferedWrite.CountChange.FAIL);
+    }
+
+    @Override
+    public void close() {
+        usable = false;
+        writes.clear();
+        writesByTableId.clear();
+        memory.close();
+    }
+
+    private List<Long> appendWrites(BufferedWrite.CountChange countChange) {
+        checkState(usable, "the transaction has failed or ended");
+        usable = false;
+        try {
+            writes.forEach(BufferedWrite::getParts);
+            List<Long> rowCounts = new ArrayList<>();
+            for (BufferedWrite write : writes) {
+                rowCounts.addAll(write.append(countChange));
+            }
+            return rowCounts;
+        } catch (RuntimeException | OutOfMemoryError e) {
+            throw outcome.translateFailure(e);
+        }
+    }
+
+    private long addCommand(
+            WriteCommand command, String timeZone, @Nullable IdempotentRequest request, CutEvaluator cut) {
+        TableDefinition table = command.table();
+        if (command instanceof WriteCommand.Load load) {
+            return addRows(table, request, output -> StatementRows.readInput(load, timeZone, memory, output));
+        }
+        KeyedStatement keyed = StatementRows.createKeyedStatement(command, memory);
+        checkReads(command);
+        if (keyed == null
+                && command instanceof WriteCommand.Insert insert
+                && (request == null || CutEvaluator.isConstant(insert.source()))) {
+            return addRows(table, request, output -> StatementRows.evaluateInsert(insert, cut, memory, output));
+        }
+        if (request != null) {
+            if (keyed != null && hasWrites(table.id())) {
+                // Its parts would depend on the buffered rows, which a retry need not reproduce.
+                throw SqlState.FEATURE_NOT_SUPPORTED.toException(
+                        "UPDATE, DELETE or ON CONFLICT with an idempotency key must be the transaction's first write to table \"%s\"",
+                        table.name());
+            }
+            cut.setCut(request.registerStatement(command, timeZone, cut.getCut()));
+        }
+        try {
+            return addEvaluatedStatement(command, keyed, timeZone, request, cut);
+        } catch (SonmarException e) {
+            if (request == null || e.getState() != SqlState.SNAPSHOT_TOO_OLD) {
+                throw e;
+            }
+            long rowCount = request.findCompletion().orElseThrow(() -> e);
+            addWrite(table, new RegisteredWrite(List.of(), request, _ -> rowCount));
+            return rowCount;
+        }
+    }
+
+    /** Adds rows that are the same in every attempt. {@code source} outputs them validated. */
+    private long addRows(TableDefinition table, @Nullable IdempotentRequest request, StatementRows.Source source) {
+        UnconditionalWrite write;
+        if (request == null
+                && !writes.isEmpty()
+                && writes.getLast() instanceof UnconditionalWrite last
+                && last.acceptsRowsOf(table)) {
+            write = last;
+        } else {
+            write = new UnconditionalWrite(context, table, request, memory, outcome);
+            addWrite(table, write);
+        }
+        long rowCount = source.produceRows(write::addRows);
+        write.endStatement(rowCount);
+        return rowCount;
+    }
+
+    /** Adds a statement whose rows depend on the cut. {@code keyed} is null for a plain INSERT. */
+    private long addEvaluatedStatement(
+            WriteCommand command,
+            @Nullable KeyedStatement keyed,
+            String timeZone,
+            @Nullable IdempotentRequest request,
+            CutEvaluator cut) {
+        TableDefinition table = command.table();
+        PartBuilder builder = context.createPartBuilder(table, request, memory);
+        if (keyed == null) {
+            long rowCount = StatementRows.evaluateInsert((WriteCommand.Insert) command, cut, memory, builder::add);
+            List<Part> parts = builder.finish();
+            List<PartAppender.Append> appends = PartAppender.Append.createAll(parts, request, null);
+            addWrite(
+                    table,
+                    new RegisteredWrite(
+                            parts,
+                            requireNonNull(request),
+                            _ -> PartAppender.appendAll(context, table, appends, outcome)
+                                    .committedRowCount()));
+            return rowCount;
+        }
+        RowValidator validator = new RowValidator(table);
+        keyed.evaluateAll(cut, getBufferedRows(table), rows -> builder.add(validator.validate(rows)));
+        List<Part> parts = builder.finish();
+        ConditionalWrite write = new ConditionalWrite(
+                context, table, keyed, timeZone, PartAppender.Append.createAll(parts, request, cut.getCut()), outcome);
+        addWrite(
+                table,
+                request == null
+                        ? write
+                        : new RegisteredWrite(
+                                parts,
+                                request,
+                                countChange -> write.append(countChange).getFirst()));
+        return validator.getRowCount();
+    }
+
+    private void addWrite(TableDefinition table, BufferedWrite write) {
+        writes.add(write);
+        writesByTableId
+                .computeIfAbsent(table.id(), _ -> new TableWrites(new BufferedRows(table), new ArrayDeque<>()))
+                .unindexedWrites()
+                .add(write);
+    }
+
+    private BufferedRows getBufferedRows(TableDefinition table) {
+        TableWrites tableWrites = writesByTableId.get(table.id());
+        if (tableWrites == null) {
+            return new BufferedRows(table);
+        }
+        while (!tableWrites.unindexedWrites().isEmpty()) {
+            tableWrites
+                    .unindexedWrites()
+                    .remove()
+                    .getParts()
+                    .forEach(part -> tableWrites.indexedRows().addPart(part, memory));
+        }
+        return tableWrites.indexedRows();
+    }
+
+    /** Refuses a scan of a table with buffered writes, except for the scan of an UPDATE's or DELETE's target. */
+    private void checkReads(WriteCommand command) {
+        boolean mayScanTarget = !(command instanceof WriteCommand.Insert);
+        Deque<PlanNode> nodes = new ArrayDeque<>(List.of(StatementRows.getSource(command)));
+        while (!nodes.isEmpty()) {
+            PlanNode node = nodes.remove();
+            nodes.addAll(Plans.getInputs(node));
+            if (node instanceof PlanNode.Scan scan && hasWrites(scan.table().id())) {
+                if (!mayScanTarget || scan.table().id() != command.table().id()) {
+                    throw SqlState.FEATURE_NOT_SUPPORTED.toException(
+                            "cannot read table \"%s\", which has uncommitted writes in this transaction",
+                            scan.table().name());
+                }
+                mayScanTarget = false;
+            }
+        }
+    }
+}

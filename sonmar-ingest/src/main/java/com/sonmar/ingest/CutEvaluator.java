@@ -1,0 +1,137 @@
+package com.sonmar.ingest;
+
+import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.BatchStream;
+import com.sonmar.common.batch.Vector;
+import com.sonmar.common.batch.VectorBuilder;
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.common.type.Value;
+import com.sonmar.coordinator.PinnedCut;
+import com.sonmar.coordinator.QueryOptions;
+import com.sonmar.execution.plan.PlanNode;
+import com.sonmar.functions.evaluate.ConstantFolder;
+import com.sonmar.functions.evaluate.ExpressionCompiler;
+import com.sonmar.functions.expression.EvaluationContext;
+import com.sonmar.functions.expression.Expression;
+import com.sonmar.functions.resolve.FunctionResolver;
+import com.sonmar.union.Cut;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Evaluates a write's plans and expressions at one cut. The cut is resolved and pinned only when something needs it,
+ * so {@code INSERT ... VALUES} of constants costs no cut round.
+ */
+final class CutEvaluator implements AutoCloseable {
+    private final WriteContext context;
+    private final TableDefinition table;
+    private final String timeZone;
+    private @Nullable Cut cut;
+    private @Nullable PinnedCut pinnedCut;
+
+    CutEvaluator(WriteContext context, TableDefinition table, String timeZone) {
+        this.context = context;
+        this.table = table;
+        this.timeZone = timeZone;
+    }
+
+    /** Returns whether a plan is a list of rows that do not depend on the cut. */
+    static boolean isConstant(PlanNode plan) {
+        return switch (plan) {
+            case PlanNode.Values values ->
+                values.rows().stream().flatMap(List::stream).noneMatch(CutEvaluator::usesCut);
+            case PlanNode.Project project ->
+                isConstant(project.input()) && project.expressions().stream().noneMatch(CutEvaluator::usesCut);
+            default -> false;
+        };
+    }
+
+    private static boolean usesCut(Expression expression) {
+        return !(expression instanceof Expression.Constant) && FunctionResolver.usesCut(expression);
+    }
+
+    Cut getCut() {
+        return cut != null ? cut : getPinnedCut().getCut();
+    }
+
+    /** Switches to the cut of an earlier attempt. */
+    void setCut(Cut registeredCut) {
+        if (!registeredCut.equals(cut)) {
+            close();
+            cut = registeredCut;
+        }
+    }
+
+    EvaluationContext getEvaluationContext() {
+        return new EvaluationContext(getCut().timestampMicros(), timeZone, getCut().toToken());
+    }
+
+    void runPlan(PlanNode plan, Consumer<Batch> consumer) {
+        if (isRowList(plan)) {
+            consumer.accept(evaluateRowList(
+                    plan, isConstant(plan) ? new EvaluationContext(0, timeZone, "") : getEvaluationContext()));
+            return;
+        }
+        try (BatchStream batches = context.queries().run(plan, getPinnedCut(), new QueryOptions(timeZone, false))) {
+            for (Batch batch = batches.readNext(); batch != null; batch = batches.readNext()) {
+                consumer.accept(batch);
+            }
+        }
+    }
+
+    static Batch evaluateExpressions(List<Expression> expressions, Batch input, EvaluationContext evaluationContext) {
+        return new Batch(
+                expressions.stream()
+                        .map(expression -> ExpressionCompiler.compile(expression, evaluationContext)
+                                .evaluate(input))
+                        .toList(),
+                input.rowCount());
+    }
+
+    @Override
+    public void close() {
+        if (pinnedCut != null) {
+            pinnedCut.close();
+            pinnedCut = null;
+        }
+    }
+
+    private PinnedCut getPinnedCut() {
+        if (pinnedCut == null) {
+            pinnedCut = cut == null
+                    ? context.cuts().resolveFreshCut()
+                    : context.cuts().resolveCut(cut);
+            cut = pinnedCut.getCut();
+            WriteContext.checkTable(pinnedCut.getCatalog(), table);
+        }
+        return pinnedCut;
+    }
+
+    private static boolean isRowList(PlanNode plan) {
+        return plan instanceof PlanNode.Values
+                || (plan instanceof PlanNode.Project project && isRowList(project.input()));
+    }
+
+    private static Batch evaluateRowList(PlanNode plan, EvaluationContext evaluationContext) {
+        if (plan instanceof PlanNode.Project project) {
+            return evaluateExpressions(
+                    project.expressions(), evaluateRowList(project.input(), evaluationContext), evaluationContext);
+        }
+        PlanNode.Values values = (PlanNode.Values) plan;
+        List<Vector> columns = new ArrayList<>();
+        for (int column = 0; column < values.types().size(); column++) {
+            VectorBuilder builder =
+                    new VectorBuilder(values.types().get(column), values.rows().size());
+            for (List<Expression> row : values.rows()) {
+                Value value = row.get(column) instanceof Expression.Constant constant
+                        ? constant.value()
+                        : ConstantFolder.evaluate(row.get(column), evaluationContext);
+                builder.appendObject(value.object());
+            }
+            columns.add(builder.build());
+        }
+        return new Batch(columns, values.rows().size());
+    }
+}

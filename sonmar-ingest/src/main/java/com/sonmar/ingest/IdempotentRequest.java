@@ -1,0 +1,117 @@
+package com.sonmar.ingest;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import com.sonmar.common.codec.MessageCodec;
+import com.sonmar.common.concurrent.Futures;
+import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.log.IdempotentPart;
+import com.sonmar.log.LogClient;
+import com.sonmar.log.RequestRegistration;
+import com.sonmar.union.Cut;
+import java.util.Arrays;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One attempt of a write with an idempotency key. The key is registered with a digest, and with the cut if the write
+ * depends on one, before any part is appended. Later attempts build the same parts, which the shards deduplicate.
+ */
+final class IdempotentRequest {
+    private static final int MAX_KEY_LENGTH = 1024;
+    private static final int FORMAT_VERSION = 1;
+    private static final long UNKNOWN_ROW_COUNT = -1;
+
+    private final LogClient log;
+    private final String clientKey;
+    private final String scopedKey;
+    private final WriteOutcome outcome;
+
+    /** The context of a registration. {@code attemptId} tells the first attempt from a retry. */
+    record Attempt(
+            int formatVersion, String attemptId, @Nullable Cut cut) {}
+
+    IdempotentRequest(LogClient log, TableDefinition table, String clientKey, WriteOutcome outcome) {
+        if (clientKey.isEmpty() || clientKey.length() > MAX_KEY_LENGTH) {
+            throw SqlState.INVALID_PARAMETER_VALUE.toException(
+                    "the idempotency key has %d characters; expected 1 to %d", clientKey.length(), MAX_KEY_LENGTH);
+        }
+        this.log = log;
+        this.clientKey = clientKey;
+        this.scopedKey = table.id() + ":" + clientKey;
+        this.outcome = outcome;
+    }
+
+    long getRoutingSeed() {
+        return Hashing.murmur3_128().hashUnencodedChars(scopedKey).asLong();
+    }
+
+    IdempotentPart getPartIdentity(int index) {
+        return new IdempotentPart(scopedKey, index);
+    }
+
+    /** Registers rows that do not depend on a cut. The digest covers the split too, so a match implies equal parts. */
+    void registerParts(List<Part> parts) {
+        Hasher digest = Hashing.sha256().newHasher();
+        for (Part part : parts) {
+            byte[] payload = part.getPayload();
+            digest.putInt(part.shard()).putInt(payload.length).putBytes(payload);
+        }
+        register(digest.hash().asBytes(), null);
+    }
+
+    /** Registers a statement, and returns the cut of its first attempt. */
+    Cut registerStatement(WriteCommand command, String timeZone, Cut freshCut) {
+        byte[] digest = Hashing.sha256()
+                .newHasher()
+                .putUnencodedChars(timeZone)
+                .putBytes(MessageCodec.encode(command))
+                .hash()
+                .asBytes();
+        return requireNonNull(register(digest, freshCut).cut());
+    }
+
+    /** Records the final row count, for retries that arrive after the registered cut has expired. */
+    void recordCompletion(long rowCount) {
+        exchangeRowCount(rowCount);
+    }
+
+    /** Returns the recorded row count. If there is none, none can be recorded later. */
+    OptionalLong findCompletion() {
+        long rowCount = exchangeRowCount(UNKNOWN_ROW_COUNT);
+        return rowCount == UNKNOWN_ROW_COUNT ? OptionalLong.empty() : OptionalLong.of(rowCount);
+    }
+
+    private long exchangeRowCount(long rowCount) {
+        RequestRegistration proposed = new RequestRegistration(new byte[0], MessageCodec.encode(rowCount));
+        return MessageCodec.decode(
+                Futures.getResult(log.registerRequest("completed:" + scopedKey, proposed))
+                        .context(),
+                Long.class);
+    }
+
+    private Attempt register(byte[] digest, @Nullable Cut cut) {
+        Attempt attempt = new Attempt(FORMAT_VERSION, UUID.randomUUID().toString(), cut);
+        RequestRegistration first = Futures.getResult(
+                log.registerRequest(scopedKey, new RequestRegistration(digest, MessageCodec.encode(attempt))));
+        if (!Arrays.equals(first.digest(), digest)) {
+            throw SqlState.INVALID_PARAMETER_VALUE.toException(
+                    "idempotency key \"%s\" was already used for a different write to this table", clientKey);
+        }
+        Attempt firstAttempt = MessageCodec.decode(first.context(), Attempt.class);
+        if (!firstAttempt.equals(attempt)) {
+            outcome.markPossiblyWritten();
+        }
+        if (firstAttempt.formatVersion() != FORMAT_VERSION) {
+            throw SqlState.FEATURE_NOT_SUPPORTED.toException(
+                    "idempotency key \"%s\" was registered in format version %d",
+                    clientKey, firstAttempt.formatVersion());
+        }
+        return firstAttempt;
+    }
+}

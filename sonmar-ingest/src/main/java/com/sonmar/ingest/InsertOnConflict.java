@@ -1,0 +1,150 @@
+package com.sonmar.ingest;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterables;
+import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.Vector;
+import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.execution.plan.PlanNode;
+import com.sonmar.functions.evaluate.ExpressionCompiler;
+import com.sonmar.functions.expression.EvaluationContext;
+import com.sonmar.functions.expression.Expression;
+import com.sonmar.functions.expression.Expressions;
+import com.sonmar.functions.format.TextFormat;
+import com.sonmar.ingest.format.InputRows;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** {@code INSERT ... ON CONFLICT} on a keyed table. The proposed rows are evaluated once; a retry rereads only their keys. */
+final class InsertOnConflict implements KeyedStatement {
+    private final TableDefinition table;
+    private final PlanNode source;
+    private final ConflictAction action;
+    private final MemoryBudget.Reservation memory;
+    private final Map<RowKey, List<RowReference>> proposedRows = new LinkedHashMap<>();
+
+    InsertOnConflict(TableDefinition table, PlanNode source, ConflictAction action, MemoryBudget.Reservation memory) {
+        this.table = table;
+        this.source = source;
+        this.action = action;
+        this.memory = memory;
+    }
+
+    /** Returns whether the action writes the proposed row whatever exists, so that it needs neither a read nor a condition. */
+    static boolean replacesWholeRow(TableDefinition table, ConflictAction action) {
+        int columnCount = table.columns().size();
+        return action instanceof ConflictAction.DoUpdate update
+                && update.condition() == null
+                && IntStream.range(0, columnCount)
+                        .allMatch(column -> update.newRow().get(column) instanceof Expression.ColumnReference reference
+                                && (reference.index() == columnCount + column
+                                        || (reference.index() == column
+                                                && table.primaryKey().contains(column))));
+    }
+
+    static SonmarException toRepeatedKeyError(TableDefinition table, RowReference row) {
+        TextFormat format = new TextFormat("UTC");
+        String key = table.primaryKey().stream()
+                .map(column -> table.columns().get(column).name() + " = "
+                        + format.format(table.getColumnType(column), row.batch().getColumn(column), row.row()))
+                .collect(Collectors.joining(", "));
+        return SqlState.CARDINALITY_VIOLATION.toException(
+                "ON CONFLICT DO UPDATE command cannot affect row a second time: key (%s) is repeated", key);
+    }
+
+    @Override
+    public void evaluateAll(CutEvaluator cut, BufferedRows buffered, Consumer<InputRows> output) {
+        RowValidator validator = new RowValidator(table);
+        cut.runPlan(source, batch -> {
+            validator.validate(new InputRows(batch, null));
+            memory.reserve(batch.getSizeInBytes() + 2 * RowKey.ESTIMATED_BYTES * batch.rowCount());
+            for (int row = 0; row < batch.rowCount(); row++) {
+                proposedRows
+                        .computeIfAbsent(RowKey.of(table, batch, row), _ -> new ArrayList<>(1))
+                        .add(new RowReference(batch, row));
+            }
+        });
+        resolveConflicts(cut, proposedRows.keySet(), buffered, output);
+    }
+
+    @Override
+    public void evaluateKeys(CutEvaluator cut, Set<RowKey> keys, Consumer<InputRows> output) {
+        resolveConflicts(cut, keys, new BufferedRows(table), output);
+    }
+
+    private void resolveConflicts(
+            CutEvaluator cut, Set<RowKey> allKeys, BufferedRows buffered, Consumer<InputRows> output) {
+        for (List<RowKey> keys : Iterables.partition(allKeys, ConditionalWrite.MAX_KEYS_PER_READ)) {
+            Map<RowKey, RowReference> currentRows = readRows(cut, keys);
+            List<RowReference> inserted = new ArrayList<>();
+            List<RowReference> existing = new ArrayList<>();
+            List<RowReference> excluded = new ArrayList<>();
+            for (RowKey key : keys) {
+                RowReference current = buffered.hasKey(key) ? buffered.findRow(key) : currentRows.get(key);
+                List<RowReference> proposed = requireNonNull(proposedRows.get(key));
+                if (current != null) {
+                    existing.addAll(Collections.nCopies(proposed.size(), current));
+                    excluded.addAll(proposed);
+                } else if (proposed.size() > 1 && action instanceof ConflictAction.DoUpdate) {
+                    throw toRepeatedKeyError(table, proposed.getFirst());
+                } else {
+                    inserted.add(proposed.getFirst());
+                }
+            }
+            output.accept(new InputRows(RowReference.gatherRows(table.getColumnTypes(), inserted), null));
+            if (action instanceof ConflictAction.DoUpdate update && !existing.isEmpty()) {
+                output.accept(new InputRows(applyUpdate(update, existing, excluded, cut.getEvaluationContext()), null));
+            }
+        }
+    }
+
+    private Map<RowKey, RowReference> readRows(CutEvaluator cut, List<RowKey> keys) {
+        PlanNode scan = new PlanNode.Scan(
+                table, IntStream.range(0, table.columns().size()).boxed().toList());
+        Set<RowKey> requestedKeys = new HashSet<>(keys);
+        Map<RowKey, RowReference> rowsByKey = new HashMap<>();
+        cut.runPlan(RowKey.restrictPlan(scan, table.primaryKey(), keys), batch -> {
+            Batch rows = RowReference.filterRows(batch, row -> requestedKeys.contains(RowKey.of(table, batch, row)));
+            for (int row = 0; row < rows.rowCount(); row++) {
+                rowsByKey.put(RowKey.of(table, rows, row), new RowReference(rows, row));
+            }
+        });
+        return rowsByKey;
+    }
+
+    private Batch applyUpdate(
+            ConflictAction.DoUpdate update,
+            List<RowReference> existing,
+            List<RowReference> excluded,
+            EvaluationContext context) {
+        List<Vector> columns = new ArrayList<>(
+                RowReference.gatherRows(table.getColumnTypes(), existing).columns());
+        columns.addAll(RowReference.gatherRows(table.getColumnTypes(), excluded).columns());
+        Batch pairs = new Batch(columns, existing.size());
+        int[] selected = new int[pairs.rowCount()];
+        int count = ExpressionCompiler.compileFilter(
+                        Objects.requireNonNullElse(update.condition(), Expressions.TRUE), context)
+                .selectRows(pairs, null, pairs.rowCount(), selected);
+        for (int index = 0; index < count; index++) {
+            // As in PostgreSQL, a key may be proposed again only while the condition has rejected it.
+            int row = selected[index];
+            if (row + 1 < existing.size() && existing.get(row + 1) == existing.get(row)) {
+                throw toRepeatedKeyError(table, existing.get(row));
+            }
+        }
+        return CutEvaluator.evaluateExpressions(update.newRow(), pairs.select(selected, count), context);
+    }
+}

@@ -1,0 +1,14 @@
+package com.sonmar.ingest;
+
+import com.sonmar.ingest.format.InputRows;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** A write whose rows depend on the current rows of their keys: UPDATE, DELETE or ON CONFLICT. */
+interface KeyedStatement {
+    /** Outputs at most one change for each key. {@code buffered} hides the rows that its keys have at the cut. */
+    void evaluateAll(CutEvaluator cut, BufferedRows buffered, Consumer<InputRows> output);
+
+    /** Outputs the changes of {@code keys}, and of no other key, at a later cut. */
+    void evaluateKeys(CutEvaluator cut, Set<RowKey> keys, Consumer<InputRows> output);
+}

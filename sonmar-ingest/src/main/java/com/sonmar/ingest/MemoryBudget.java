@@ -1,0 +1,99 @@
+package com.sonmar.ingest;
+
+import com.sonmar.common.concurrent.Futures;
+import com.sonmar.common.error.SqlState;
+import com.sonmar.common.settings.Settings;
+import java.time.Duration;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Bounds the memory of the writes in flight. A request holds all its rows until they are validated, so requests that
+ * wait for each other's memory could deadlock. Therefore one request at a time leaves the shared pool and may grow to
+ * the request limit; the others wait.
+ */
+final class MemoryBudget {
+    /** The last eighth of the pool is only for requests up to this size, so that bulk loads cannot block them. */
+    private static final long SMALL_REQUEST_BYTES = 1 << 20;
+
+    private final long poolBytes;
+    private final long maxRequestBytes;
+    private final Duration timeout;
+    private final ReentrantLock lock = new ReentrantLock();
+    private final Condition released = lock.newCondition();
+    private long usedPoolBytes;
+    private @Nullable Reservation largeRequest;
+
+    MemoryBudget(Settings settings) {
+        long heapBytes = Runtime.getRuntime().maxMemory();
+        poolBytes = Math.min(settings.get(IngestSettings.MEMORY), heapBytes / 5);
+        maxRequestBytes = Math.min(settings.get(IngestSettings.MAX_REQUEST_SIZE), heapBytes / 2);
+        timeout = settings.get(IngestSettings.MEMORY_TIMEOUT);
+    }
+
+    Reservation createReservation() {
+        return new Reservation();
+    }
+
+    /** The memory of one request. */
+    final class Reservation implements AutoCloseable {
+        private long heldBytes;
+
+        /** Blocks until the memory is available. */
+        void reserve(long bytes) {
+            if (bytes > maxRequestBytes - heldBytes) {
+                throw SqlState.PROGRAM_LIMIT_EXCEEDED.toException(
+                        "the write needs more than %d bytes of memory (%s, or half of the heap); split it into smaller writes",
+                        maxRequestBytes, IngestSettings.MAX_REQUEST_SIZE.key());
+            }
+            lock.lock();
+            try {
+                waitForMemory(bytes);
+                usedPoolBytes += largeRequest == this ? 0 : bytes;
+                heldBytes += bytes;
+            } catch (InterruptedException e) {
+                throw Futures.toCancellation(e);
+            } finally {
+                lock.unlock();
+            }
+        }
+
+        void release(long bytes) {
+            lock.lock();
+            try {
+                usedPoolBytes -= largeRequest == this ? 0 : bytes;
+                heldBytes -= bytes;
+                if (heldBytes == 0 && largeRequest == this) {
+                    largeRequest = null;
+                }
+                released.signalAll();
+            } finally {
+                lock.unlock();
+            }
+        }
+
+        @Override
+        public void close() {
+            release(heldBytes);
+        }
+
+        private void waitForMemory(long bytes) throws InterruptedException {
+            long limit = heldBytes + bytes <= SMALL_REQUEST_BYTES ? poolBytes : poolBytes - poolBytes / 8;
+            long remainingNanos = timeout.toNanos();
+            while (largeRequest != this && usedPoolBytes + bytes > limit) {
+                if (largeRequest == null) {
+                    largeRequest = this;
+                    usedPoolBytes -= heldBytes;
+                    released.signalAll();
+                } else if (remainingNanos > 0) {
+                    remainingNanos = released.awaitNanos(remainingNanos);
+                } else {
+                    throw SqlState.OUT_OF_MEMORY.toException(
+                            "other writes held the gateway's %d bytes of %s for %d ms; retry later",
+                            poolBytes, IngestSettings.MEMORY.key(), timeout.toMillis());
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,75 @@
+package com.sonmar.ingest;
+
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.log.entry.BucketRouter;
+import com.sonmar.log.entry.RowChanges;
+
+/** The rows of a write that go to one shard in one log entry. */
+sealed interface Part {
+    int shard();
+
+    /** Returns the hash of each row's primary key; empty for an append-only table. */
+    long[] keyHashes();
+
+    int getRowCount();
+
+    byte[] getPayload();
+
+    RowChanges getChanges();
+
+    long getSizeInBytes();
+
+    /** A part that is encoded when it is sent, so that it can share an entry with others. */
+    record Unencoded(int shard, RowChanges changes, long[] keyHashes) implements Part {
+        static Unencoded create(TableDefinition table, int shard, RowChanges changes) {
+            return new Unencoded(
+                    shard, changes, table.isKeyed() ? BucketRouter.getKeyHashes(table, changes.rows()) : new long[0]);
+        }
+
+        @Override
+        public int getRowCount() {
+            return changes.getRowCount();
+        }
+
+        @Override
+        public byte[] getPayload() {
+            return changes.encode();
+        }
+
+        @Override
+        public RowChanges getChanges() {
+            return changes;
+        }
+
+        @Override
+        public long getSizeInBytes() {
+            return changes.rows().getSizeInBytes() + (long) Long.BYTES * keyHashes.length;
+        }
+
+        Encoded encode() {
+            return new Encoded(shard, getPayload(), getRowCount(), keyHashes);
+        }
+    }
+
+    record Encoded(int shard, byte[] payload, int rowCount, long[] keyHashes) implements Part {
+        @Override
+        public int getRowCount() {
+            return rowCount;
+        }
+
+        @Override
+        public byte[] getPayload() {
+            return payload;
+        }
+
+        @Override
+        public RowChanges getChanges() {
+            return RowChanges.decode(payload);
+        }
+
+        @Override
+        public long getSizeInBytes() {
+            return payload.length + (long) Long.BYTES * keyHashes.length;
+        }
+    }
+}

@@ -1,0 +1,57 @@
+package com.sonmar.ingest;
+
+import static java.util.Objects.requireNonNull;
+
+import com.sonmar.common.batch.Batch;
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.common.type.DataType;
+import com.sonmar.common.type.Value;
+import com.sonmar.execution.plan.PlanNode;
+import com.sonmar.functions.expression.Expression;
+import com.sonmar.functions.expression.Expressions;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+
+/** The boxed values of a primary key. */
+record RowKey(List<Object> values) {
+    /** The memory of one key in a hash table, for accounting. */
+    static final long ESTIMATED_BYTES = 160;
+
+    /** Returns the key of a row of {@code rows}, which has every column of the table. */
+    static RowKey of(TableDefinition table, Batch rows, int row) {
+        List<Object> values = new ArrayList<>(table.primaryKey().size());
+        for (int column : table.primaryKey()) {
+            Object value = requireNonNull(rows.getColumn(column).getObject(row));
+            // In an unconstrained numeric column, 1.0 and 1.00 are one key.
+            values.add(
+                    value instanceof BigDecimal number
+                                    && table.getColumnType(column).precision() == 0
+                            ? number.stripTrailingZeros()
+                            : value);
+        }
+        return new RowKey(values);
+    }
+
+    /**
+     * Returns a plan for the rows of {@code source} with one of {@code keys}. For a composite key it also returns rows
+     * that combine values of different keys.
+     *
+     * @param keyColumns the index of each primary key column in the output of {@code source}
+     */
+    static PlanNode restrictPlan(PlanNode source, List<Integer> keyColumns, Collection<RowKey> keys) {
+        List<Expression> conditions = new ArrayList<>();
+        for (int index = 0; index < keyColumns.size(); index++) {
+            int keyIndex = index;
+            DataType type = source.getOutputTypes().get(keyColumns.get(index));
+            List<Expression> candidates = keys.stream()
+                    .map(key -> key.values().get(keyIndex))
+                    .distinct()
+                    .<Expression>map(value -> new Expression.Constant(new Value(type, value)))
+                    .toList();
+            conditions.add(new Expression.In(new Expression.ColumnReference(keyColumns.get(index), type), candidates));
+        }
+        return new PlanNode.Filter(source, Expressions.and(conditions));
+    }
+}

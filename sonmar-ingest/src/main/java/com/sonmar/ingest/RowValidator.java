@@ -1,0 +1,115 @@
+package com.sonmar.ingest;
+
+import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.BinaryVector;
+import com.sonmar.common.batch.ObjectVector;
+import com.sonmar.common.batch.Vector;
+import com.sonmar.common.batch.VectorBuilder;
+import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.Column;
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.ingest.format.InputRows;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Checks the constraints of one statement's rows, which it numbers from 1. */
+final class RowValidator {
+    /** An upper bound of a value's encoded size, beside the bytes of a string. */
+    private static final int FIXED_VALUE_BYTES = 9;
+
+    private static final int OBJECT_VALUE_BYTES = 64;
+
+    private final TableDefinition table;
+    private long rowCount;
+
+    RowValidator(TableDefinition table) {
+        this.table = table;
+    }
+
+    /** Returns the size of each row. It depends on the values only, not on their vectors' encoding. */
+    static long[] getRowSizes(Batch rows) {
+        long[] sizes = new long[rows.rowCount()];
+        long fixedBytes = FIXED_VALUE_BYTES;
+        for (Vector column : rows.columns()) {
+            fixedBytes += column instanceof ObjectVector ? OBJECT_VALUE_BYTES : FIXED_VALUE_BYTES;
+        }
+        Arrays.fill(sizes, fixedBytes);
+        for (Vector column : rows.columns()) {
+            if (column instanceof BinaryVector values) {
+                boolean[] nulls = values.nulls();
+                for (int row = 0; row < sizes.length; row++) {
+                    sizes[row] += nulls != null && nulls[row] ? 0 : values.getEnd(row) - values.getStart(row);
+                }
+            }
+        }
+        return sizes;
+    }
+
+    long getRowCount() {
+        return rowCount;
+    }
+
+    /** Returns the rows with only the key of each delete. */
+    InputRows validate(InputRows input) {
+        InputRows rows = input.deletes() == null ? input : clearDeletedValues(input);
+        for (int column = 0; column < table.columns().size(); column++) {
+            checkNotNull(rows, column);
+        }
+        long[] sizes = getRowSizes(rows.rows());
+        for (int row = 0; row < sizes.length; row++) {
+            if (sizes[row] > InputRows.MAX_ROW_BYTES) {
+                throw SqlState.PROGRAM_LIMIT_EXCEEDED.toException(
+                        "row %d has %d bytes; the limit is %d",
+                        rowCount + row + 1, sizes[row], InputRows.MAX_ROW_BYTES);
+            }
+        }
+        rowCount += sizes.length;
+        return rows;
+    }
+
+    private void checkNotNull(InputRows rows, int column) {
+        Column definition = table.columns().get(column);
+        boolean[] nulls = rows.rows().getColumn(column).nulls();
+        boolean isKey = table.primaryKey().contains(column);
+        if (nulls == null || (definition.nullable() && !isKey)) {
+            return;
+        }
+        for (int row = 0; row < rows.rows().rowCount(); row++) {
+            if (nulls[row] && (isKey || !rows.isDelete(row))) {
+                throw SqlState.NOT_NULL_VIOLATION.toException(
+                        "row %d: null value in column \"%s\" of relation \"%s\" violates not-null constraint",
+                        rowCount + row + 1, definition.name(), table.name());
+            }
+        }
+    }
+
+    private InputRows clearDeletedValues(InputRows input) {
+        int count = input.rows().rowCount();
+        if (!table.isKeyed()) {
+            int row = IntStream.range(0, count)
+                    .filter(input::isDelete)
+                    .findFirst()
+                    .orElseThrow();
+            throw SqlState.FEATURE_NOT_SUPPORTED.toException(
+                    "row %d, column \"_op\", value \"delete\": table \"%s\" is append-only, because it has no primary key",
+                    rowCount + row + 1, table.name());
+        }
+        List<Vector> columns = new ArrayList<>(input.rows().columns());
+        for (int column = 0; column < columns.size(); column++) {
+            if (!table.primaryKey().contains(column)) {
+                VectorBuilder builder = new VectorBuilder(table.getColumnType(column), count);
+                for (int row = 0; row < count; row++) {
+                    if (input.isDelete(row)) {
+                        builder.appendNull();
+                    } else {
+                        builder.appendRow(columns.get(column), row);
+                    }
+                }
+                columns.set(column, builder.build());
+            }
+        }
+        return new InputRows(new Batch(columns, count), input.deletes());
+    }
+}

@@ -1,0 +1,94 @@
+package com.sonmar.ingest;
+
+import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.execution.plan.PlanNode;
+import com.sonmar.ingest.format.InputRows;
+import com.sonmar.ingest.format.RowReader;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Produces the validated rows of each kind of command. */
+final class StatementRows {
+    /** Passes rows to a consumer, and returns their count. */
+    interface Source {
+        long produceRows(Consumer<InputRows> output);
+    }
+
+    private StatementRows() {}
+
+    static PlanNode getSource(WriteCommand command) {
+        return switch (command) {
+            case WriteCommand.Insert insert -> insert.source();
+            case WriteCommand.Update update -> update.source();
+            case WriteCommand.Delete delete -> delete.source();
+            case WriteCommand.Load _ -> throw new IllegalArgumentException("a load has no plan");
+        };
+    }
+
+    /** Returns null for an INSERT whose effect does not depend on the existing rows of its keys. */
+    static @Nullable KeyedStatement createKeyedStatement(WriteCommand command, MemoryBudget.Reservation memory) {
+        if (!(command instanceof WriteCommand.Insert(TableDefinition table, PlanNode source, ConflictAction action))) {
+            return new UpdateOrDelete(command, getSource(command), memory);
+        }
+        if (action instanceof ConflictAction.DoUpdate && !table.isKeyed()) {
+            throw SqlState.INVALID_COLUMN_REFERENCE.toException(
+                    "table \"%s\" has no primary key matching the ON CONFLICT specification", table.name());
+        }
+        return action == null || !table.isKeyed() || InsertOnConflict.replacesWholeRow(table, action)
+                ? null
+                : new InsertOnConflict(table, source, action, memory);
+    }
+
+    static long readInput(
+            WriteCommand.Load load, String timeZone, MemoryBudget.Reservation memory, Consumer<InputRows> output) {
+        RowValidator validator = new RowValidator(load.table());
+        AtomicLong readerBytes = new AtomicLong();
+        LongConsumer reserveMemory = bytes -> {
+            memory.reserve(bytes);
+            readerBytes.addAndGet(bytes);
+        };
+        try (RowReader reader = RowReader.open(load.format(), load.input(), load.table(), timeZone, reserveMemory)) {
+            for (InputRows rows = reader.readNext(); rows != null; rows = reader.readNext()) {
+                WriteContext.checkNotCanceled();
+                output.accept(validator.validate(rows));
+            }
+        } catch (IOException e) {
+            WriteContext.checkNotCanceled();
+            throw new SonmarException(
+                    SqlState.CONNECTION_FAILURE,
+                    "could not read the input after row " + validator.getRowCount() + ": " + e,
+                    e);
+        }
+        memory.release(readerBytes.get());
+        return validator.getRowCount();
+    }
+
+    /** Evaluates an INSERT for which {@link #createKeyedStatement} returns null. */
+    static long evaluateInsert(
+            WriteCommand.Insert insert, CutEvaluator cut, MemoryBudget.Reservation memory, Consumer<InputRows> output) {
+        TableDefinition table = insert.table();
+        RowValidator validator = new RowValidator(table);
+        Set<RowKey> updatedKeys = new HashSet<>();
+        cut.runPlan(insert.source(), batch -> {
+            InputRows rows = validator.validate(new InputRows(batch, null));
+            if (insert.onConflict() instanceof ConflictAction.DoUpdate) {
+                memory.reserve(RowKey.ESTIMATED_BYTES * batch.rowCount());
+                for (int row = 0; row < batch.rowCount(); row++) {
+                    if (!updatedKeys.add(RowKey.of(table, batch, row))) {
+                        throw InsertOnConflict.toRepeatedKeyError(table, new RowReference(batch, row));
+                    }
+                }
+            }
+            output.accept(rows);
+        });
+        memory.release(RowKey.ESTIMATED_BYTES * updatedKeys.size());
+        return validator.getRowCount();
+    }
+}

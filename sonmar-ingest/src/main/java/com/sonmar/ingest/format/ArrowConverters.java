@@ -1,0 +1,269 @@
+package com.sonmar.ingest.format;
+
+import com.sonmar.common.error.SqlState;
+import com.sonmar.common.type.DataType;
+import com.sonmar.common.type.Interval;
+import com.sonmar.common.type.Representation;
+import com.sonmar.common.type.TypeKind;
+import com.sonmar.functions.time.SqlTimeZone;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.math.RoundingMode;
+import java.time.LocalDate;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.IntConsumer;
+import org.apache.arrow.vector.BaseIntVector;
+import org.apache.arrow.vector.BitVector;
+import org.apache.arrow.vector.DateDayVector;
+import org.apache.arrow.vector.DateMilliVector;
+import org.apache.arrow.vector.Decimal256Vector;
+import org.apache.arrow.vector.DecimalVector;
+import org.apache.arrow.vector.ExtensionTypeVector;
+import org.apache.arrow.vector.FieldVector;
+import org.apache.arrow.vector.FixedSizeBinaryVector;
+import org.apache.arrow.vector.FloatingPointVector;
+import org.apache.arrow.vector.NullVector;
+import org.apache.arrow.vector.TimeStampVector;
+import org.apache.arrow.vector.UInt8Vector;
+import org.apache.arrow.vector.VariableWidthFieldVector;
+import org.apache.arrow.vector.dictionary.DictionaryProvider;
+import org.apache.arrow.vector.types.pojo.ArrowType;
+import org.apache.arrow.vector.types.pojo.DictionaryEncoding;
+import org.apache.arrow.vector.util.ReusableByteArray;
+
+/**
+ * Creates converters, each of which appends the value at a row of an Arrow vector to the assembler. A value that would
+ * change is an error.
+ */
+final class ArrowConverters {
+    private static final long MIN_DAY = LocalDate.of(1, 1, 1).toEpochDay();
+    private static final long MAX_DAY = LocalDate.of(9999, 12, 31).toEpochDay();
+    private static final int UUID_BYTES = 16;
+    private static final Set<TypeKind> TEXT_KINDS =
+            Set.of(TypeKind.TEXT, TypeKind.VARCHAR, TypeKind.UUID, TypeKind.JSONB);
+    private static final Set<TypeKind> INTEGER_KINDS = Set.of(TypeKind.SMALLINT, TypeKind.INTEGER, TypeKind.BIGINT);
+    private static final Set<TypeKind> FLOAT_KINDS = Set.of(TypeKind.REAL, TypeKind.DOUBLE);
+
+    private final RowAssembler assembler;
+    private final SqlTimeZone timeZone;
+    private final ReusableByteArray valueBytes = new ReusableByteArray();
+
+    ArrowConverters(RowAssembler assembler, SqlTimeZone timeZone) {
+        this.assembler = assembler;
+        this.timeZone = timeZone;
+    }
+
+    IntConsumer createConverter(int field, FieldVector vector, DictionaryProvider dictionaries) {
+        if (vector instanceof ExtensionTypeVector<?> extension) {
+            return createConverter(field, extension.getUnderlyingVector(), dictionaries);
+        }
+        DictionaryEncoding encoding = vector.getField().getDictionary();
+        IntConsumer converter = encoding == null
+                ? createValueConverter(field, vector)
+                : createDictionaryConverter(
+                        field,
+                        (BaseIntVector) vector,
+                        dictionaries.lookup(encoding.getId()).getVector(),
+                        dictionaries);
+        IntConsumer checked = row -> {
+            try {
+                converter.accept(row);
+            } catch (ArithmeticException e) {
+                throw assembler.toValueError(
+                        SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
+                        field,
+                        formatValue(vector, row),
+                        "the value is out of range or not exact for type " + assembler.getType(field));
+            }
+        };
+        // The assembler makes a column NULL if the row gives it no value.
+        return vector.getNullCount() == 0
+                ? checked
+                : row -> {
+                    if (!vector.isNull(row)) {
+                        checked.accept(row);
+                    }
+                };
+    }
+
+    private IntConsumer createDictionaryConverter(
+            int field, BaseIntVector indexes, FieldVector dictionary, DictionaryProvider dictionaries) {
+        IntConsumer converter = createConverter(field, dictionary, dictionaries);
+        int dictionarySize = dictionary.getValueCount();
+        return row -> converter.accept((int) Objects.checkIndex(indexes.getValueAsLong(row), dictionarySize));
+    }
+
+    private IntConsumer createValueConverter(int field, FieldVector vector) {
+        DataType type = field == RowAssembler.OPERATION_FIELD ? DataType.TEXT : assembler.getType(field);
+        TypeKind kind = type.kind();
+        ArrowType arrowType = vector.getField().getType();
+        boolean isString = arrowType instanceof ArrowType.Utf8
+                || arrowType instanceof ArrowType.LargeUtf8
+                || arrowType instanceof ArrowType.Utf8View;
+        boolean isNumber = INTEGER_KINDS.contains(kind) || FLOAT_KINDS.contains(kind) || kind == TypeKind.NUMERIC;
+        return switch (vector) {
+            case NullVector _ -> _ -> assembler.appendNull(field);
+            case BitVector bits when kind == TypeKind.BOOLEAN -> row -> appendLong(field, bits.get(row));
+            case UInt8Vector integers
+            when isNumber -> row -> appendDecimal(field, new BigDecimal(integers.getObjectNoOverflow(row)));
+            case BaseIntVector integers
+            when INTEGER_KINDS.contains(kind) -> row -> appendInteger(field, integers.getValueAsLong(row));
+            case BaseIntVector integers
+            when isNumber -> row -> appendDecimal(field, BigDecimal.valueOf(integers.getValueAsLong(row)));
+            case FloatingPointVector floats
+            when FLOAT_KINDS.contains(kind) -> row -> appendDouble(field, floats.getValueAsDouble(row));
+            case FloatingPointVector floats
+            when isNumber -> row -> appendDecimal(field, toDecimal(floats.getValueAsDouble(row)));
+            case DecimalVector decimals when isNumber -> createDecimalConverter(field, decimals);
+            case Decimal256Vector decimals when isNumber -> row -> appendDecimal(field, decimals.getObject(row));
+            case DateDayVector days when kind == TypeKind.DATE -> row -> appendLong(field, checkDay(days.get(row)));
+            case DateMilliVector millis
+            when kind == TypeKind.DATE ->
+                row -> appendLong(field, checkDay(divideExactly(millis.get(row), Interval.MICROS_PER_DAY / 1000)));
+            case TimeStampVector times
+            when kind == TypeKind.TIMESTAMPTZ || (kind == TypeKind.TIMESTAMP && !hasTimeZone(arrowType)) ->
+                createTimestampConverter(field, times, (ArrowType.Timestamp) arrowType);
+            case VariableWidthFieldVector strings
+            when isString && TEXT_KINDS.contains(kind) ->
+                row -> {
+                    int length = readBytes(strings, row);
+                    assembler.appendText(field, valueBytes.getBuffer(), 0, length);
+                };
+            case VariableWidthFieldVector binaries
+            when !isString && kind == TypeKind.BYTEA ->
+                row -> {
+                    int length = readBytes(binaries, row);
+                    assembler.appendBytes(field, valueBytes.getBuffer(), 0, length);
+                };
+            case FixedSizeBinaryVector binaries
+            when kind == TypeKind.BYTEA || (kind == TypeKind.UUID && binaries.getByteWidth() == UUID_BYTES) ->
+                row -> {
+                    binaries.read(row, valueBytes);
+                    assembler.appendBytes(field, valueBytes.getBuffer(), 0, binaries.getByteWidth());
+                };
+            default ->
+                throw SqlState.DATATYPE_MISMATCH.toException(
+                        "column \"%s\" has type %s, to which Arrow type %s has no lossless conversion",
+                        assembler.getFieldName(field), type, arrowType);
+        };
+    }
+
+    private IntConsumer createDecimalConverter(int column, DecimalVector decimals) {
+        DataType type = assembler.getType(column);
+        if (type.kind() != TypeKind.NUMERIC
+                || type.getRepresentation() != Representation.LONG
+                || type.scale() != decimals.getScale()) {
+            return row -> appendDecimal(column, decimals.getObject(row));
+        }
+        long bound = BigInteger.TEN.pow(type.precision()).longValueExact();
+        return row -> {
+            long offset = (long) row * DecimalVector.TYPE_WIDTH;
+            long low = decimals.getDataBuffer().getLong(offset);
+            requireExact(
+                    decimals.getDataBuffer().getLong(offset + Long.BYTES) == low >> 63 && low > -bound && low < bound);
+            appendLong(column, low);
+        };
+    }
+
+    private IntConsumer createTimestampConverter(int column, TimeStampVector times, ArrowType.Timestamp type) {
+        boolean needsTimeZone = assembler.getType(column).kind() == TypeKind.TIMESTAMPTZ && !hasTimeZone(type);
+        return row -> {
+            long micros = switch (type.getUnit()) {
+                case SECOND -> Math.multiplyExact(times.get(row), 1_000_000);
+                case MILLISECOND -> Math.multiplyExact(times.get(row), 1000);
+                case MICROSECOND -> times.get(row);
+                case NANOSECOND -> divideExactly(times.get(row), 1000);
+            };
+            checkDay(Math.floorDiv(micros, Interval.MICROS_PER_DAY));
+            appendLong(column, needsTimeZone ? timeZone.toUtc(micros) : micros);
+        };
+    }
+
+    private int readBytes(VariableWidthFieldVector vector, int row) {
+        if (vector.getValueLength(row) > InputRows.MAX_ROW_BYTES) {
+            throw assembler.toRowError(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "column \"" + vector.getName() + "\" is longer than " + InputRows.MAX_ROW_BYTES + " bytes");
+        }
+        vector.read(row, valueBytes);
+        return (int) valueBytes.getLength();
+    }
+
+    private void appendLong(int column, long value) {
+        assembler.getBuilder(column).appendLong(value);
+    }
+
+    private void appendInteger(int column, long value) {
+        TypeKind kind = assembler.getType(column).kind();
+        requireExact(kind == TypeKind.BIGINT || value == (kind == TypeKind.INTEGER ? (int) value : (short) value));
+        appendLong(column, value);
+    }
+
+    private void appendDouble(int column, double value) {
+        requireExact(assembler.getType(column).kind() == TypeKind.DOUBLE || Double.compare((float) value, value) == 0);
+        assembler.getBuilder(column).appendDouble(value);
+    }
+
+    private void appendDecimal(int column, BigDecimal value) {
+        DataType type = assembler.getType(column);
+        requireExact(Math.abs(value.scale()) <= Short.MAX_VALUE);
+        if (INTEGER_KINDS.contains(type.kind())) {
+            appendInteger(column, value.longValueExact());
+        } else if (FLOAT_KINDS.contains(type.kind())) {
+            requireExact(toDecimal(value.doubleValue()).compareTo(value) == 0);
+            appendDouble(column, value.doubleValue());
+        } else if (type.precision() == 0) {
+            assembler
+                    .getBuilder(column)
+                    .appendObject(value.setScale(Math.max(0, value.scale()), RoundingMode.UNNECESSARY));
+        } else {
+            BigDecimal scaled = value.setScale(type.scale(), RoundingMode.UNNECESSARY);
+            requireExact(scaled.precision() <= type.precision());
+            assembler
+                    .getBuilder(column)
+                    .appendObject(
+                            type.getRepresentation() == Representation.LONG
+                                    ? (Object) scaled.unscaledValue().longValueExact()
+                                    : scaled);
+        }
+    }
+
+    /** Returns the shortest decimal that reads back as {@code value}. */
+    private static BigDecimal toDecimal(double value) {
+        requireExact(Double.isFinite(value));
+        return BigDecimal.valueOf(value);
+    }
+
+    private static String formatValue(FieldVector vector, int row) {
+        return String.valueOf(
+                switch (vector) {
+                    case TimeStampVector times -> times.get(row);
+                    case UInt8Vector integers -> integers.getObjectNoOverflow(row);
+                    case BaseIntVector integers -> integers.getValueAsLong(row);
+                    default -> vector.getObject(row);
+                });
+    }
+
+    private static boolean hasTimeZone(ArrowType type) {
+        return type instanceof ArrowType.Timestamp timestamp
+                && timestamp.getTimezone() != null
+                && !timestamp.getTimezone().isEmpty();
+    }
+
+    private static long checkDay(long epochDay) {
+        requireExact(epochDay >= MIN_DAY && epochDay <= MAX_DAY);
+        return epochDay;
+    }
+
+    private static long divideExactly(long dividend, long divisor) {
+        requireExact(dividend % divisor == 0);
+        return dividend / divisor;
+    }
+
+    private static void requireExact(boolean exact) {
+        if (!exact) {
+            throw new ArithmeticException("the conversion would change the value");
+        }
+    }
+}

@@ -1,0 +1,184 @@
+package com.sonmar.ingest.format;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.core.exc.StreamConstraintsException;
+import com.sonmar.common.error.SqlState;
+import com.sonmar.common.type.DataType;
+import com.sonmar.common.type.TypeKind;
+import java.io.ByteArrayOutputStream;
+import java.io.CharConversionException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
+
+/** Reads one JSON object for each row. Numbers are parsed from their text, never through a double. */
+final class JsonLinesReader implements RowReader {
+    private static final JsonFactory JSON = JsonFactory.builder()
+            .disable(StreamReadFeature.AUTO_CLOSE_SOURCE)
+            .streamReadConstraints(StreamReadConstraints.builder()
+                    .maxStringLength(InputRows.MAX_ROW_BYTES)
+                    .build())
+            .build();
+
+    private final JsonParser parser;
+    private final RowAssembler assembler;
+    private byte[] valueBytes = new byte[256];
+
+    JsonLinesReader(InputStream input, RowAssembler assembler) throws IOException {
+        this.parser = JSON.createParser(input);
+        this.assembler = assembler;
+    }
+
+    @Override
+    public @Nullable InputRows readNext() throws IOException {
+        try {
+            return assembler.readBatch(this::readRow);
+        } catch (StreamConstraintsException e) {
+            throw assembler.toRowError(SqlState.PROGRAM_LIMIT_EXCEEDED, e.getOriginalMessage());
+        } catch (JsonProcessingException e) {
+            throw assembler.toRowError(
+                    SqlState.INVALID_TEXT_REPRESENTATION,
+                    "invalid JSON: " + e.getOriginalMessage() + " (line "
+                            + parser.currentLocation().getLineNr() + ")");
+        } catch (CharConversionException e) {
+            throw assembler.toRowError(SqlState.CHARACTER_NOT_IN_REPERTOIRE, "invalid JSON: " + e.getMessage());
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        parser.close();
+    }
+
+    private boolean readRow() throws IOException {
+        JsonToken first = parser.nextToken();
+        if (first == null) {
+            return false;
+        }
+        if (first != JsonToken.START_OBJECT) {
+            throw assembler.toRowError(
+                    SqlState.INVALID_TEXT_REPRESENTATION,
+                    "expected one JSON object per line, but found " + RowAssembler.quote(parser.getText()));
+        }
+        for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+            int field = assembler.findField(name);
+            if (field == RowAssembler.UNKNOWN_FIELD) {
+                throw assembler.toRowError(SqlState.UNDEFINED_COLUMN, assembler.describeUnknownField(name));
+            }
+            if (assembler.hasValue(field)) {
+                throw assembler.toRowError(
+                        SqlState.DUPLICATE_COLUMN,
+                        "column " + RowAssembler.quote(name) + " is specified more than once");
+            }
+            readValue(field, parser.nextToken());
+        }
+        return true;
+    }
+
+    private void readValue(int field, JsonToken token) throws IOException {
+        DataType type = field == RowAssembler.OPERATION_FIELD ? DataType.TEXT : assembler.getType(field);
+        if (token == JsonToken.VALUE_NULL) {
+            assembler.appendNull(field);
+        } else if (type.kind() == TypeKind.JSONB) {
+            byte[] document = copyDocument(field);
+            assembler.appendText(field, document, 0, document.length);
+        } else if (!isAccepted(type.kind(), token)) {
+            throw assembler.toValueError(
+                    SqlState.INVALID_TEXT_REPRESENTATION,
+                    field,
+                    parser.getText(),
+                    "a JSON " + describeToken(token) + " is not valid for type " + type);
+        } else {
+            int length = encodeToken(field);
+            boolean isInteger = type.kind() == TypeKind.SMALLINT
+                    || type.kind() == TypeKind.INTEGER
+                    || type.kind() == TypeKind.BIGINT;
+            if (isInteger && token == JsonToken.VALUE_NUMBER_FLOAT) {
+                length = removeZeroFraction(length);
+            }
+            assembler.appendUnambiguousText(field, valueBytes, 0, length);
+        }
+    }
+
+    /** Strings are accepted for the numbers that JSON writers cannot represent: 64-bit integers, decimals and NaN. */
+    private static boolean isAccepted(TypeKind kind, JsonToken token) {
+        return switch (kind) {
+            case BOOLEAN -> token.isBoolean();
+            case SMALLINT, INTEGER -> token.isNumeric();
+            case BIGINT, NUMERIC, REAL, DOUBLE -> token.isNumeric() || token == JsonToken.VALUE_STRING;
+            default -> token == JsonToken.VALUE_STRING;
+        };
+    }
+
+    private static String describeToken(JsonToken token) {
+        return switch (token) {
+            case START_OBJECT -> "object";
+            case START_ARRAY -> "array";
+            case VALUE_STRING -> "string";
+            case VALUE_TRUE, VALUE_FALSE -> "boolean";
+            default -> "number";
+        };
+    }
+
+    /** Returns the length of the number in {@code valueBytes} without a fraction such as the one of 7.0. */
+    private int removeZeroFraction(int length) {
+        int end = length;
+        while (end > 1 && valueBytes[end - 1] == '0') {
+            end--;
+        }
+        return valueBytes[end - 1] == '.' ? end - 1 : length;
+    }
+
+    /** Writes the current token's text to {@code valueBytes} as UTF-8, and returns its length. */
+    private int encodeToken(int field) throws IOException {
+        char[] characters = parser.getTextCharacters();
+        int offset = parser.getTextOffset();
+        int length = parser.getTextLength();
+        if (length > valueBytes.length) {
+            valueBytes = new byte[2 * length];
+        }
+        int combinedBits = 0;
+        for (int index = 0; index < length; index++) {
+            combinedBits |= characters[offset + index];
+            valueBytes[index] = (byte) characters[offset + index];
+        }
+        if (combinedBits < 0x80) {
+            return length;
+        }
+        String text = parser.getText();
+        if (!StandardCharsets.UTF_8.newEncoder().canEncode(text)) {
+            throw assembler.toValueError(
+                    SqlState.CHARACTER_NOT_IN_REPERTOIRE, field, text, "the string has an unpaired Unicode surrogate");
+        }
+        valueBytes = text.getBytes(StandardCharsets.UTF_8);
+        return valueBytes.length;
+    }
+
+    /** Returns the text of the value that starts at the current token, with its numbers as they are written. */
+    private byte[] copyDocument(int field) throws IOException {
+        ByteArrayOutputStream document = new ByteArrayOutputStream();
+        try (JsonGenerator generator = JSON.createGenerator(document)) {
+            do {
+                if (parser.currentToken().isNumeric()) {
+                    generator.writeNumber(parser.getText());
+                } else {
+                    generator.copyCurrentEvent(parser);
+                }
+                if (document.size() > InputRows.MAX_ROW_BYTES) {
+                    throw assembler.toRowError(
+                            SqlState.PROGRAM_LIMIT_EXCEEDED,
+                            "column " + RowAssembler.quote(assembler.getFieldName(field)) + " is longer than "
+                                    + InputRows.MAX_ROW_BYTES + " bytes");
+                }
+            } while (!generator.getOutputContext().inRoot() && parser.nextToken() != null);
+        }
+        return document.toByteArray();
+    }
+}

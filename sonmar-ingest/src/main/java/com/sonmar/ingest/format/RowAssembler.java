@@ -1,0 +1,279 @@
+package com.sonmar.ingest.format;
+
+import com.google.common.base.Ascii;
+import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.VectorBuilder;
+import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.Column;
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.common.type.DataType;
+import com.sonmar.common.type.TypeKind;
+import com.sonmar.functions.format.TextFormat;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Builds batches row by row for the readers, resolves field names, and adds the row and the column to errors. */
+final class RowAssembler {
+    /** The field index of {@code _op}; other fields have the index of their column. */
+    static final int OPERATION_FIELD = -1;
+
+    static final int UNKNOWN_FIELD = -2;
+
+    private static final String OPERATION_NAME = "_op";
+    private static final List<byte[]> WRITE_OPERATIONS = Stream.of("", "insert", "upsert")
+            .map(name -> name.getBytes(StandardCharsets.UTF_8))
+            .toList();
+    private static final byte[] DELETE_OPERATION = "delete".getBytes(StandardCharsets.UTF_8);
+    private static final int MAX_BATCH_BYTES = 2 << 20;
+    private static final int INITIAL_CAPACITY = 16;
+    private static final int MAX_QUOTED_LENGTH = 100;
+
+    private final TableDefinition table;
+    private final DataType[] types;
+    private final TextFormat textFormat;
+    private final Map<String, Integer> fieldsByName = new HashMap<>();
+    private final VectorBuilder[] builders;
+    private boolean @Nullable [] deletes;
+    private boolean rowHasOperation;
+    private int rowCount;
+    private long byteCount;
+    private long rowNumber = 1;
+
+    /** Reads one row into the assembler. */
+    interface RowSource {
+        /** Returns false at the end of the input. */
+        boolean readRow() throws IOException;
+    }
+
+    RowAssembler(TableDefinition table, String timeZone) {
+        this.table = table;
+        this.types = table.getColumnTypes().toArray(DataType[]::new);
+        this.textFormat = new TextFormat(timeZone);
+        this.builders = new VectorBuilder[types.length];
+        fieldsByName.put(OPERATION_NAME, OPERATION_FIELD);
+        for (int column = 0; column < types.length; column++) {
+            fieldsByName.put(table.columns().get(column).name(), column);
+        }
+    }
+
+    static String quote(String value) {
+        return '"' + Ascii.truncate(value, MAX_QUOTED_LENGTH, "...") + '"';
+    }
+
+    static String decode(byte[] data, int start, int end) {
+        return new String(data, start, end - start, StandardCharsets.UTF_8);
+    }
+
+    DataType getType(int column) {
+        return types[column];
+    }
+
+    VectorBuilder getBuilder(int column) {
+        return builders[column];
+    }
+
+    String getFieldName(int field) {
+        return field == OPERATION_FIELD
+                ? OPERATION_NAME
+                : table.columns().get(field).name();
+    }
+
+    /** Returns the field with exactly this name, or else the only one that differs in letter case or padding. */
+    int findField(String name) {
+        Integer exact = fieldsByName.get(name);
+        if (exact != null) {
+            return exact;
+        }
+        int found = UNKNOWN_FIELD;
+        for (Map.Entry<String, Integer> entry : fieldsByName.entrySet()) {
+            if (entry.getKey().equalsIgnoreCase(name.strip())) {
+                if (found != UNKNOWN_FIELD) {
+                    throw SqlState.AMBIGUOUS_COLUMN.toException(
+                            "name %s matches several columns that differ only in letter case", quote(name));
+                }
+                found = entry.getValue();
+            }
+        }
+        return found;
+    }
+
+    /** Returns the field of each name in a header or schema. */
+    int[] resolveFields(List<String> names) {
+        int[] fields = new int[names.size()];
+        Set<Integer> seen = new HashSet<>();
+        for (int index = 0; index < fields.length; index++) {
+            fields[index] = findField(names.get(index));
+            if (fields[index] == UNKNOWN_FIELD) {
+                throw SqlState.UNDEFINED_COLUMN.toException("%s", describeUnknownField(names.get(index)));
+            }
+            if (!seen.add(fields[index])) {
+                throw SqlState.DUPLICATE_COLUMN.toException(
+                        "column %s is specified more than once", quote(names.get(index)));
+            }
+        }
+        return fields;
+    }
+
+    String describeUnknownField(String name) {
+        return "column " + quote(name) + " does not exist in " + describeTable();
+    }
+
+    String describeTable() {
+        return "table " + quote(table.name())
+                + table.columns().stream().map(Column::name).collect(Collectors.joining(", ", " (", ")"));
+    }
+
+    /** Returns whether the current row already has a value for {@code field}. */
+    boolean hasValue(int field) {
+        return field == OPERATION_FIELD ? rowHasOperation : builders[field].size() > rowCount;
+    }
+
+    void appendNull(int field) {
+        if (field == OPERATION_FIELD) {
+            rowHasOperation = true;
+        } else {
+            builders[field].appendNull();
+        }
+    }
+
+    /** Parses a value as PostgreSQL's input function does. */
+    void appendText(int field, byte[] data, int start, int end) {
+        byteCount += end - start;
+        if (field == OPERATION_FIELD) {
+            setOperation(data, start, end);
+            return;
+        }
+        try {
+            textFormat.parse(types[field], data, start, end, builders[field]);
+        } catch (SonmarException e) {
+            throw toValueError(e.getState(), field, decode(data, start, end), e.getMessage());
+        }
+    }
+
+    /** Like {@link #appendText}, but refuses a date such as 03/04/2024, since the input has no date style. */
+    void appendUnambiguousText(int field, byte[] data, int start, int end) {
+        if (field != OPERATION_FIELD && hasDate(types[field]) && startsWithDayOrMonth(data, start, end)) {
+            throw toValueError(
+                    SqlState.INVALID_DATETIME_FORMAT,
+                    field,
+                    decode(data, start, end),
+                    "the order of day and month is ambiguous; write the date as YYYY-MM-DD");
+        }
+        appendText(field, data, start, end);
+    }
+
+    void appendBytes(int column, byte[] data, int start, int end) {
+        byteCount += end - start;
+        builders[column].appendBytes(data, start, end);
+    }
+
+    /** Returns the next batch of rows of {@code source}, or null if it has no more. */
+    @Nullable
+    InputRows readBatch(RowSource source) throws IOException {
+        int capacity = Math.max(INITIAL_CAPACITY, rowCount);
+        for (int column = 0; column < types.length; column++) {
+            builders[column] = new VectorBuilder(types[column], capacity);
+        }
+        deletes = null;
+        rowCount = 0;
+        byteCount = 0;
+        while (rowCount < Batch.TARGET_ROW_COUNT && byteCount < MAX_BATCH_BYTES && source.readRow()) {
+            for (VectorBuilder builder : builders) {
+                if (builder.size() == rowCount) {
+                    builder.appendNull();
+                }
+            }
+            rowHasOperation = false;
+            rowCount++;
+            rowNumber++;
+        }
+        return rowCount == 0
+                ? null
+                : new InputRows(
+                        new Batch(
+                                Arrays.stream(builders)
+                                        .map(VectorBuilder::build)
+                                        .toList(),
+                                rowCount),
+                        deletes);
+    }
+
+    SonmarException toValueError(SqlState state, int field, String value, String reason) {
+        return state.toException(
+                "row %d, column %s, value %s: %s",
+                rowNumber,
+                quote(getFieldName(field)),
+                quote(value),
+                Ascii.truncate(reason, 3 * MAX_QUOTED_LENGTH, "..."));
+    }
+
+    SonmarException toRowError(SqlState state, String reason) {
+        return state.toException("row %d: %s", rowNumber, reason);
+    }
+
+    private void setOperation(byte[] data, int start, int end) {
+        rowHasOperation = true;
+        if (equalsIgnoreCase(DELETE_OPERATION, data, start, end)) {
+            deletes = deletes == null ? new boolean[Batch.TARGET_ROW_COUNT] : deletes;
+            deletes[rowCount] = true;
+            return;
+        }
+        for (int index = 0; index < WRITE_OPERATIONS.size(); index++) {
+            if (equalsIgnoreCase(WRITE_OPERATIONS.get(index), data, start, end)) {
+                return;
+            }
+        }
+        throw toValueError(
+                SqlState.INVALID_PARAMETER_VALUE,
+                OPERATION_FIELD,
+                decode(data, start, end),
+                "expected insert, upsert or delete");
+    }
+
+    private static boolean equalsIgnoreCase(byte[] lowerCase, byte[] data, int start, int end) {
+        int index = 0;
+        while (index < lowerCase.length
+                && start + index < end
+                && Ascii.toLowerCase((char) data[start + index]) == lowerCase[index]) {
+            index++;
+        }
+        return index == lowerCase.length && start + index == end;
+    }
+
+    private static boolean hasDate(DataType type) {
+        return type.kind() == TypeKind.DATE || type.kind() == TypeKind.TIMESTAMP || type.kind() == TypeKind.TIMESTAMPTZ;
+    }
+
+    /** Returns whether the text starts with one or two digits, a separator and another digit. */
+    private static boolean startsWithDayOrMonth(byte[] data, int start, int end) {
+        int index = start;
+        while (index < end && data[index] == ' ') {
+            index++;
+        }
+        int numberStart = index;
+        while (index < end && isDigit(data[index])) {
+            index++;
+        }
+        if (index == numberStart || index - numberStart > 2) {
+            return false;
+        }
+        while (index < end && "/.- ".indexOf(data[index]) >= 0) {
+            index++;
+        }
+        return index < end && isDigit(data[index]);
+    }
+
+    private static boolean isDigit(byte character) {
+        return character >= '0' && character <= '9';
+    }
+}

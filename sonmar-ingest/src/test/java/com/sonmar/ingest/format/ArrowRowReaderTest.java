@@ -1,0 +1,122 @@
+package com.sonmar.ingest.format;
+
+import static com.sonmar.ingest.format.ReaderFixture.assertRefused;
+import static com.sonmar.ingest.format.ReaderFixture.readRows;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sonmar.common.error.SqlState;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import org.apache.arrow.memory.BufferAllocator;
+import org.apache.arrow.memory.RootAllocator;
+import org.apache.arrow.vector.BigIntVector;
+import org.apache.arrow.vector.DecimalVector;
+import org.apache.arrow.vector.FieldVector;
+import org.apache.arrow.vector.Float8Vector;
+import org.apache.arrow.vector.IntVector;
+import org.apache.arrow.vector.TimeStampNanoTZVector;
+import org.apache.arrow.vector.VarCharVector;
+import org.apache.arrow.vector.VectorSchemaRoot;
+import org.apache.arrow.vector.ViewVarCharVector;
+import org.apache.arrow.vector.dictionary.Dictionary;
+import org.apache.arrow.vector.dictionary.DictionaryProvider;
+import org.apache.arrow.vector.ipc.ArrowStreamWriter;
+import org.apache.arrow.vector.types.pojo.ArrowType;
+import org.apache.arrow.vector.types.pojo.DictionaryEncoding;
+import org.apache.arrow.vector.types.pojo.FieldType;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class ArrowRowReaderTest {
+    private static final InputFormat ARROW = new InputFormat.ArrowStream();
+
+    private final BufferAllocator allocator = new RootAllocator();
+    private final DictionaryProvider.MapDictionaryProvider dictionaries =
+            new DictionaryProvider.MapDictionaryProvider();
+
+    @AfterEach
+    void closeAllocator() {
+        dictionaries.close();
+        allocator.close();
+    }
+
+    @Test
+    void readsDictionariesAndConvertsLosslessly() throws IOException {
+        DictionaryEncoding encoding = new DictionaryEncoding(1, false, new ArrowType.Int(32, true));
+        VarCharVector words = new VarCharVector("words", allocator);
+        words.setSafe(0, "web".getBytes(StandardCharsets.UTF_8));
+        words.setSafe(1, "café".getBytes(StandardCharsets.UTF_8));
+        words.setValueCount(2);
+        dictionaries.put(new Dictionary(words, encoding));
+        IntVector names = new IntVector("Name", new FieldType(true, encoding.getIndexType(), encoding), allocator);
+        names.setSafe(0, 1);
+        DecimalVector amounts = new DecimalVector("amount", allocator, 38, 2);
+        amounts.setSafe(1, new BigDecimal("-12.34"));
+        ViewVarCharVector details = new ViewVarCharVector("details", allocator);
+        details.setSafe(0, "[1,2]".getBytes(StandardCharsets.UTF_8));
+        details.setSafe(1, "\"longer than twelve\"".getBytes(StandardCharsets.UTF_8));
+        String first = "id=7 name=café at=1970-01-01 00:00:00.000002+00 details=[1, 2]";
+        String second = "amount=-12.34 details=\"longer than twelve\"";
+        assertThat(readRows(ARROW, writeTwoBatches(createIds(7), names, amounts, createTimes(2000), details)))
+                .containsExactly(first, second, first, second);
+        assertThat(readRows(ARROW, writeTwoBatches(createAmounts(0.1)))).startsWith("amount=0.10");
+    }
+
+    @Test
+    void refusesLossyConversions() throws IOException {
+        assertRefused(ARROW, writeTwoBatches(createIds(1L << 31)), SqlState.NUMERIC_VALUE_OUT_OF_RANGE)
+                .hasMessageContainingAll("row 1", "\"id\"", "2147483648");
+        assertRefused(ARROW, writeTwoBatches(createTimes(2001)), SqlState.NUMERIC_VALUE_OUT_OF_RANGE);
+        assertRefused(ARROW, writeTwoBatches(createAmounts(0.125)), SqlState.NUMERIC_VALUE_OUT_OF_RANGE);
+        assertRefused(ARROW, writeTwoBatches(new BigIntVector("at", allocator)), SqlState.DATATYPE_MISMATCH);
+        assertRefused(ARROW, writeTwoBatches(new BigIntVector("other", allocator)), SqlState.UNDEFINED_COLUMN);
+    }
+
+    @Test
+    void refusesTruncatedConcatenatedAndForeignInput() throws IOException {
+        byte[] stream = writeTwoBatches(createIds(7));
+        for (int missingBytes : new int[] {6, 12, 40}) {
+            assertRefused(
+                    ARROW, Arrays.copyOf(stream, stream.length - missingBytes), SqlState.INVALID_BINARY_REPRESENTATION);
+        }
+        assertRefused(
+                ARROW,
+                ByteBuffer.allocate(2 * stream.length).put(stream).put(stream).array(),
+                SqlState.INVALID_BINARY_REPRESENTATION);
+        assertRefused(ARROW, "id,name\n1,a\n", SqlState.INVALID_BINARY_REPRESENTATION);
+    }
+
+    private FieldVector createIds(long first) {
+        BigIntVector ids = new BigIntVector("id", allocator);
+        ids.setSafe(0, first);
+        return ids;
+    }
+
+    private FieldVector createAmounts(double first) {
+        Float8Vector amounts = new Float8Vector("amount", allocator);
+        amounts.setSafe(0, first);
+        return amounts;
+    }
+
+    private FieldVector createTimes(long firstNanos) {
+        TimeStampNanoTZVector times = new TimeStampNanoTZVector("at", allocator, "UTC");
+        times.setSafe(0, firstNanos);
+        return times;
+    }
+
+    /** Returns a stream that has the vectors' first two rows twice, and closes the vectors. */
+    private byte[] writeTwoBatches(FieldVector... vectors) throws IOException {
+        ByteArrayOutputStream output = new ByteArrayOutputStream();
+        try (VectorSchemaRoot root = VectorSchemaRoot.of(vectors);
+                ArrowStreamWriter writer = new ArrowStreamWriter(root, dictionaries, output)) {
+            root.setRowCount(2);
+            writer.writeBatch();
+            writer.writeBatch();
+        }
+        return output.toByteArray();
+    }
+}

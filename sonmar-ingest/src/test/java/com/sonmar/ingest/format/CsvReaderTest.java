@@ -1,0 +1,76 @@
+package com.sonmar.ingest.format;
+
+import static com.sonmar.ingest.format.ReaderFixture.assertRefused;
+import static com.sonmar.ingest.format.ReaderFixture.readRows;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sonmar.common.error.SqlState;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class CsvReaderTest {
+    private static final InputFormat CSV = new InputFormat.Csv();
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "id,name,amount\n1,\"a,b\",2.50\n2,5\" nail,\n",
+                "\uFEFFAmount, NAME ,Id\r\n2.5,\"a,b\",1\r\n\r\n,\"5\"\" nail\",2",
+                "Sales report, May\n\nid;name;amount\n1;a,b;2.5\n;;\n2;5\" nail;\n  \n",
+                "sep=;\r\"id\";\"name\";\"amount\"\r\"1\";\"a,b\";\"2.5\"\r\"2\";\"5\"\" nail\";\"\"\r",
+                "id\tname\tamount\t\n1\ta,b\t2.5\t\r\n2\t5\" nail\t\t\n"
+            })
+    void readsFilesAsSpreadsheetsSaveThem(String text) throws IOException {
+        assertThat(readRows(CSV, text)).containsExactly("id=1 name=a,b amount=2.50", "id=2 name=5\" nail");
+    }
+
+    @Test
+    void readsRecordsThatCrossBufferBoundaries() throws IOException {
+        Random random = new Random(1);
+        StringBuilder text = new StringBuilder("name,id\r\n");
+        List<String> expected = new ArrayList<>();
+        for (int id = 0; id < 200_000; id++) {
+            String name = random.ints(id == 500 ? 300_000 : random.nextInt(6), 0, 5)
+                    .mapToObj(index -> "a\",\né".substring(index, index + 1))
+                    .collect(Collectors.joining());
+            text.append('"')
+                    .append(name.replace("\"", "\"\""))
+                    .append("\",")
+                    .append(id)
+                    .append("\r\n");
+            expected.add("id=" + id + " name=" + name);
+        }
+        assertThat(readRows(CSV, text.toString())).isEqualTo(expected);
+    }
+
+    @Test
+    void namesTheCauseOfEachRefusal() {
+        assertRefused(CSV, "1,a\n2,b\n", SqlState.BAD_COPY_FILE_FORMAT).hasMessageContaining("no header row");
+        assertRefused(CSV, "id,nmae\n1,a\n", SqlState.UNDEFINED_COLUMN).hasMessageContaining("nmae");
+        assertRefused(CSV, "id,ID\n1,2\n", SqlState.DUPLICATE_COLUMN);
+        assertRefused(CSV, "id,name\n1,a\n\nx,b\n", SqlState.INVALID_TEXT_REPRESENTATION)
+                .hasMessageContainingAll("row 2", "line 4", "\"id\"", "\"x\"");
+        assertRefused(CSV, "id,name\n1,a,b\n", SqlState.BAD_COPY_FILE_FORMAT).hasMessageContaining("3 fields");
+        assertRefused(CSV, "id,\n1,a\n", SqlState.BAD_COPY_FILE_FORMAT).hasMessageContaining("no name in the header");
+        assertRefused(CSV, "id,name\n1,\"a\n2,b\n", SqlState.BAD_COPY_FILE_FORMAT)
+                .hasMessageContainingAll("unterminated", "line 2");
+        assertRefused(CSV, "id,name\n1,\"a\"b\n", SqlState.BAD_COPY_FILE_FORMAT).hasMessageContaining("closing quote");
+        assertRefused(CSV, "id;amount\n1;2,50\n", SqlState.INVALID_TEXT_REPRESENTATION)
+                .hasMessageContaining("decimal comma");
+        assertRefused(CSV, "id;amount\n1;1.234\n", SqlState.INVALID_TEXT_REPRESENTATION)
+                .hasMessageContaining("thousands");
+        assertRefused(CSV, "at\n03/04/2024 10:00\n", SqlState.INVALID_DATETIME_FORMAT)
+                .hasMessageContaining("day and month");
+        assertRefused(CSV, "id\n1\n".getBytes(StandardCharsets.UTF_16), SqlState.CHARACTER_NOT_IN_REPERTOIRE)
+                .hasMessageContaining("UTF-16");
+        assertRefused(CSV, "name\ncafé\n".getBytes(StandardCharsets.ISO_8859_1), SqlState.CHARACTER_NOT_IN_REPERTOIRE);
+        assertRefused(CSV, "name\n" + "x".repeat(InputRows.MAX_ROW_BYTES + 1), SqlState.PROGRAM_LIMIT_EXCEEDED);
+    }
+}

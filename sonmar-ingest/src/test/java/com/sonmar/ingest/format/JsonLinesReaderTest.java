@@ -1,0 +1,49 @@
+package com.sonmar.ingest.format;
+
+import static com.sonmar.ingest.format.ReaderFixture.assertRefused;
+import static com.sonmar.ingest.format.ReaderFixture.readRows;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sonmar.common.error.SqlState;
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+
+class JsonLinesReaderTest {
+    private static final InputFormat JSON = new InputFormat.JsonLines();
+
+    @Test
+    void readsValuesExactly() throws IOException {
+        String text = """
+                \uFEFF{"id": 7.0, "amount": 9007199254740993.01, "at": "2024-05-01T10:00:00.000001+02:00"}\r
+
+                {"amount": "0.1", "NAME": "é\\n", "id": null, "details": {"b": [1.10, null], "a": "x"}}
+                {"_op": "delete", "id": 1, "details": 5}""";
+        assertThat(readRows(JSON, text))
+                .containsExactly(
+                        "id=7 amount=9007199254740993.01 at=2024-05-01 08:00:00.000001+00",
+                        "name=é\n amount=0.10 details={\"a\": \"x\", \"b\": [1.10, null]}",
+                        "delete id=1 details=5");
+    }
+
+    @Test
+    void namesTheRowColumnAndValueOfEachRefusal() {
+        assertRefused(JSON, "{}\n{\"id\": 3000000000}", SqlState.NUMERIC_VALUE_OUT_OF_RANGE)
+                .hasMessageContainingAll("row 2", "\"id\"", "3000000000");
+        assertRefused(JSON, "{\"id\": 1.5}", SqlState.INVALID_TEXT_REPRESENTATION)
+                .hasMessageContaining("1.5");
+        assertRefused(JSON, "{\"name\": 1}", SqlState.INVALID_TEXT_REPRESENTATION)
+                .hasMessageContaining("JSON number");
+        assertRefused(JSON, "{\"id\": [1]}", SqlState.INVALID_TEXT_REPRESENTATION)
+                .hasMessageContaining("JSON array");
+        assertRefused(JSON, "{\"other\": 1}", SqlState.UNDEFINED_COLUMN).hasMessageContaining("other");
+        assertRefused(JSON, "{\"id\": null, \"id\": 1}", SqlState.DUPLICATE_COLUMN);
+        assertRefused(JSON, "{\"_op\": \"remove\"}", SqlState.INVALID_PARAMETER_VALUE)
+                .hasMessageContaining("remove");
+        assertRefused(JSON, "{\"name\": \"\\ud800\"}", SqlState.CHARACTER_NOT_IN_REPERTOIRE);
+        assertRefused(JSON, "[{\"id\": 1}]", SqlState.INVALID_TEXT_REPRESENTATION)
+                .hasMessageContaining("one JSON object per line");
+        assertRefused(JSON, "{\"id\": 1}\n{\"id\": 2", SqlState.INVALID_TEXT_REPRESENTATION)
+                .hasMessageContaining("row 2");
+        assertRefused(JSON, "{\"details\": " + "[".repeat(100_000), SqlState.PROGRAM_LIMIT_EXCEEDED);
+    }
+}
