@@ -28,6 +28,12 @@ public final class FunctionRegistry {
         FloatingPointFunctions.register(this);
         NumericFunctions.register(this);
         ArrayFunctions.register(this);
+        DateArithmeticFunctions.register(this);
+        DateTruncationFunctions.register(this);
+        DateExtractionFunctions.register(this);
+        SessionFunctions.register(this);
+        StringFunctions.register(this);
+        PatternFunctions.register(this);
     }
 
     /** Returns the overloads of {@code name}; none if it is unknown. */

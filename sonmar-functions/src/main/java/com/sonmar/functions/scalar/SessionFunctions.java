@@ -1,0 +1,107 @@
+package com.sonmar.functions.scalar;
+
+import com.google.common.hash.Hashing;
+import com.sonmar.common.batch.DoubleVector;
+import com.sonmar.common.batch.Vector;
+import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.error.SqlState;
+import com.sonmar.common.type.DataType;
+import com.sonmar.functions.numeric.Numerics;
+import com.sonmar.functions.scalar.ScalarFunction.Signature;
+import com.sonmar.functions.scalar.ScalarFunction.Trait;
+import com.sonmar.functions.time.Dates;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.SplittableRandom;
+import java.util.function.Function;
+
+/** Functions of the cut and the session, {@code random} and {@code pg_sleep}. */
+final class SessionFunctions {
+    private SessionFunctions() {}
+
+    static void register(FunctionRegistry registry) {
+        defineText(registry, "PostgreSQL 15.0 (Sonmar 0.1)", "version");
+        defineText(
+                registry,
+                "sonmar",
+                "current_database",
+                "current_catalog",
+                "current_user",
+                "session_user",
+                "current_role",
+                "user");
+        defineText(registry, "public", "current_schema");
+        defineOfCut(registry, DataType.TEXT, site -> site.context().cutToken(), "sonmar.current_cut");
+        defineOfCut(
+                registry,
+                DataType.TIMESTAMPTZ,
+                site -> site.context().nowMicros(),
+                "now",
+                "current_timestamp",
+                "transaction_timestamp",
+                "statement_timestamp");
+        defineOfCut(registry, DataType.TIMESTAMP, SessionFunctions::getLocalNow, "localtimestamp");
+        defineOfCut(registry, DataType.DATE, site -> Dates.getDay(getLocalNow(site)), "current_date");
+        defineOfCut(registry, DataType.TIME, site -> Dates.getMicrosOfDay(getLocalNow(site)), "localtime");
+        registry.define("random")
+                .withTraits(Trait.VOLATILE, Trait.USES_CUT, Trait.NEVER_FAILS, Trait.ACCEPTS_NULL)
+                .withTypeRule(types -> types.stream().allMatch(type -> Numerics.isInteger(type.kind()))
+                        ? new Signature(Collections.nCopies(types.size(), DataType.BIGINT), DataType.DOUBLE)
+                        : null)
+                .implement(SessionFunctions::createRandomKernel);
+        registry.define("pg_sleep")
+                .withParameters(DataType.DOUBLE)
+                .withResult(DataType.TEXT)
+                .withTraits(Trait.VOLATILE)
+                .implementBoxed(row -> {
+                    try {
+                        Thread.sleep(Duration.ofNanos((long) (row.getDouble(0) * 1e9)));
+                        return "";
+                    } catch (InterruptedException e) {
+                        Thread.currentThread().interrupt();
+                        throw new SonmarException(
+                                SqlState.QUERY_CANCELED, "canceling statement due to user request", e);
+                    }
+                });
+    }
+
+    private static void defineText(FunctionRegistry registry, String text, String... names) {
+        registry.define(names)
+                .withParameters()
+                .withResult(DataType.TEXT)
+                .withTraits(Trait.NEVER_FAILS)
+                .implementBoxed(_ -> text);
+    }
+
+    private static void defineOfCut(
+            FunctionRegistry registry, DataType type, Function<CallSite, Object> value, String... names) {
+        registry.define(names)
+                .withParameters()
+                .withResult(type)
+                .withTraits(Trait.NEVER_FAILS, Trait.USES_CUT)
+                .implement(site -> Kernels.mapRows(type, _ -> value.apply(site)));
+    }
+
+    private static long getLocalNow(CallSite site) {
+        return site.getTimeZone().toLocal(site.context().nowMicros());
+    }
+
+    /** Hashes the cut token and the arguments, which identify the call site and the row, so that a rerun repeats the values. */
+    private static Kernel createRandomKernel(CallSite site) {
+        long seed = Hashing.farmHashFingerprint64()
+                .hashUnencodedChars(site.context().cutToken())
+                .asLong();
+        return (arguments, count) -> {
+            double[] results = new double[count];
+            for (int i = 0; i < count; i++) {
+                long hash = seed;
+                for (Vector argument : arguments) {
+                    hash = new SplittableRandom(hash ^ (argument.isNull(i) ? -1 : Kernels.getLongs(argument)[i]))
+                            .nextLong();
+                }
+                results[i] = (hash >>> 11) * 0x1p-53;
+            }
+            return new DoubleVector(results, null, count);
+        };
+    }
+}
