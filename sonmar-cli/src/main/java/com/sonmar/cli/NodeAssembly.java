@@ -5,6 +5,7 @@ import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.memory.MemorySettings;
 import com.sonmar.common.settings.Setting;
+import com.sonmar.execution.ExecutionSettings;
 import com.sonmar.log.LogSettings;
 import com.sonmar.logserver.LogNode;
 import com.sonmar.logserver.LogServerSettings;
@@ -30,6 +31,7 @@ final class NodeAssembly {
         settings.addAll(MemorySettings.ALL);
         settings.addAll(ObjectStoreSettings.ALL);
         settings.addAll(TieringSettings.ALL);
+        settings.addAll(ExecutionSettings.ALL);
         return settings;
     }
 

@@ -40,6 +40,9 @@ public final class MetadataServer implements AutoCloseable {
     private final PeerStatus diskStatus;
     private volatile @Nullable EmbeddedPeer peer;
 
+    /** Whether the peer started with a database, which may be a newly initialized one. */
+    private volatile boolean hasDatabase;
+
     private record StatusRequest() {}
 
     /** Reads the state of {@code dataDirectory} and starts answering the other servers. */
@@ -68,6 +71,7 @@ public final class MetadataServer implements AutoCloseable {
                 Decision decision = RestartGuard.decide(statuses, selfIndex);
                 if (decision != Decision.WAIT) {
                     prepareStart(decision);
+                    hasDatabase = decision == Decision.INITIALIZE || diskStatus.zxid() >= 0;
                     LOG.info("Starting the ZooKeeper peer: {} on statuses {}", decision, statuses);
                     break;
                 }
@@ -83,7 +87,10 @@ public final class MetadataServer implements AutoCloseable {
             Futures.sleep(POLL_INTERVAL);
         }
         peer = new EmbeddedPeer(ensemble, selfIndex, directory);
-        while (!isServing()) {
+        for (int pollCount = 1; !isServing(); pollCount++) {
+            if (pollCount % POLLS_PER_WARNING == 0) {
+                LOG.warn("No quorum yet: it needs two running metadata servers whose disks are not empty");
+            }
             Futures.sleep(POLL_INTERVAL);
         }
     }
@@ -112,8 +119,9 @@ public final class MetadataServer implements AutoCloseable {
             return diskStatus;
         }
         try {
-            return new PeerStatus(
-                    current.isServing() ? State.SERVING : State.ELECTING, current.getEpoch(), diskStatus.zxid());
+            long epoch = current.getEpoch();
+            State state = epoch == 0 && !hasDatabase ? State.NON_VOTING : State.ELECTING;
+            return new PeerStatus(current.isServing() ? State.SERVING : state, epoch, diskStatus.zxid());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

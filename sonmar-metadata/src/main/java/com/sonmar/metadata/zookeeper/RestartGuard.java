@@ -8,7 +8,7 @@ import java.util.stream.IntStream;
 /**
  * Decides when a restarted server of three may start its ZooKeeper peer. Its disk may be old without it knowing, and if
  * it formed a quorum with a lagging server, committed writes would roll back. So it either waits until the other two
- * have committed a write, which puts the whole history on both, or it is one of exactly two peers that run, one of which
+ * have committed a write, which puts the whole history on both, or it is one of exactly two peers that vote, one of which
  * has the newest disk of all three.
  */
 final class RestartGuard {
@@ -25,12 +25,12 @@ final class RestartGuard {
 
     /** Decides for the waiting server at {@code selfIndex}, from the statuses of all servers. */
     static Decision decide(List<PeerStatus> statuses, int selfIndex) {
-        List<State> runningStates = statuses.stream()
+        List<State> voterStates = statuses.stream()
                 .map(PeerStatus::state)
-                .filter(state -> state != State.WAITING)
+                .filter(state -> state == State.ELECTING || state == State.SERVING)
                 .toList();
-        if (runningStates.size() >= 2) {
-            return runningStates.contains(State.ELECTING) ? Decision.WAIT : Decision.JOIN_AFTER_WRITE;
+        if (voterStates.size() >= 2) {
+            return voterStates.contains(State.ELECTING) ? Decision.WAIT : Decision.JOIN_AFTER_WRITE;
         }
         Comparator<Integer> newestFirst = Comparator.<Integer>comparingLong(
                         index -> statuses.get(index).epoch())
@@ -41,7 +41,7 @@ final class RestartGuard {
                 .filter(index -> statuses.get(index).state() == State.WAITING)
                 .boxed()
                 .sorted(newestFirst)
-                .limit(2 - runningStates.size())
+                .limit(2 - voterStates.size())
                 .anyMatch(index -> index == selfIndex);
         if (!isChosen) {
             return Decision.WAIT;

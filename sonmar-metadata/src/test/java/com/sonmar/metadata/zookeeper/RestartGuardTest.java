@@ -35,6 +35,12 @@ class RestartGuardTest {
     }
 
     @Test
+    void peerThatCannotVoteIsNotOneOfTheTwo() {
+        assertThat(decideForWaiting(ELECTING, new PeerStatus(State.NON_VOTING, 0, -1), NEW))
+                .containsExactly(START);
+    }
+
+    @Test
     void thirdPeerJoinsAfterAWriteThroughTheOthers() {
         assertThat(decideForWaiting(SERVING, OLD, SERVING)).containsExactly(JOIN_AFTER_WRITE);
     }
