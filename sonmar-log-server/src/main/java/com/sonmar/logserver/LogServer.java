@@ -74,7 +74,7 @@ public final class LogServer {
                 environment.readExecutor(),
                 environment.random(),
                 LogServerSettings.getWalOptions(settings));
-        EntryStore store = new EntryStore(loop, wal, shardCount, settings.get(LogServerSettings.CACHE_SIZE));
+        EntryStore store = new EntryStore(loop, wal, shardCount, LogServerSettings.getCacheBytes(settings));
         ReplicationOptions options = LogServerSettings.getReplicationOptions(settings, shardCount);
         context = new ReplicationContext(
                 self,

@@ -16,8 +16,8 @@ public final class LogServerSettings {
             "log.rebalance-delay", "10s", "How long the live log nodes must be unchanged before shards are balanced.");
     public static final Setting<Duration> IDEMPOTENCY_RETENTION =
             Setting.ofDuration("log.idempotency-retention", "65m", "How long an idempotency key is remembered.");
-    public static final Setting<Long> CACHE_SIZE =
-            Setting.ofByteSize("log.cache-size", "64MiB", "The heap that a log node uses for its newest entries.");
+    public static final Setting<Long> CACHE_SIZE = Setting.ofByteSize(
+            "log.cache-size", "64MiB", "The cache of a log node's newest entries, at most an eighth of its heap.");
     public static final Setting<Long> SEGMENT_SIZE =
             Setting.ofByteSize("log.segment-size", "32MiB", "The size of a write-ahead log file, at most 1GiB.");
     public static final Setting<Long> MAX_SPARE_SIZE = Setting.ofByteSize(
@@ -35,8 +35,8 @@ public final class LogServerSettings {
 
     private static final long MIN_SEGMENT_BYTES = 1 << 10;
     private static final long MAX_SEGMENT_BYTES = 1 << 30;
-    /** The average heap of a write record, counting the larger ones of registrations. */
-    private static final int WRITE_RECORD_BYTES = 160;
+    private static final long MAX_QUEUED_BYTES = 64 << 20;
+    private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
 
     private LogServerSettings() {}
 
@@ -46,12 +46,24 @@ public final class LogServerSettings {
             throw SqlState.CONFIG_FILE_ERROR.toException(
                     "%s is %d bytes, expected 1KiB to 1GiB", SEGMENT_SIZE.key(), segmentBytes);
         }
-        return new WalOptions((int) segmentBytes, settings.get(MAX_SPARE_SIZE), settings.get(MIN_FREE_SIZE));
+        return new WalOptions(
+                (int) segmentBytes,
+                settings.get(MAX_SPARE_SIZE),
+                settings.get(MIN_FREE_SIZE),
+                Math.min(MAX_QUEUED_BYTES, HEAP_BYTES / 8));
     }
 
-    /** Idempotency records may fill half of the heap. */
+    static long getCacheBytes(Settings settings) {
+        return Math.min(settings.get(CACHE_SIZE), HEAP_BYTES / 8);
+    }
+
+    /** Idempotency records may fill a third of the heap, and key hashes an eighth if a node leads every shard. */
     static ReplicationOptions getReplicationOptions(Settings settings, int shardCount) {
-        long maxKeyedRecords = Runtime.getRuntime().maxMemory() / 2 / WRITE_RECORD_BYTES / shardCount;
-        return new ReplicationOptions(settings.get(FAILURE_TIMEOUT), settings.get(REBALANCE_DELAY), maxKeyedRecords);
+        long shardHeapBytes = HEAP_BYTES / shardCount;
+        return new ReplicationOptions(
+                settings.get(FAILURE_TIMEOUT),
+                settings.get(REBALANCE_DELAY),
+                shardHeapBytes / 3,
+                shardHeapBytes / 8 / Long.BYTES);
     }
 }

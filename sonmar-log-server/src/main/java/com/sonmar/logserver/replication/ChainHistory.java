@@ -54,12 +54,12 @@ record ChainHistory(EntryStore store, ShardRecord record) {
         return version;
     }
 
-    long countKeyedRecords() {
-        long recordCount = getOpenHistory().getKeyedRecordCount();
+    long getKeyedRecordBytes() {
+        long byteCount = getOpenHistory().getKeyedRecordBytes();
         for (SealedEpoch past : record.sealedEpochs()) {
-            recordCount += getHistory(past).getKeyedRecordCount();
+            byteCount += getHistory(past).getKeyedRecordBytes();
         }
-        return recordCount;
+        return byteCount;
     }
 
     private WriteHistory getOpenHistory() {

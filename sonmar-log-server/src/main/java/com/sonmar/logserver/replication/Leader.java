@@ -22,7 +22,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Leader {
     private static final long MAX_UNCOMMITTED_BYTES = 8 << 20;
-    private static final long MAX_CONFLICT_HASH_COUNT = 1 << 19;
     private static final byte[] NO_REGISTRATION = new byte[0];
 
     private final ReplicationContext context;
@@ -41,7 +40,7 @@ final class Leader {
         Epoch epoch = record.epoch();
         log = context.store().getLog(record.shard(), epoch.number());
         commits = new CommitTracker(context.loop(), epoch.startPosition());
-        conflicts = new ConflictWindow(epoch.startPosition(), MAX_CONFLICT_HASH_COUNT);
+        conflicts = new ConflictWindow(epoch.startPosition(), context.options().maxConflictHashCount());
         for (Replica follower : epoch.getFollowers()) {
             links.add(new FollowerLink(context, record.shard(), log, follower, this::advanceCommit));
         }
@@ -142,10 +141,10 @@ final class Leader {
                 || record.epoch().getFollowers().stream().noneMatch(context.peers()::mayBeWritable)) {
             return createRefusal(RefusalReason.DISK_FULL, "the log's disks are full or failing");
         }
-        long maxKeyedRecords = context.options().maxKeyedRecords();
-        if (header.writeId() instanceof WriteId.Keyed && history.countKeyedRecords() >= maxKeyedRecords) {
+        long maxBytes = context.options().maxKeyedRecordBytes();
+        if (header.writeId() instanceof WriteId.Keyed && history.getKeyedRecordBytes() >= maxBytes) {
             return createRefusal(
-                    RefusalReason.UNAVAILABLE, "the limit of " + maxKeyedRecords + " idempotency keys is reached");
+                    RefusalReason.UNAVAILABLE, "idempotency keys fill their limit of " + maxBytes + " bytes of heap");
         }
         return null;
     }

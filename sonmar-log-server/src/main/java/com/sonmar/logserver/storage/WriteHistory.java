@@ -23,7 +23,7 @@ public final class WriteHistory {
         long firstPendingSequence;
     }
 
-    private final Map<WriteId.Keyed, WriteRecord> keyedRecords = new HashMap<>();
+    private final KeyedRecordTable keyedRecords = new KeyedRecordTable();
     private final Map<Long, Producer> producers = new HashMap<>();
     private final NavigableMap<Long, Long> barrierVersionsByPosition = new TreeMap<>();
 
@@ -46,8 +46,7 @@ public final class WriteHistory {
 
     private void addRecord(WriteRecord record) {
         switch (record.id()) {
-            case WriteId.Keyed id ->
-                keyedRecords.merge(id, record, (old, _) -> old.position() >= record.position() ? old : record);
+            case WriteId.Keyed id -> keyedRecords.putRecord(id, record);
             case WriteId.Sequenced id -> {
                 Producer producer = producers.computeIfAbsent(id.producerId(), _ -> new Producer());
                 producer.recordsBySequence.putIfAbsent(id.sequence(), record);
@@ -61,7 +60,7 @@ public final class WriteHistory {
 
     public @Nullable WriteRecord findRecord(WriteId id, long endPosition) {
         WriteRecord record = switch (id) {
-            case WriteId.Keyed keyed -> keyedRecords.get(keyed);
+            case WriteId.Keyed keyed -> keyedRecords.findRecord(keyed);
             case WriteId.Sequenced sequenced -> {
                 Producer producer = producers.get(sequenced.producerId());
                 yield producer == null ? null : producer.recordsBySequence.get(sequenced.sequence());
@@ -79,7 +78,7 @@ public final class WriteHistory {
     public Stream<WriteRecord> streamRecords(long endPosition) {
         Stream<WriteRecord> sequencedRecords =
                 producers.values().stream().flatMap(producer -> producer.recordsBySequence.values().stream());
-        return Stream.concat(keyedRecords.values().stream(), sequencedRecords)
+        return Stream.concat(keyedRecords.streamRecords(), sequencedRecords)
                 .filter(record -> record.position() < endPosition);
     }
 
@@ -89,8 +88,8 @@ public final class WriteHistory {
         return barrier == null ? 0 : barrier.getValue();
     }
 
-    public int getKeyedRecordCount() {
-        return keyedRecords.size();
+    public long getKeyedRecordBytes() {
+        return keyedRecords.getRetainedBytes();
     }
 
     /** A committed checkpoint at or after the trim position repeats the version of the barriers before it. */
@@ -100,7 +99,7 @@ public final class WriteHistory {
 
     void expireRecords(long cutoffNanos) {
         Predicate<WriteRecord> isExpired = record -> record.storedNanos() - cutoffNanos < 0;
-        keyedRecords.values().removeIf(isExpired);
+        keyedRecords.expireRecords(cutoffNanos);
         producers
                 .values()
                 .removeIf(

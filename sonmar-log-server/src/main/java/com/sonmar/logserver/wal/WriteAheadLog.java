@@ -27,12 +27,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A node's one log file sequence for all its shards. Whatever is appended during one fdatasync goes into the next.
+ * The one set of segment files for all shards of a node. Whatever is appended during one fdatasync goes into the next.
  * Frames name their entry, so the order of segments has no meaning. It is confined to the event loop.
  */
 public final class WriteAheadLog {
     private static final Logger LOGGER = LoggerFactory.getLogger(WriteAheadLog.class);
-    private static final long MAX_QUEUED_BYTES = 64 << 20;
     private static final Duration WRITE_RETRY_DELAY = Duration.ofMillis(250);
 
     /** Receives the intact entries that were on the disk at start. */
@@ -141,11 +140,11 @@ public final class WriteAheadLog {
     }
 
     public boolean isQueueFull() {
-        return queuedBytes >= MAX_QUEUED_BYTES;
+        return queuedBytes >= options.maxQueuedBytes();
     }
 
     public boolean isQueueHalfFull() {
-        return queuedBytes >= MAX_QUEUED_BYTES / 2;
+        return queuedBytes >= options.maxQueuedBytes() / 2;
     }
 
     /** Returns false while the disk is full, except for its reserve, or failing. */

@@ -1,0 +1,117 @@
+package com.sonmar.logserver.storage;
+
+import com.sonmar.log.protocol.WriteId;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The write records of idempotency keys. An hour of them can be millions, so they are kept in primitive arrays. */
+final class KeyedRecordTable {
+    private static final int HIGH_BITS = 0;
+    private static final int LOW_BITS = 1;
+    private static final int POSITION = 2;
+    private static final int ROW_COUNT = 3;
+    private static final int STORED_NANOS = 4;
+    private static final int FIELD_COUNT = 5;
+    private static final int MIN_CAPACITY = 8;
+    /** The fields, the reference to a registration and the hash slots of one record, with unused capacity. */
+    private static final int RECORD_BYTES = 64;
+
+    private long[] fields = new long[MIN_CAPACITY * FIELD_COUNT];
+    private byte[][] registrations = new byte[MIN_CAPACITY][];
+    /** Open addressing with linear probing; each slot is a record's index plus 1, or 0. */
+    private int[] slots = new int[2 * MIN_CAPACITY];
+
+    private int recordCount;
+    private long registrationBytes;
+
+    @Nullable
+    WriteRecord findRecord(WriteId.Keyed id) {
+        int index = slots[findSlot(id.highBits(), id.lowBits())] - 1;
+        return index < 0 ? null : getRecord(index);
+    }
+
+    /** A key that expired and was used again has two records, of which the later one is kept. */
+    void putRecord(WriteId.Keyed id, WriteRecord record) {
+        if (recordCount == registrations.length) {
+            resize();
+        }
+        int slot = findSlot(id.highBits(), id.lowBits());
+        int index = slots[slot] - 1;
+        if (index < 0) {
+            index = recordCount++;
+            slots[slot] = recordCount;
+        } else if (getField(index, POSITION) >= record.position()) {
+            return;
+        } else {
+            registrationBytes -= registrations[index].length;
+        }
+        int offset = index * FIELD_COUNT;
+        fields[offset + HIGH_BITS] = id.highBits();
+        fields[offset + LOW_BITS] = id.lowBits();
+        fields[offset + POSITION] = record.position();
+        fields[offset + ROW_COUNT] = record.rowCount();
+        fields[offset + STORED_NANOS] = record.storedNanos();
+        registrations[index] = record.registration();
+        registrationBytes += record.registration().length;
+    }
+
+    Stream<WriteRecord> streamRecords() {
+        return IntStream.range(0, recordCount).mapToObj(this::getRecord);
+    }
+
+    long getRetainedBytes() {
+        return (long) recordCount * RECORD_BYTES + registrationBytes;
+    }
+
+    void expireRecords(long cutoffNanos) {
+        int retainedCount = 0;
+        for (int index = 0; index < recordCount; index++) {
+            if (getField(index, STORED_NANOS) - cutoffNanos < 0) {
+                registrationBytes -= registrations[index].length;
+            } else {
+                System.arraycopy(fields, index * FIELD_COUNT, fields, retainedCount * FIELD_COUNT, FIELD_COUNT);
+                registrations[retainedCount++] = registrations[index];
+            }
+        }
+        if (retainedCount < recordCount) {
+            Arrays.fill(registrations, retainedCount, recordCount, null);
+            recordCount = retainedCount;
+            resize();
+        }
+    }
+
+    private void resize() {
+        int capacity = Math.max(MIN_CAPACITY, recordCount + recordCount / 2);
+        fields = Arrays.copyOf(fields, capacity * FIELD_COUNT);
+        registrations = Arrays.copyOf(registrations, capacity);
+        slots = new int[2 * capacity];
+        for (int index = 0; index < recordCount; index++) {
+            slots[findSlot(getField(index, HIGH_BITS), getField(index, LOW_BITS))] = index + 1;
+        }
+    }
+
+    private int findSlot(long highBits, long lowBits) {
+        int slot = Math.floorMod(lowBits, slots.length);
+        while (slots[slot] != 0
+                && (getField(slots[slot] - 1, HIGH_BITS) != highBits
+                        || getField(slots[slot] - 1, LOW_BITS) != lowBits)) {
+            slot = (slot + 1) % slots.length;
+        }
+        return slot;
+    }
+
+    private WriteRecord getRecord(int index) {
+        return new WriteRecord(
+                new WriteId.Keyed(getField(index, HIGH_BITS), getField(index, LOW_BITS)),
+                getField(index, POSITION),
+                getField(index, ROW_COUNT),
+                getField(index, STORED_NANOS),
+                registrations[index]);
+    }
+
+    private long getField(int index, int field) {
+        return fields[index * FIELD_COUNT + field];
+    }
+}
