@@ -2,6 +2,7 @@ package com.sonmar.functions.resolve;
 
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.type.ByteString;
 import com.sonmar.common.type.DataType;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
@@ -12,9 +13,13 @@ import com.sonmar.functions.scalar.ScalarFunction.Signature;
 import com.sonmar.functions.scalar.ScalarFunction.Trait;
 import com.sonmar.functions.time.DateField;
 import java.util.List;
+import java.util.regex.Pattern;
 
 /** Resolves calls of scalar functions and operators, and reports the properties of expressions. */
 public final class FunctionResolver {
+    private static final Pattern RELATIVE_TIME =
+            Pattern.compile("now|today|tomorrow|yesterday", Pattern.CASE_INSENSITIVE);
+
     private FunctionResolver() {}
 
     /** Resolves {@code name}, a lower-case function name or an operator symbol. */
@@ -56,7 +61,22 @@ public final class FunctionResolver {
 
     /** Returns whether {@code expression} calls a function of the cut's timestamp or token, such as {@code now()}. */
     public static boolean usesCut(Expression expression) {
-        return hasTrait(expression, Trait.USES_CUT);
+        return hasTrait(expression, Trait.USES_CUT)
+                || Expressions.anyMatch(expression, FunctionResolver::isRelativeTime);
+    }
+
+    /** Returns whether {@code node} converts a literal such as 'now' or 'today' to a date or time. */
+    private static boolean isRelativeTime(Expression node) {
+        return node instanceof Expression.Cast cast
+                && switch (cast.type().kind()) {
+                    case DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> true;
+                    default -> false;
+                }
+                && Expressions.anyMatch(
+                        cast.operand(),
+                        operand -> operand instanceof Expression.Constant constant
+                                && constant.value().object() instanceof ByteString text
+                                && RELATIVE_TIME.matcher(text.toString()).find());
     }
 
     /** Returns whether some input row could make {@code expression}, once its constants are folded, raise an error. */
