@@ -6,7 +6,14 @@ import static org.awaitility.Awaitility.await;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.common.type.ByteString;
+import com.sonmar.common.type.DataType;
+import com.sonmar.common.type.Value;
+import com.sonmar.execution.plan.PlanNode;
+import com.sonmar.functions.expression.Expression;
+import com.sonmar.functions.expression.Expressions;
 import com.sonmar.ingest.format.InputFormat;
 import com.sonmar.log.AppendResult;
 import com.sonmar.log.DataEntry;
@@ -98,6 +105,27 @@ class AppendTest extends WriteFixture {
                     .isEqualTo(LongStream.range(0, 300_000).toArray());
             assertFails(SqlState.INVALID_PARAMETER_VALUE, () -> gateway.execute(createLoad(table, 5), WITH_KEY));
         }
+    }
+
+    @Test
+    void retryEvaluatesNowAtTheFirstAttemptsCutEvenIfItHasExpired() {
+        TableDefinition table = new TableDefinition(
+                9, "times", List.of(new Column(1, "at", DataType.TIMESTAMPTZ, false)), List.of(), 64, List.of(0), null);
+        cluster.setTables(table);
+        WriteCommand insert = new WriteCommand.Insert(
+                table,
+                new PlanNode.Values(
+                        table.getColumnTypes(),
+                        List.of(List.of(Expressions.cast(
+                                new Expression.Constant(new Value(DataType.UNKNOWN, ByteString.ofUtf8("now"))),
+                                DataType.TIMESTAMPTZ)))),
+                null);
+        cluster.oldCutsExpired = true;
+        for (int attempt = 0; attempt < 10; attempt++) {
+            assertThat(gateway.execute(insert, WITH_KEY)).isEqualTo(1);
+        }
+        // The fake clock gives the first cut the timestamp 1.
+        assertThat(cluster.readRows(table)).containsExactly(List.of(1L));
     }
 
     @Test
