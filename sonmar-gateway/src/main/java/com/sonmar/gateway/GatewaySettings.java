@@ -1,0 +1,31 @@
+package com.sonmar.gateway;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.sonmar.common.settings.Setting;
+import java.util.List;
+
+/** Settings of the gateway role. */
+public final class GatewaySettings {
+    public static final Setting<Integer> MAX_CONNECTIONS = Setting.ofInteger(
+            "gateway.max-connections", 10_000, 1, 1_000_000, "SQL connections that one gateway accepts.");
+    public static final Setting<Long> MAX_MESSAGE_SIZE = Setting.ofByteSize(
+            "gateway.max-message-size",
+            "64MiB",
+            "Largest SQL text, parameter list or /v1/query request; at most 1GiB.");
+    public static final Setting<Long> MAX_HTTP_RESULT_SIZE = Setting.ofByteSize(
+            "gateway.max-http-result-size", "64MiB", "Largest JSON result of /v1/query; at most 1GiB.");
+    public static final Setting<Boolean> ALLOW_REMOTE_CLIENTS = new Setting<>(
+            "gateway.allow-unauthenticated-remote-clients",
+            "false",
+            "Lets the gateway listen beyond loopback. Anyone who reaches it can read and change all data.",
+            text -> {
+                checkArgument(text.equals("true") || text.equals("false"), "expected true or false");
+                return Boolean.valueOf(text);
+            });
+
+    public static final List<Setting<?>> ALL =
+            List.of(MAX_CONNECTIONS, MAX_MESSAGE_SIZE, MAX_HTTP_RESULT_SIZE, ALLOW_REMOTE_CLIENTS);
+
+    private GatewaySettings() {}
+}

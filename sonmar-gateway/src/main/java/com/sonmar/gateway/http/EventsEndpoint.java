@@ -1,0 +1,59 @@
+package com.sonmar.gateway.http;
+
+import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.coordinator.PinnedCut;
+import com.sonmar.gateway.session.SessionServices;
+import com.sonmar.ingest.WriteCommand;
+import com.sonmar.ingest.WriteOptions;
+import com.sonmar.ingest.format.InputFormat;
+import com.sun.net.httpserver.Headers;
+import java.io.InputStream;
+import java.net.HttpURLConnection;
+
+/** {@code POST /v1/tables/{table}/events}. */
+record EventsEndpoint(SessionServices services) {
+    /** Returns the row count once every row of {@code body} is acknowledged. */
+    long writeEvents(String tableName, Headers headers, InputStream body) {
+        long startNanos = System.nanoTime();
+        InputFormat format = getFormat(headers);
+        WriteOptions options = new WriteOptions("UTC", headers.getFirst("Idempotency-Key"));
+        try {
+            long rowCount =
+                    services.writeService().execute(new WriteCommand.Load(findTable(tableName), format, body), options);
+            services.metrics().recordWrite(startNanos, rowCount);
+            return rowCount;
+        } catch (SonmarException e) {
+            throw switch (e.getState()) {
+                case UNDEFINED_TABLE -> new HttpFailure(HttpURLConnection.HTTP_NOT_FOUND, e.getState(), e.getMessage());
+                case PROGRAM_LIMIT_EXCEEDED ->
+                    new HttpFailure(HttpURLConnection.HTTP_ENTITY_TOO_LARGE, e.getState(), e.getMessage());
+                default -> e;
+            };
+        }
+    }
+
+    private TableDefinition findTable(String name) {
+        try (PinnedCut cut = services.cutResolver().resolveFreshCut()) {
+            return cut.getCatalog().getTable(name).definition();
+        }
+    }
+
+    private static InputFormat getFormat(Headers headers) {
+        String encoding = headers.getFirst("Content-Encoding");
+        if (encoding != null && !encoding.equalsIgnoreCase("identity")) {
+            throw toUnsupportedType("Content-Encoding \"" + encoding + "\" is not supported");
+        }
+        String contentType = headers.getFirst("Content-Type");
+        return InputFormat.forContentType(contentType)
+                .orElseThrow(
+                        () -> toUnsupportedType(
+                                "Content-Type \"" + contentType
+                                        + "\" is not supported; use application/x-ndjson, text/csv or application/vnd.apache.arrow.stream"));
+    }
+
+    private static HttpFailure toUnsupportedType(String message) {
+        return new HttpFailure(HttpURLConnection.HTTP_UNSUPPORTED_TYPE, SqlState.FEATURE_NOT_SUPPORTED, message);
+    }
+}

@@ -1,0 +1,120 @@
+package com.sonmar.gateway.http;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.BatchStream;
+import com.sonmar.common.error.SqlState;
+import com.sonmar.gateway.session.GatewaySession;
+import com.sonmar.gateway.session.SessionServices;
+import com.sonmar.pgwire.ResultColumn;
+import com.sonmar.pgwire.SessionStatement;
+import com.sonmar.pgwire.StatementResult;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.HttpURLConnection;
+import java.util.List;
+import java.util.Map;
+
+/** {@code POST /v1/query}: one statement in a session of its own. The result is buffered, so that status 200 means that it is whole. */
+record QueryEndpoint(SessionServices services, HttpApi.Limits limits) {
+    private static final JsonMapper MAPPER = JsonMapper.builder()
+            .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+            .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+            .build();
+
+    byte[] runQuery(InputStream body) throws IOException {
+        JsonNode request = readRequest(body);
+        Map<String, String> settings =
+                request.hasNonNull("cut") ? Map.of("sonmar.cut", getText(request, "cut")) : Map.of();
+        ByteArrayOutputStream output = new ByteArrayOutputStream();
+        try (GatewaySession session = new GatewaySession(services, settings, new RequestClient());
+                JsonGenerator json = MAPPER.createGenerator(output)) {
+            List<SessionStatement> statements = session.parse(getText(request, "sql"));
+            if (statements.size() != 1) {
+                throw SqlState.SYNTAX_ERROR.toException(
+                        "field \"sql\" has %d statements; expected 1", statements.size());
+            }
+            json.writeStartObject();
+            switch (statements.getFirst().execute(List.of())) {
+                case StatementResult.Rows rows -> writeRows(rows.columns(), rows.batches(), json, output);
+                case StatementResult.Completion completion -> {
+                    writeRows(List.of(), BatchStream.of(List.of()), json, output);
+                    json.writeStringField(
+                            "tag",
+                            session.hasWriteGroup() ? session.commitWriteGroup().getFirst() : completion.tag());
+                }
+            }
+            json.writeStringField("cut", session.getLastCutToken());
+            json.writeEndObject();
+        }
+        return output.toByteArray();
+    }
+
+    private JsonNode readRequest(InputStream body) throws IOException {
+        byte[] bytes = body.readNBytes(limits.maxRequestBytes() + 1);
+        if (bytes.length > limits.maxRequestBytes()) {
+            throw new HttpFailure(
+                    HttpURLConnection.HTTP_ENTITY_TOO_LARGE,
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "the request body exceeds the limit of " + limits.maxRequestBytes() + " bytes");
+        }
+        JsonNode request;
+        try {
+            request = MAPPER.readTree(bytes);
+        } catch (JsonProcessingException e) {
+            throw SqlState.INVALID_TEXT_REPRESENTATION.toException(
+                    "the request body is not valid JSON: %s", e.getOriginalMessage());
+        }
+        request.fieldNames().forEachRemaining(name -> {
+            if (!name.equals("sql") && !name.equals("cut")) {
+                throw SqlState.INVALID_PARAMETER_VALUE.toException(
+                        "unknown field \"%s\"; expected \"sql\" or \"cut\"", name);
+            }
+        });
+        return request;
+    }
+
+    private static String getText(JsonNode request, String fieldName) {
+        JsonNode field = request.path(fieldName);
+        if (!field.isTextual()) {
+            throw SqlState.INVALID_PARAMETER_VALUE.toException(
+                    "the request body must be a JSON object whose field \"%s\" is a string", fieldName);
+        }
+        return field.textValue();
+    }
+
+    private void writeRows(
+            List<ResultColumn> columns, BatchStream batches, JsonGenerator json, ByteArrayOutputStream output)
+            throws IOException {
+        try (batches) {
+            json.writePOJOField(
+                    "columns", columns.stream().map(ResultColumn::name).toList());
+            json.writePOJOField(
+                    "types",
+                    columns.stream().map(column -> column.type().toString()).toList());
+            json.writeArrayFieldStart("rows");
+            JsonValueWriter values = new JsonValueWriter(json);
+            for (Batch batch = batches.readNext(); batch != null; batch = batches.readNext()) {
+                for (int row = 0; row < batch.rowCount(); row++) {
+                    json.writeStartArray();
+                    for (int column = 0; column < columns.size(); column++) {
+                        values.writeValue(columns.get(column).type(), batch.getColumn(column), row);
+                    }
+                    json.writeEndArray();
+                    if (output.size() > limits.maxResultBytes()) {
+                        throw SqlState.PROGRAM_LIMIT_EXCEEDED.toException(
+                                "the result exceeds the limit of %d bytes; add a LIMIT or use the PostgreSQL protocol",
+                                limits.maxResultBytes());
+                    }
+                }
+            }
+            json.writeEndArray();
+        }
+    }
+}

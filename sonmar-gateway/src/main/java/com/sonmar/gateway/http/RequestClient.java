@@ -1,0 +1,39 @@
+package com.sonmar.gateway.http;
+
+import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.error.SqlState;
+import com.sonmar.pgwire.Client;
+import java.io.InputStream;
+
+/** The client of an HTTP query, which has no connection state and no channel for notices or COPY. */
+final class RequestClient implements Client {
+    @Override
+    public int getProcessId() {
+        throw toUnsupported("pg_backend_pid()");
+    }
+
+    @Override
+    public void sendNotice(Severity severity, SqlState state, String message) {}
+
+    @Override
+    public InputStream startCopyIn(int columnCount) {
+        throw toUnsupported("COPY");
+    }
+
+    @Override
+    public CopyOutput startCopyOut(int columnCount) {
+        throw toUnsupported("COPY");
+    }
+
+    @Override
+    public void deallocate(String statementName) {
+        throw toUnsupported("DEALLOCATE");
+    }
+
+    @Override
+    public void deallocateAll() {}
+
+    private static SonmarException toUnsupported(String feature) {
+        return SqlState.FEATURE_NOT_SUPPORTED.toException("%s needs the PostgreSQL protocol", feature);
+    }
+}

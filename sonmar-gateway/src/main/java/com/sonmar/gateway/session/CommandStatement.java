@@ -1,0 +1,178 @@
+package com.sonmar.gateway.session;
+
+import static java.util.Objects.requireNonNull;
+
+import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.BatchStream;
+import com.sonmar.common.batch.Vector;
+import com.sonmar.common.batch.VectorBuilder;
+import com.sonmar.common.error.SqlState;
+import com.sonmar.common.type.ByteString;
+import com.sonmar.common.type.DataType;
+import com.sonmar.common.type.Value;
+import com.sonmar.pgwire.Client;
+import com.sonmar.pgwire.ResultColumn;
+import com.sonmar.pgwire.SessionStatement;
+import com.sonmar.pgwire.StatementResult;
+import com.sonmar.pgwire.TransactionStatus;
+import com.sonmar.sql.statement.Command;
+import com.sonmar.sql.statement.Command.TransactionModes;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A statement that needs no plan: settings, transaction control and DROP TABLE. */
+record CommandStatement(GatewaySession session, Command command) implements SessionStatement {
+    @Override
+    public Description describe(List<DataType> declaredTypes) {
+        checkTransactionState();
+        return new Description(declaredTypes, getColumns());
+    }
+
+    @Override
+    public boolean canJoinWriteGroup() {
+        return command instanceof Command.Begin || command instanceof Command.Rollback;
+    }
+
+    @Override
+    public StatementResult execute(List<Value> parameters) {
+        checkTransactionState();
+        SessionVariables variables = session.getVariables();
+        return switch (command) {
+            case Command.ShowSetting show ->
+                createRows(List.of(List.of(variables
+                        .findValue(show.name())
+                        .orElseThrow(() -> SessionVariables.toUnknownNameError(show.name())))));
+            case Command.ShowAll _ ->
+                createRows(variables.getAllValues().entrySet().stream()
+                        .map(entry -> List.of(entry.getKey(), entry.getValue(), ""))
+                        .toList());
+            case Command.SetSetting set -> complete("SET", () -> setVariable(set.name(), set.value(), set.local()));
+            case Command.ResetSetting reset -> complete("RESET", () -> setVariable(reset.name(), null, false));
+            case Command.ResetAll _ -> complete("RESET", variables::resetAll);
+            case Command.SetTransaction set -> complete("SET", () -> setTransactionModes(set.modes()));
+            case Command.SetSessionCharacteristics set -> complete("SET", () -> setDefaultModes(set.modes()));
+            case Command.Begin begin -> complete(begin.tag(), () -> beginBlock(begin.modes()));
+            case Command.Commit _ -> endBlock(session.getTransactionStatus() != TransactionStatus.FAILED);
+            case Command.Rollback _ -> endBlock(false);
+            case Command.Deallocate deallocate -> deallocateStatements(deallocate.name());
+            case Command.Discard discard ->
+                complete("DISCARD " + discard.target(), () -> discardState(discard.target()));
+            case Command.DropTable drop -> complete("DROP TABLE", () -> new CatalogChanges(session).dropTables(drop));
+        };
+    }
+
+    private static StatementResult complete(String tag, Runnable action) {
+        action.run();
+        return new StatementResult.Completion(tag);
+    }
+
+    private void checkTransactionState() {
+        if (!(command instanceof Command.Commit || command instanceof Command.Rollback)) {
+            session.checkNotFailed();
+        }
+    }
+
+    private @Nullable List<ResultColumn> getColumns() {
+        return switch (command) {
+            case Command.ShowSetting show ->
+                createTextColumns(SessionVariable.findByName(show.name())
+                        .map(SessionVariable::getSqlName)
+                        .orElse(show.name()));
+            case Command.ShowAll _ -> createTextColumns("name", "setting", "description");
+            default -> null;
+        };
+    }
+
+    private static List<ResultColumn> createTextColumns(String... names) {
+        return Arrays.stream(names)
+                .map(name -> new ResultColumn(name, DataType.TEXT))
+                .toList();
+    }
+
+    private StatementResult createRows(List<List<String>> rows) {
+        List<ResultColumn> columns = requireNonNull(getColumns());
+        List<Vector> vectors = new ArrayList<>();
+        for (int column = 0; column < columns.size(); column++) {
+            VectorBuilder builder = new VectorBuilder(DataType.TEXT, rows.size());
+            for (List<String> row : rows) {
+                builder.appendObject(ByteString.ofUtf8(row.get(column)));
+            }
+            vectors.add(builder.build());
+        }
+        return new StatementResult.Rows(columns, BatchStream.of(List.of(new Batch(vectors, rows.size()))), _ -> "SHOW");
+    }
+
+    private void setVariable(String name, @Nullable String value, boolean local) {
+        SessionVariable variable = session.getVariables().getWritableVariable(name);
+        if (Transaction.isTransactionMode(variable)) {
+            session.getTransaction().setMode(variable, value);
+        } else if (local) {
+            warnIfOutsideBlock("SET LOCAL can only be used in transaction blocks");
+            session.getVariables().setLocalValue(variable, value);
+        } else {
+            session.getVariables().setValue(variable, value);
+        }
+    }
+
+    private void setDefaultModes(TransactionModes modes) {
+        applyModes(modes, SessionVariable.DEFAULT_TRANSACTION_ISOLATION, SessionVariable.DEFAULT_TRANSACTION_READ_ONLY);
+    }
+
+    private void setTransactionModes(TransactionModes modes) {
+        warnIfOutsideBlock("SET TRANSACTION can only be used in transaction blocks");
+        applyModes(modes, SessionVariable.TRANSACTION_ISOLATION, SessionVariable.TRANSACTION_READ_ONLY);
+    }
+
+    private void applyModes(TransactionModes modes, SessionVariable isolation, SessionVariable readOnly) {
+        if (modes.isolationLevel() != null) {
+            setVariable(isolation.getSqlName(), modes.isolationLevel().name().replace('_', ' '), false);
+        }
+        if (modes.readOnly() != null) {
+            setVariable(readOnly.getSqlName(), modes.readOnly().toString(), false);
+        }
+    }
+
+    private void beginBlock(TransactionModes modes) {
+        if (session.getTransaction().isInBlock()) {
+            session.sendNotice(
+                    Client.Severity.WARNING,
+                    SqlState.ACTIVE_SQL_TRANSACTION,
+                    "there is already a transaction in progress");
+        }
+        applyModes(modes, SessionVariable.TRANSACTION_ISOLATION, SessionVariable.TRANSACTION_READ_ONLY);
+        session.getTransaction().beginBlock();
+    }
+
+    private StatementResult endBlock(boolean commit) {
+        warnIfOutsideBlock("there is no transaction in progress");
+        Transaction transaction = session.getTransaction();
+        return commit ? complete("COMMIT", transaction::commit) : complete("ROLLBACK", transaction::rollBack);
+    }
+
+    private StatementResult deallocateStatements(@Nullable String name) {
+        Client client = session.getClient();
+        return name == null
+                ? complete("DEALLOCATE ALL", client::deallocateAll)
+                : complete("DEALLOCATE", () -> client.deallocate(name));
+    }
+
+    /** A session has no sequences or temporary tables, and its plans are checked on each use. */
+    private void discardState(Command.DiscardTarget target) {
+        if (target == Command.DiscardTarget.ALL) {
+            if (session.getTransaction().isInBlock()) {
+                throw SqlState.ACTIVE_SQL_TRANSACTION.toException("DISCARD ALL cannot run inside a transaction block");
+            }
+            session.getVariables().resetAll();
+            session.getVariables().overwriteValue(SessionVariable.LAST_CUT, "");
+            session.getClient().deallocateAll();
+        }
+    }
+
+    private void warnIfOutsideBlock(String message) {
+        if (!session.getTransaction().isInBlock()) {
+            session.sendNotice(Client.Severity.WARNING, SqlState.NO_ACTIVE_SQL_TRANSACTION, message);
+        }
+    }
+}

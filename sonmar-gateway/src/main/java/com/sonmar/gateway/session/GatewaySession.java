@@ -1,0 +1,166 @@
+package com.sonmar.gateway.session;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.error.SqlState;
+import com.sonmar.pgwire.Client;
+import com.sonmar.pgwire.PositionedException;
+import com.sonmar.pgwire.Session;
+import com.sonmar.pgwire.SessionFactory;
+import com.sonmar.pgwire.SessionStatement;
+import com.sonmar.pgwire.TransactionStatus;
+import com.sonmar.sql.parser.SqlParser;
+import com.sonmar.sql.statement.Command;
+import com.sonmar.sql.statement.DataStatement;
+import com.sonmar.sql.statement.Statement;
+import com.sonmar.sql.syntax.SqlException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The state of one SQL connection or HTTP query. */
+public final class GatewaySession implements Session {
+    public static final String USER_NAME = "sonmar";
+    public static final String DATABASE_NAME = "sonmar";
+
+    private final SessionServices services;
+    private final Client client;
+    private final SessionVariables variables;
+    private final SessionCuts cuts;
+    private final Transaction transaction;
+
+    public GatewaySession(SessionServices services, Map<String, String> settings, Client client) {
+        this.services = services;
+        this.client = client;
+        variables = new SessionVariables(services.clusterSettings(), settings);
+        cuts = new SessionCuts(services.cutResolver());
+        transaction = new Transaction(services, variables, cuts);
+    }
+
+    public static SessionFactory createFactory(SessionServices services) {
+        return (user, database, settings, client) -> {
+            if (!user.equals(USER_NAME)) {
+                throw SqlState.INVALID_AUTHORIZATION_SPECIFICATION.toException(
+                        "role \"%s\" does not exist; connect as user \"%s\"", user, USER_NAME);
+            }
+            if (!database.equals(DATABASE_NAME)) {
+                throw SqlState.INVALID_CATALOG_NAME.toException(
+                        "database \"%s\" does not exist; connect to database \"%s\"", database, DATABASE_NAME);
+            }
+            return new GatewaySession(services, settings, client);
+        };
+    }
+
+    @Override
+    public List<SessionStatement> parse(String sql) {
+        List<Statement> statements;
+        try {
+            statements = SqlParser.parse(sql);
+        } catch (SqlException e) {
+            throw new PositionedException(e, e.getPosition(sql));
+        }
+        return statements.stream()
+                .<SessionStatement>map(statement -> switch (statement) {
+                    case Command command -> new CommandStatement(this, command);
+                    case DataStatement data -> new PlannedStatement(this, data, sql);
+                })
+                .toList();
+    }
+
+    @Override
+    public boolean hasWriteGroup() {
+        return transaction.hasWriteGroup();
+    }
+
+    @Override
+    public List<String> commitWriteGroup() {
+        return transaction.commitWriteGroup();
+    }
+
+    @Override
+    public void endImplicitTransaction() {
+        if (!transaction.isInBlock()) {
+            checkState(!hasWriteGroup(), "the write group is not committed");
+            transaction.commit();
+        }
+    }
+
+    @Override
+    public void abort(SonmarException error) {
+        services.metrics().recordError(error.getState());
+        transaction.abort();
+    }
+
+    @Override
+    public void onInputExhausted() {
+        cuts.releaseSharedCut();
+    }
+
+    @Override
+    public TransactionStatus getTransactionStatus() {
+        return transaction.getStatus();
+    }
+
+    @Override
+    public Map<String, String> getReportedParameters() {
+        return variables.getReportedValues();
+    }
+
+    @Override
+    public String getTimeZone() {
+        return variables.getValue(SessionVariable.TIME_ZONE);
+    }
+
+    @Override
+    public Duration getStatementTimeout() {
+        String value = variables.getValue(SessionVariable.STATEMENT_TIMEOUT);
+        return value.equals("0") ? Duration.ZERO : Duration.ofMillis(SessionVariable.parseTimeoutMillis(value));
+    }
+
+    /** Returns the token of the cut that the last query read, or null before the first query. */
+    public @Nullable String getLastCutToken() {
+        return variables.getValueIfSet(SessionVariable.LAST_CUT);
+    }
+
+    @Override
+    public void close() {
+        transaction.rollBack();
+    }
+
+    SessionServices getServices() {
+        return services;
+    }
+
+    Client getClient() {
+        return client;
+    }
+
+    SessionVariables getVariables() {
+        return variables;
+    }
+
+    SessionCuts getCuts() {
+        return cuts;
+    }
+
+    Transaction getTransaction() {
+        return transaction;
+    }
+
+    void checkNotFailed() {
+        if (transaction.getStatus() == TransactionStatus.FAILED) {
+            throw SqlState.IN_FAILED_SQL_TRANSACTION.toException(
+                    "current transaction is aborted, commands ignored until end of transaction block");
+        }
+    }
+
+    /** Sends a notice unless {@code client_min_messages} suppresses it. */
+    void sendNotice(Client.Severity severity, SqlState state, String message) {
+        String minimum = variables.getValue(SessionVariable.CLIENT_MIN_MESSAGES);
+        if (!minimum.equals("error") && !(minimum.equals("warning") && severity == Client.Severity.NOTICE)) {
+            client.sendNotice(severity, state, message);
+        }
+    }
+}

@@ -1,0 +1,219 @@
+package com.sonmar.gateway.session;
+
+import com.sonmar.common.batch.BatchStream;
+import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.common.type.DataType;
+import com.sonmar.common.type.Value;
+import com.sonmar.coordinator.PinnedCut;
+import com.sonmar.coordinator.QueryOptions;
+import com.sonmar.execution.plan.PlanNode;
+import com.sonmar.execution.plan.Plans;
+import com.sonmar.gateway.session.SessionCuts.Lease;
+import com.sonmar.metadata.Catalog;
+import com.sonmar.metadata.TableEntry;
+import com.sonmar.pgwire.PositionedException;
+import com.sonmar.pgwire.ResultColumn;
+import com.sonmar.pgwire.SessionStatement;
+import com.sonmar.pgwire.StatementResult;
+import com.sonmar.sql.statement.BoundStatement;
+import com.sonmar.sql.statement.DataStatement;
+import com.sonmar.sql.statement.DataStatement.Kind;
+import com.sonmar.sql.statement.Parameters;
+import com.sonmar.sql.statement.SessionValue;
+import com.sonmar.sql.statement.TableLookup;
+import com.sonmar.sql.syntax.SqlException;
+import com.sonmar.union.Cut;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** A statement that resolves its cut first, and is then planned against that cut's catalog, on every execution. */
+final class PlannedStatement implements SessionStatement {
+    private final GatewaySession session;
+    private final DataStatement statement;
+    private final String sql;
+    private List<DataType> parameterTypes = List.of();
+    private @Nullable CachedPlan cachedPlan;
+
+    private record CachedPlan(long catalogVersion, BoundStatement bound) {}
+
+    PlannedStatement(GatewaySession session, DataStatement statement, String sql) {
+        this.session = session;
+        this.statement = statement;
+        this.sql = sql;
+    }
+
+    /** Returns the table of each scan in {@code plan}. */
+    static List<TableDefinition> findScannedTables(PlanNode plan) {
+        return plan instanceof PlanNode.Scan scan
+                ? List.of(scan.table())
+                : Plans.getInputs(plan).stream()
+                        .flatMap(input -> findScannedTables(input).stream())
+                        .toList();
+    }
+
+    @Override
+    public Description describe(List<DataType> declaredTypes) {
+        session.checkNotFailed();
+        parameterTypes = declaredTypes;
+        cachedPlan = null;
+        try (Lease lease = acquireCut(() -> new Lease(session.getCuts().getSharedCut(), false))) {
+            BoundStatement bound = planStatement(lease.pinnedCut());
+            // A client may declare parameters that the text does not use.
+            List<DataType> types = new ArrayList<>(bound.parameters().types());
+            types.addAll(declaredTypes.subList(Math.min(types.size(), declaredTypes.size()), declaredTypes.size()));
+            parameterTypes = List.copyOf(types);
+            return new Description(
+                    parameterTypes, bound instanceof BoundStatement.Query query ? getColumns(query) : null);
+        }
+    }
+
+    /** A write may join unless it reads tables other than through the target of its UPDATE or DELETE. */
+    @Override
+    public boolean canJoinWriteGroup() {
+        if (statement.kind() != Kind.INSERT && statement.kind() != Kind.UPDATE && statement.kind() != Kind.DELETE) {
+            return false;
+        }
+        return switch (planStatement(session.getCuts().getSharedCut())) {
+            case BoundStatement.Insert insert ->
+                findScannedTables(insert.source()).isEmpty();
+            case BoundStatement.Update update ->
+                findScannedTables(update.source()).size() <= 1;
+            case BoundStatement.Delete delete ->
+                findScannedTables(delete.source()).size() <= 1;
+            default -> false;
+        };
+    }
+
+    @Override
+    public StatementResult execute(List<Value> parameters) {
+        session.checkNotFailed();
+        if (parameters.size() < statement.parameterCount()) {
+            throw SqlState.UNDEFINED_PARAMETER.toException("there is no parameter $%d", statement.parameterCount());
+        }
+        if (isRead()) {
+            return executeRead(parameters);
+        }
+        session.getTransaction().checkWritable(statement.kind().name().replace('_', ' '));
+        if (statement.cutHint() != null) {
+            throw SqlState.FEATURE_NOT_SUPPORTED.toException("the cut hint is supported only in queries");
+        }
+        BoundStatement bound = planStatement(session.getCuts().getSharedCut());
+        List<Value> values = collectParameterValues(bound.parameters(), parameters);
+        return new StatementResult.Completion(
+                switch (bound) {
+                    case BoundStatement.CreateTable create -> {
+                        new CatalogChanges(session).createTable(create);
+                        yield "CREATE TABLE";
+                    }
+                    case BoundStatement.Call call -> {
+                        new Procedures(session).callProcedure(call, values);
+                        yield "CALL";
+                    }
+                    default -> new WriteStatements(session).addWrite(bound, values);
+                });
+    }
+
+    private boolean isRead() {
+        return statement.kind() == Kind.QUERY || statement.kind() == Kind.COPY_TO;
+    }
+
+    private StatementResult executeRead(List<Value> parameters) {
+        long startNanos = System.nanoTime();
+        Lease lease = acquireCut(() -> new Lease(session.getCuts().takeFreshCut(), true));
+        BoundStatement bound;
+        BoundStatement.Query query;
+        BatchStream batches;
+        try {
+            bound = planStatement(lease.pinnedCut());
+            query = bound instanceof BoundStatement.CopyTo copy ? copy.query() : (BoundStatement.Query) bound;
+            batches = startQuery(query, parameters, lease.pinnedCut());
+        } catch (RuntimeException | Error e) {
+            lease.close();
+            throw e;
+        }
+        BatchStream stream =
+                new QueryStream(batches, lease, session.getServices().metrics(), startNanos);
+        if (bound instanceof BoundStatement.CopyTo copy) {
+            try (stream) {
+                CopyWriter writer = new CopyWriter(getColumns(query), copy.options(), session.getTimeZone());
+                return new StatementResult.Completion("COPY " + writer.copyRows(stream, session.getClient()));
+            }
+        }
+        return new StatementResult.Rows(getColumns(query), stream, rowCount -> "SELECT " + rowCount);
+    }
+
+    private BatchStream startQuery(BoundStatement.Query query, List<Value> parameters, PinnedCut cut) {
+        session.getTransaction().startQuery(query.plan());
+        List<Value> values = collectParameterValues(query.parameters(), parameters);
+        PlanNode plan = values.isEmpty() ? query.plan() : Plans.bindParameters(query.plan(), values);
+        SessionVariables variables = session.getVariables();
+        variables.overwriteValue(SessionVariable.LAST_CUT, cut.getCut().toToken());
+        QueryOptions options = new QueryOptions(session.getTimeZone(), variables.isOn(SessionVariable.CACHE));
+        return session.getServices().queryRunner().run(plan, cut, options);
+    }
+
+    /** Returns, for a read, the cut of the hint, of {@code sonmar.cut} or of the transaction; otherwise a fresh one. */
+    private Lease acquireCut(Supplier<Lease> freshCut) {
+        if (!isRead()) {
+            return freshCut.get();
+        }
+        String token = statement.cutHint() != null
+                ? statement.cutHint()
+                : session.getVariables().getValueIfSet(SessionVariable.CUT);
+        if (token != null) {
+            return new Lease(session.getServices().cutResolver().resolveCut(Cut.parseToken(token)), true);
+        }
+        return session.getTransaction().isRepeatableRead()
+                ? new Lease(session.getCuts().getTransactionCut(), false)
+                : freshCut.get();
+    }
+
+    private BoundStatement planStatement(PinnedCut cut) {
+        Catalog catalog = cut.getCatalog();
+        if (cachedPlan == null || cachedPlan.catalogVersion() != catalog.getVersion()) {
+            TableLookup tables = name -> catalog.findTable(name).map(TableEntry::definition);
+            try {
+                cachedPlan = new CachedPlan(
+                        catalog.getVersion(), session.getServices().planner().plan(statement, tables, parameterTypes));
+            } catch (SqlException e) {
+                throw new PositionedException(e, e.getPosition(sql));
+            }
+        }
+        return cachedPlan.bound();
+    }
+
+    /** Returns the client's values and then the session's. */
+    private List<Value> collectParameterValues(Parameters parameters, List<Value> clientValues) {
+        List<Value> values =
+                new ArrayList<>(clientValues.subList(0, parameters.types().size()));
+        for (SessionValue value : parameters.sessionValues()) {
+            values.add(
+                    switch (value) {
+                        case SessionValue.UserName _ -> Value.ofText(GatewaySession.USER_NAME);
+                        case SessionValue.BackendProcessId _ ->
+                            new Value(
+                                    DataType.INTEGER, (long) session.getClient().getProcessId());
+                        case SessionValue.CurrentSetting setting -> getSettingValue(setting);
+                    });
+        }
+        return values;
+    }
+
+    private Value getSettingValue(SessionValue.CurrentSetting setting) {
+        Optional<String> text = session.getVariables().findValue(setting.name());
+        if (text.isEmpty() && !setting.missingAllowed()) {
+            throw SessionVariables.toUnknownNameError(setting.name());
+        }
+        return text.map(Value::ofText).orElse(Value.ofNull(DataType.TEXT));
+    }
+
+    private static List<ResultColumn> getColumns(BoundStatement.Query query) {
+        return query.columns().stream()
+                .map(column -> new ResultColumn(column.name(), column.type()))
+                .toList();
+    }
+}

@@ -1,0 +1,96 @@
+package com.sonmar.gateway.session;
+
+import com.sonmar.archive.maintenance.MaintenanceClient;
+import com.sonmar.common.batch.Batch;
+import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.error.SqlState;
+import com.sonmar.common.type.DataType;
+import com.sonmar.common.type.TypeKind;
+import com.sonmar.common.type.Value;
+import com.sonmar.coordinator.PinnedCut;
+import com.sonmar.coordinator.QueryOptions;
+import com.sonmar.execution.plan.PlanNode;
+import com.sonmar.execution.plan.Plans;
+import com.sonmar.functions.expression.Expression;
+import com.sonmar.metadata.CatalogStore;
+import com.sonmar.metadata.TableEntry;
+import com.sonmar.sql.statement.BoundStatement;
+import com.sonmar.union.Cut;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
+
+/** The {@code CALL sonmar.*} procedures, each of which takes a table's name. */
+record Procedures(GatewaySession session) {
+    void callProcedure(BoundStatement.Call call, List<Value> values) {
+        CatalogStore store = session.getServices().catalogStore();
+        MaintenanceClient maintenance = session.getServices().maintenanceClient();
+        BiConsumer<Long, Cut> procedure = switch (call.procedure()) {
+            case "sonmar.tier" -> this::tierTable;
+            case "sonmar.compact" ->
+                (tableId, _) -> {
+                    maintenance.compact(tableId);
+                    new CatalogChanges(session).publishSnapshots();
+                };
+            case "sonmar.expire" -> (tableId, _) -> maintenance.expire(tableId);
+            case "sonmar.pause_tiering" -> (tableId, _) -> store.setTieringPaused(tableId, true);
+            case "sonmar.resume_tiering" -> (tableId, _) -> store.setTieringPaused(tableId, false);
+            case "sonmar.save_cut", "sonmar.drop_cut" ->
+                throw SqlState.FEATURE_NOT_SUPPORTED.toException("procedure %s is not supported", call.procedure());
+            default -> throw toUndefinedProcedure(call);
+        };
+        Cut cut;
+        long tableId;
+        // The pin ends before the procedure starts, or it would keep sonmar.expire from expiring this version.
+        try (PinnedCut pinnedCut = session.getCuts().takeFreshCut()) {
+            cut = pinnedCut.getCut();
+            tableId = pinnedCut
+                    .getCatalog()
+                    .getTable(evaluateTableName(call, values, pinnedCut))
+                    .definition()
+                    .id();
+        }
+        procedure.accept(tableId, cut);
+    }
+
+    private void tierTable(long tableId, Cut cut) {
+        TableEntry table = session.getServices().catalogStore().readLatest().getTable(tableId);
+        if (table.tieringPaused()) {
+            throw SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.toException(
+                    "tiering of table \"%s\" is paused; call sonmar.resume_tiering first",
+                    table.definition().name());
+        }
+        session.getServices().maintenanceClient().tier(tableId, cut.positions());
+        new CatalogChanges(session).publishSnapshots();
+    }
+
+    private String evaluateTableName(BoundStatement.Call call, List<Value> values, PinnedCut cut) {
+        List<DataType> types = call.arguments().stream().map(Expression::type).toList();
+        if (types.size() != 1
+                || !Set.of(TypeKind.TEXT, TypeKind.VARCHAR)
+                        .contains(types.getFirst().kind())) {
+            throw toUndefinedProcedure(call);
+        }
+        PlanNode plan = Plans.bindParameters(new PlanNode.Values(types, List.of(call.arguments())), values);
+        List<Batch> batches = session.getServices()
+                .queryRunner()
+                .run(plan, cut, new QueryOptions(session.getTimeZone(), false))
+                .readAll();
+        Object name = Batch.concatenate(types, batches).getColumn(0).getObject(0);
+        if (name == null) {
+            throw SqlState.NULL_VALUE_NOT_ALLOWED.toException(
+                    "the table name of %s must not be NULL", call.procedure());
+        }
+        return name.toString();
+    }
+
+    private static SonmarException toUndefinedProcedure(BoundStatement.Call call) {
+        return SqlState.UNDEFINED_FUNCTION.toException(
+                "procedure %s(%s) does not exist",
+                call.procedure(),
+                call.arguments().stream()
+                        .map(argument -> argument.type().toString())
+                        .collect(Collectors.joining(", ")));
+    }
+}

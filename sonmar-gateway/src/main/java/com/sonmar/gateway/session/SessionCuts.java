@@ -1,0 +1,75 @@
+package com.sonmar.gateway.session;
+
+import com.sonmar.coordinator.CutResolver;
+import com.sonmar.coordinator.PinnedCut;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the cut of each statement of one session, and owns the pins that outlive a statement.
+ *
+ * <p>A cut is fresh for every statement that the gateway had received before the cut's round began, unless the session
+ * itself has changed data since. So the cut that describes a statement, or plans a write, is kept as the <em>shared
+ * cut</em> until the next socket read or change. A query takes it over: Parse, Bind and Execute cost one round, and no
+ * two queries read the same round.
+ */
+final class SessionCuts {
+    private final CutResolver resolver;
+    private @Nullable PinnedCut sharedCut;
+    private @Nullable PinnedCut transactionCut;
+
+    /** A cut for one statement. Closing it releases the pin if the statement is its {@code owner}. */
+    record Lease(PinnedCut pinnedCut, boolean owner) implements AutoCloseable {
+        @Override
+        public void close() {
+            if (owner) {
+                pinnedCut.close();
+            }
+        }
+    }
+
+    SessionCuts(CutResolver resolver) {
+        this.resolver = resolver;
+    }
+
+    /** Returns a fresh cut, which stays pinned until {@link #releaseSharedCut}. */
+    PinnedCut getSharedCut() {
+        if (sharedCut == null) {
+            sharedCut = resolver.resolveFreshCut();
+        }
+        return sharedCut;
+    }
+
+    /** Returns a fresh cut that the caller closes. */
+    PinnedCut takeFreshCut() {
+        PinnedCut cut = getSharedCut();
+        sharedCut = null;
+        return cut;
+    }
+
+    /** Returns the cut that the transaction holds, which its first call takes. */
+    PinnedCut getTransactionCut() {
+        if (transactionCut == null) {
+            transactionCut = takeFreshCut();
+        }
+        return transactionCut;
+    }
+
+    boolean hasTransactionCut() {
+        return transactionCut != null;
+    }
+
+    void releaseSharedCut() {
+        if (sharedCut != null) {
+            sharedCut.close();
+            sharedCut = null;
+        }
+    }
+
+    void releaseAll() {
+        releaseSharedCut();
+        if (transactionCut != null) {
+            transactionCut.close();
+            transactionCut = null;
+        }
+    }
+}

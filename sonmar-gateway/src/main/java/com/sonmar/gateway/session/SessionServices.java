@@ -1,0 +1,24 @@
+package com.sonmar.gateway.session;
+
+import com.sonmar.archive.maintenance.MaintenanceClient;
+import com.sonmar.coordinator.CutResolver;
+import com.sonmar.coordinator.QueryRunner;
+import com.sonmar.ingest.WriteService;
+import com.sonmar.metadata.CatalogStore;
+import com.sonmar.sql.Planner;
+import java.util.Map;
+
+/**
+ * What all sessions of a gateway share.
+ *
+ * @param clusterSettings read-only session settings that describe the cluster, by name
+ */
+public record SessionServices(
+        Planner planner,
+        CutResolver cutResolver,
+        QueryRunner queryRunner,
+        WriteService writeService,
+        CatalogStore catalogStore,
+        MaintenanceClient maintenanceClient,
+        StatementMetrics metrics,
+        Map<String, String> clusterSettings) {}

@@ -1,0 +1,148 @@
+package com.sonmar.gateway.session;
+
+import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.error.SqlState;
+import java.util.EnumMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** One session's run-time parameters. As in PostgreSQL, a transaction that rolls back undoes its changes. */
+final class SessionVariables {
+    private final Map<String, String> clusterSettings;
+    /** What RESET restores: the defaults and the start-up parameters. */
+    private final Map<SessionVariable, String> resetValues = new EnumMap<>(SessionVariable.class);
+
+    private final Map<SessionVariable, String> committedValues = new EnumMap<>(SessionVariable.class);
+    /** The changes that a commit keeps. */
+    private final Map<SessionVariable, String> uncommittedValues = new EnumMap<>(SessionVariable.class);
+    /** The changes that end with the transaction. */
+    private final Map<SessionVariable, String> localValues = new EnumMap<>(SessionVariable.class);
+
+    private @Nullable Map<String, String> reportedValues;
+
+    SessionVariables(Map<String, String> clusterSettings, Map<String, String> startupSettings) {
+        this.clusterSettings = clusterSettings;
+        startupSettings.forEach((name, value) -> {
+            SessionVariable variable = getWritableVariable(name);
+            resetValues.put(variable, variable.parseValue(value));
+        });
+        committedValues.putAll(resetValues);
+    }
+
+    static SonmarException toUnknownNameError(String name) {
+        return SqlState.UNDEFINED_OBJECT.toException("unrecognized configuration parameter \"%s\"", name);
+    }
+
+    SessionVariable getWritableVariable(String name) {
+        if (findValue(name).isEmpty()) {
+            throw toUnknownNameError(name);
+        }
+        return SessionVariable.findByName(name)
+                .filter(variable -> !variable.isReadOnly())
+                .orElseThrow(() ->
+                        SqlState.CANT_CHANGE_RUNTIME_PARAM.toException("parameter \"%s\" cannot be changed", name));
+    }
+
+    String getValue(SessionVariable variable) {
+        String value = localValues.get(variable);
+        if (value == null) {
+            value = uncommittedValues.get(variable);
+        }
+        if (value == null) {
+            value = committedValues.get(variable);
+        }
+        if (value != null) {
+            return value;
+        }
+        return switch (variable) {
+            case TRANSACTION_ISOLATION -> getValue(SessionVariable.DEFAULT_TRANSACTION_ISOLATION);
+            case TRANSACTION_READ_ONLY -> getValue(SessionVariable.DEFAULT_TRANSACTION_READ_ONLY);
+            default -> variable.getDefaultValue();
+        };
+    }
+
+    boolean isOn(SessionVariable variable) {
+        return getValue(variable).equals("on");
+    }
+
+    /** Returns the value of a variable whose empty value means that it is not set, or null. */
+    @Nullable
+    String getValueIfSet(SessionVariable variable) {
+        String value = getValue(variable);
+        return value.isEmpty() ? null : value;
+    }
+
+    Optional<String> findValue(String name) {
+        return SessionVariable.findByName(name)
+                .map(this::getValue)
+                .or(() -> Optional.ofNullable(clusterSettings.get(name.toLowerCase(Locale.ROOT))));
+    }
+
+    Map<String, String> getAllValues() {
+        Map<String, String> values = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+        values.putAll(clusterSettings);
+        for (SessionVariable variable : SessionVariable.values()) {
+            values.put(variable.getSqlName(), getValue(variable));
+        }
+        return values;
+    }
+
+    Map<String, String> getReportedValues() {
+        if (reportedValues == null) {
+            reportedValues = SessionVariable.REPORTED.stream()
+                    .collect(Collectors.toMap(SessionVariable::getSqlName, this::getValue));
+        }
+        return reportedValues;
+    }
+
+    /** Sets a variable for the session; a null {@code value} resets it. */
+    void setValue(SessionVariable variable, @Nullable String value) {
+        uncommittedValues.put(variable, resolveValue(variable, value));
+        localValues.remove(variable);
+        reportedValues = null;
+    }
+
+    /** Sets a variable until the end of the transaction; a null {@code value} resets it. */
+    void setLocalValue(SessionVariable variable, @Nullable String value) {
+        localValues.put(variable, resolveValue(variable, value));
+        reportedValues = null;
+    }
+
+    /** Sets a variable that is not reported to a valid value, which no rollback undoes. */
+    void overwriteValue(SessionVariable variable, String value) {
+        committedValues.put(variable, value);
+        uncommittedValues.remove(variable);
+        localValues.remove(variable);
+    }
+
+    void resetAll() {
+        for (SessionVariable variable : SessionVariable.values()) {
+            if (!variable.isReadOnly() && !Transaction.isTransactionMode(variable)) {
+                setValue(variable, null);
+            }
+        }
+    }
+
+    void commitChanges() {
+        committedValues.putAll(uncommittedValues);
+        discardChanges();
+    }
+
+    void discardChanges() {
+        if (!uncommittedValues.isEmpty() || !localValues.isEmpty()) {
+            uncommittedValues.clear();
+            localValues.clear();
+            reportedValues = null;
+        }
+    }
+
+    private String resolveValue(SessionVariable variable, @Nullable String value) {
+        return value == null
+                ? resetValues.getOrDefault(variable, variable.getDefaultValue())
+                : variable.parseValue(value);
+    }
+}

@@ -1,0 +1,99 @@
+package com.sonmar.gateway.session;
+
+import com.sonmar.common.error.SqlState;
+import com.sonmar.common.type.Value;
+import com.sonmar.execution.plan.PlanNode;
+import com.sonmar.execution.plan.Plans;
+import com.sonmar.functions.expression.Expressions;
+import com.sonmar.ingest.ConflictAction;
+import com.sonmar.ingest.WriteCommand;
+import com.sonmar.ingest.WriteOptions;
+import com.sonmar.ingest.format.CopyOptions;
+import com.sonmar.ingest.format.InputFormat;
+import com.sonmar.sql.statement.BoundStatement;
+import com.sonmar.sql.statement.BoundStatement.OnConflict;
+import java.util.List;
+
+/** Turns INSERT, UPDATE, DELETE and COPY FROM into buffered writes of the session's transaction. */
+record WriteStatements(GatewaySession session) {
+    /** Buffers the write, uses up the session's idempotency key, and returns the provisional command tag. */
+    String addWrite(BoundStatement bound, List<Value> values) {
+        SessionVariables variables = session.getVariables();
+        WriteOptions options =
+                new WriteOptions(session.getTimeZone(), variables.getValueIfSet(SessionVariable.IDEMPOTENCY_KEY));
+        variables.overwriteValue(SessionVariable.IDEMPOTENCY_KEY, "");
+        Transaction transaction = session.getTransaction();
+        return switch (bound) {
+            case BoundStatement.Insert insert ->
+                transaction.addWrite("INSERT 0 ", createInsert(insert, values), options);
+            case BoundStatement.Update update -> {
+                checkNoTransactionCut("UPDATE");
+                yield transaction.addWrite(
+                        "UPDATE ", new WriteCommand.Update(update.table(), bindPlan(update.source(), values)), options);
+            }
+            case BoundStatement.Delete delete -> {
+                checkNoTransactionCut("DELETE");
+                yield transaction.addWrite(
+                        "DELETE ", new WriteCommand.Delete(delete.table(), bindPlan(delete.source(), values)), options);
+            }
+            case BoundStatement.CopyFrom copy -> transaction.addWrite("COPY ", createLoad(copy), options);
+            default ->
+                throw new IllegalArgumentException(
+                        "not a write: " + bound.getClass().getSimpleName());
+        };
+    }
+
+    private WriteCommand createInsert(BoundStatement.Insert insert, List<Value> values) {
+        if (!PlannedStatement.findScannedTables(insert.source()).isEmpty()) {
+            checkNoTransactionCut("INSERT ... SELECT");
+            if (session.getVariables().getValueIfSet(SessionVariable.CUT) != null) {
+                throw SqlState.FEATURE_NOT_SUPPORTED.toException(
+                        "INSERT ... SELECT is not supported while sonmar.cut is set");
+            }
+        }
+        ConflictAction action = switch (insert.onConflict()) {
+            case null -> null;
+            case OnConflict.DoNothing _ -> new ConflictAction.DoNothing();
+            case OnConflict.DoUpdate update ->
+                new ConflictAction.DoUpdate(
+                        Expressions.bindParameters(update.condition(), values),
+                        update.newRow().stream()
+                                .map(expression -> Expressions.bindParameters(expression, values))
+                                .toList());
+        };
+        if (action != null) {
+            checkNoTransactionCut("ON CONFLICT");
+        }
+        return new WriteCommand.Insert(insert.table(), bindPlan(insert.source(), values), action);
+    }
+
+    private WriteCommand createLoad(BoundStatement.CopyFrom copy) {
+        InputFormat format = new InputFormat.Copy(copy.columns(), convertOptions(copy.options()));
+        return new WriteCommand.Load(
+                copy.table(),
+                format,
+                session.getClient().startCopyIn(copy.columns().size()));
+    }
+
+    private static CopyOptions convertOptions(com.sonmar.sql.statement.CopyOptions options) {
+        return new CopyOptions(
+                options.format() == com.sonmar.sql.statement.CopyOptions.Format.CSV,
+                options.header() ? CopyOptions.Header.IGNORED : CopyOptions.Header.ABSENT,
+                (byte) options.delimiter(),
+                options.nullText(),
+                (byte) options.quote(),
+                (byte) options.escape());
+    }
+
+    /** A write reads the newest rows, which would contradict the cut that the transaction has already shown. */
+    private void checkNoTransactionCut(String statementName) {
+        if (session.getCuts().hasTransactionCut()) {
+            throw SqlState.FEATURE_NOT_SUPPORTED.toException(
+                    "%s is not supported after a query in a REPEATABLE READ transaction", statementName);
+        }
+    }
+
+    private static PlanNode bindPlan(PlanNode plan, List<Value> values) {
+        return values.isEmpty() ? plan : Plans.bindParameters(plan, values);
+    }
+}
