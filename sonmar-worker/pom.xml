@@ -19,12 +19,7 @@
     </dependency>
     <dependency>
       <groupId>com.sonmar</groupId>
-      <artifactId>sonmar-union</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>com.sonmar</groupId>
-      <artifactId>sonmar-execution</artifactId>
+      <artifactId>sonmar-coordinator</artifactId>
       <version>${project.version}</version>
     </dependency>
   </dependencies>

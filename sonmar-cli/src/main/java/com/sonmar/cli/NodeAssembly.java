@@ -5,6 +5,7 @@ import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.memory.MemorySettings;
 import com.sonmar.common.settings.Setting;
+import com.sonmar.coordinator.CoordinatorSettings;
 import com.sonmar.execution.ExecutionSettings;
 import com.sonmar.log.LogSettings;
 import com.sonmar.logserver.LogNode;
@@ -16,6 +17,8 @@ import com.sonmar.objectstore.ObjectStoreNode;
 import com.sonmar.objectstore.ObjectStoreSettings;
 import com.sonmar.tiering.TieringNode;
 import com.sonmar.tiering.TieringSettings;
+import com.sonmar.worker.WorkerNode;
+import com.sonmar.worker.WorkerSettings;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -26,12 +29,14 @@ final class NodeAssembly {
     static List<Setting<?>> listSettings() {
         List<Setting<?>> settings = new ArrayList<>(Node.SETTINGS);
         settings.addAll(ArchiveSettings.ALL);
+        settings.addAll(CoordinatorSettings.ALL);
+        settings.addAll(ExecutionSettings.ALL);
         settings.addAll(LogServerSettings.ALL);
         settings.addAll(LogSettings.ALL);
         settings.addAll(MemorySettings.ALL);
         settings.addAll(ObjectStoreSettings.ALL);
         settings.addAll(TieringSettings.ALL);
-        settings.addAll(ExecutionSettings.ALL);
+        settings.addAll(WorkerSettings.ALL);
         return settings;
     }
 
@@ -41,7 +46,7 @@ final class NodeAssembly {
 
             case LOG -> LogNode.start(context);
 
-            case WORKER -> throw createUnsupportedRole(context);
+            case WORKER -> WorkerNode.start(context);
 
             case GATEWAY -> throw createUnsupportedRole(context);
 

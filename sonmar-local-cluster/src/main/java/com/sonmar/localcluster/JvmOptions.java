@@ -23,6 +23,8 @@ final class JvmOptions {
             "--sun-misc-unsafe-memory-access=allow",
             "-XX:+ExitOnOutOfMemoryError",
             "-XX:+UseCompactObjectHeaders",
+            // SpillableMemory requests collections to free off-heap segments.
+            "-XX:+ExplicitGCInvokesConcurrent",
             "-Daws.disableEc2Metadata=true");
     private static final Pattern COLLECTOR_OPTION = Pattern.compile("-XX:\\+Use\\w+GC");
 

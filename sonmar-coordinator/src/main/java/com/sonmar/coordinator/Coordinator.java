@@ -1,0 +1,122 @@
+package com.sonmar.coordinator;
+
+import com.github.benmanes.caffeine.cache.AsyncCache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.sonmar.archive.Archive;
+import com.sonmar.common.batch.BatchStream;
+import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.settings.Settings;
+import com.sonmar.execution.ExecutionSettings;
+import com.sonmar.execution.PlanExecutor;
+import com.sonmar.execution.TableFunctionResolver;
+import com.sonmar.execution.plan.PlanNode;
+import com.sonmar.functions.expression.EvaluationContext;
+import com.sonmar.log.LogClient;
+import com.sonmar.metadata.Catalog;
+import com.sonmar.metadata.CatalogStore;
+import com.sonmar.metadata.MetadataClient;
+import com.sonmar.metadata.MetadataSettings;
+import com.sonmar.metadata.Subscription;
+import com.sonmar.metadata.TableEntry;
+import com.sonmar.rpc.RpcClient;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.concurrent.Semaphore;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A gateway's read path: it follows the catalog, issues cuts, and runs plans at them. */
+public final class Coordinator implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Coordinator.class);
+    private static final Duration ADOPTION_RETRY_DELAY = Duration.ofSeconds(1);
+
+    private static final Duration ESTIMATE_LIFETIME = Duration.ofSeconds(1);
+
+    private final CatalogStore catalogStore;
+    private final Archive archive;
+    private final LogCutResolver cuts;
+    private final WorkerClient workers;
+    private final TableFunctionResolver tableFunctions;
+    private final long memoryLimitBytes;
+    private final AsyncCache<Long, Long> tailRowCounts = Caffeine.newBuilder()
+            .expireAfterWrite(ESTIMATE_LIFETIME)
+            .executor(Thread::startVirtualThread)
+            .buildAsync();
+    private final Semaphore catalogChanges = new Semaphore(1);
+    private final Thread adoptionThread =
+            Thread.ofVirtual().name("catalog-adoption").unstarted(this::adoptCatalogVersions);
+    private final Subscription subscription;
+
+    private Coordinator(MetadataClient metadata, RpcClient rpc, LogClient log, Archive archive, Settings settings) {
+        this.archive = archive;
+        catalogStore = metadata.getCatalogStore();
+        cuts = new LogCutResolver(
+                catalogStore,
+                metadata.getPinRegistry(),
+                log,
+                InstantSource.system(),
+                settings.get(MetadataSettings.CUT_RETENTION));
+        workers = new WorkerClient(rpc, metadata.getMembership(), settings);
+        tableFunctions = new CutOffsetsFunction(cuts, archive, workers);
+        memoryLimitBytes = settings.get(ExecutionSettings.QUERY_MEMORY_LIMIT);
+        subscription = catalogStore.addListener(_ -> catalogChanges.release());
+    }
+
+    /** Returns without waiting for other nodes. The caller closes {@code log} and {@code archive}. */
+    public static Coordinator start(
+            MetadataClient metadata, RpcClient rpc, LogClient log, Archive archive, Settings settings) {
+        Coordinator coordinator = new Coordinator(metadata, rpc, log, archive, settings);
+        coordinator.adoptionThread.start();
+        return coordinator;
+    }
+
+    public CutResolver getCutResolver() {
+        return cuts;
+    }
+
+    public QueryRunner getQueryRunner() {
+        return this::runPlan;
+    }
+
+    private BatchStream runPlan(PlanNode plan, PinnedCut cut, QueryOptions options) {
+        EvaluationContext context = new EvaluationContext(
+                cut.getCut().timestampMicros(), options.timeZone(), cut.getCut().toToken());
+        return new PlanExecutor(
+                        new CutFragmentRunner(cut, archive, workers, tailRowCounts),
+                        tableFunctions,
+                        context,
+                        memoryLimitBytes)
+                .execute(plan);
+    }
+
+    @Override
+    public void close() {
+        subscription.close();
+        adoptionThread.interrupt();
+        cuts.close();
+    }
+
+    /** Adopts a version once its snapshots are loaded, so that no query waits for the object store after a tiering commit. */
+    private void adoptCatalogVersions() {
+        try {
+            while (true) {
+                catalogChanges.acquire();
+                catalogChanges.drainPermits();
+                try {
+                    Catalog catalog = catalogStore.getCached();
+                    for (TableEntry table : catalog.getTables()) {
+                        archive.loadCoverage(table);
+                        archive.loadSnapshot(table).loadNewManifests();
+                    }
+                    cuts.adopt(catalog);
+                } catch (SonmarException e) {
+                    LOGGER.warn("Cannot adopt the latest catalog version yet: {}", e.getMessage());
+                    catalogChanges.release();
+                    Thread.sleep(ADOPTION_RETRY_DELAY);
+                }
+            }
+        } catch (InterruptedException e) {
+            LOGGER.debug("Stopped following the catalog");
+        }
+    }
+}

@@ -1,0 +1,50 @@
+package com.sonmar.coordinator;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.sonmar.common.concurrent.Futures;
+import com.sonmar.common.error.SqlState;
+import com.sonmar.coordinator.protocol.WorkerAssignment;
+import com.sonmar.metadata.Member;
+import com.sonmar.metadata.Membership;
+import com.sonmar.metadata.Role;
+import java.time.Duration;
+import java.util.List;
+
+/** The workers as one gateway sees them: the membership, less those that recently failed to reply. */
+final class WorkerDirectory {
+    private static final Duration SUSPICION_PERIOD = Duration.ofSeconds(5);
+    private static final Duration MEMBERSHIP_POLL_INTERVAL = Duration.ofMillis(100);
+
+    private final Membership membership;
+    private final Duration timeout;
+    private final Cache<Member, Boolean> suspects =
+            Caffeine.newBuilder().expireAfterWrite(SUSPICION_PERIOD).build();
+
+    WorkerDirectory(Membership membership, Duration timeout) {
+        this.membership = membership;
+        this.timeout = timeout;
+    }
+
+    /** Waits until at least one worker is registered. */
+    WorkerAssignment getAssignment() {
+        long startNanos = System.nanoTime();
+        List<Member> workers = membership.getMembers(Role.WORKER);
+        while (workers.isEmpty()) {
+            if (System.nanoTime() - startNanos > timeout.toNanos()) {
+                throw SqlState.SYSTEM_ERROR.toException("no worker has been registered for %d ms", timeout.toMillis());
+            }
+            Futures.sleep(MEMBERSHIP_POLL_INTERVAL);
+            workers = membership.getMembers(Role.WORKER);
+        }
+        return new WorkerAssignment(workers);
+    }
+
+    boolean isAvailable(Member worker) {
+        return suspects.getIfPresent(worker) == null;
+    }
+
+    void recordFailure(Member worker) {
+        suspects.put(worker, true);
+    }
+}

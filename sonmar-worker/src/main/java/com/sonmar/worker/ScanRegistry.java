@@ -1,0 +1,125 @@
+package com.sonmar.worker;
+
+import com.sonmar.common.batch.Batch;
+import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.error.SqlState;
+import com.sonmar.coordinator.protocol.WorkerProtocol;
+import com.sonmar.coordinator.protocol.WorkerProtocol.ScanPage;
+import com.sonmar.coordinator.protocol.WorkerProtocol.ScanRequest;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The scans of a worker from START to their last page. */
+final class ScanRegistry implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ScanRegistry.class);
+    private static final long MAX_PAGE_BYTES = 8 << 20;
+    private static final Duration ABANDONMENT_TIMEOUT = Duration.ofSeconds(20);
+    private static final ScanPage PENDING = new ScanPage(List.of(), null);
+
+    private final Function<ScanRequest, ScanResult> scanner;
+    private final ConcurrentMap<Long, Scan> scans = new ConcurrentHashMap<>();
+
+    ScanRegistry(Function<ScanRequest, ScanResult> scanner) {
+        this.scanner = scanner;
+    }
+
+    private final class Scan {
+        private final long id;
+        private final CompletableFuture<ScanResult> result = new CompletableFuture<>();
+        private final Thread thread;
+        private volatile long lastPollNanos = System.nanoTime();
+        private int nextBatch;
+
+        Scan(ScanRequest request) {
+            id = request.scanId();
+            thread = Thread.ofVirtual().unstarted(() -> run(request));
+        }
+
+        private void run(ScanRequest request) {
+            try {
+                result.complete(scanner.apply(request));
+            } catch (RuntimeException | Error e) {
+                SonmarException failure = SonmarException.from(e);
+                if (failure.getState() == SqlState.INTERNAL_ERROR) {
+                    LOGGER.error(
+                            "The scan of table {} failed",
+                            request.table().definition().name(),
+                            e);
+                }
+                result.completeExceptionally(failure);
+            }
+        }
+
+        CompletableFuture<ScanPage> poll() {
+            lastPollNanos = System.nanoTime();
+            return result.thenApply(Optional::of)
+                    .completeOnTimeout(Optional.empty(), WorkerProtocol.POLL_WAIT.toMillis(), TimeUnit.MILLISECONDS)
+                    .thenApply(finished -> finished.map(this::takePage).orElse(PENDING))
+                    .whenComplete((page, failure) -> {
+                        if (failure != null || page.receipts() != null) {
+                            scans.remove(id);
+                        }
+                    });
+        }
+
+        private synchronized ScanPage takePage(ScanResult finished) {
+            List<Batch> batches = finished.batches();
+            int first = nextBatch;
+            for (long size = 0; nextBatch < batches.size() && size < MAX_PAGE_BYTES; ) {
+                size += batches.get(nextBatch++).getSizeInBytes();
+            }
+            return new ScanPage(
+                    batches.subList(first, nextBatch), nextBatch == batches.size() ? finished.receipts() : null);
+        }
+    }
+
+    CompletableFuture<ScanPage> start(ScanRequest request) {
+        Scan scan = new Scan(request);
+        scans.put(scan.id, scan);
+        CompletableFuture<ScanPage> page = scan.poll();
+        scan.thread.start();
+        return page;
+    }
+
+    CompletableFuture<ScanPage> poll(long scanId) {
+        Scan scan = scans.get(scanId);
+        return scan != null
+                ? scan.poll()
+                : CompletableFuture.failedFuture(
+                        SqlState.SYSTEM_ERROR.toException("scan %d is not running on this worker", scanId));
+    }
+
+    /** Returns whether the scan existed. */
+    boolean cancel(long scanId) {
+        Scan scan = scans.remove(scanId);
+        if (scan != null) {
+            scan.thread.interrupt();
+        }
+        return scan != null;
+    }
+
+    int getScanCount() {
+        return scans.size();
+    }
+
+    /** Cancels the scans whose gateway has stopped polling. */
+    void cancelAbandonedScans() {
+        long now = System.nanoTime();
+        scans.values().stream()
+                .filter(scan -> now - scan.lastPollNanos > ABANDONMENT_TIMEOUT.toNanos())
+                .forEach(scan -> cancel(scan.id));
+    }
+
+    @Override
+    public void close() {
+        scans.keySet().forEach(this::cancel);
+    }
+}

@@ -1,0 +1,75 @@
+package com.sonmar.worker;
+
+import com.sonmar.archive.Archive;
+import com.sonmar.common.concurrent.Futures;
+import com.sonmar.common.error.SonmarException;
+import com.sonmar.metadata.CatalogStore;
+import com.sonmar.metadata.TableEntry;
+import com.sonmar.union.tail.ShardTail;
+import com.sonmar.union.tail.TailStore;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps one table's tails current for the shards that this worker owns, so that a query reads only the last entries from
+ * the log, and frees what the archive has taken over.
+ */
+final class TailFollower implements Runnable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(TailFollower.class);
+    private static final Duration BUSY_INTERVAL = Duration.ofMillis(100);
+    private static final Duration IDLE_INTERVAL = Duration.ofSeconds(1);
+
+    private final long tableId;
+    private final int shard;
+    private final CatalogStore catalogStore;
+    private final Archive archive;
+    private final TailStore tails;
+    private final Duration trimDelay;
+
+    /** A snapshot's coverage of the shard, and when this worker first saw it. */
+    private record Coverage(long position, long seenNanos) {}
+
+    private final Deque<Coverage> coverages = new ArrayDeque<>();
+
+    TailFollower(
+            long tableId, int shard, CatalogStore catalogStore, Archive archive, TailStore tails, Duration trimDelay) {
+        this.tableId = tableId;
+        this.shard = shard;
+        this.catalogStore = catalogStore;
+        this.archive = archive;
+        this.tails = tails;
+        this.trimDelay = trimDelay;
+    }
+
+    /** Runs until the thread is interrupted. */
+    @Override
+    public void run() {
+        boolean isBusy = true;
+        while (!Thread.currentThread().isInterrupted()) {
+            try {
+                Futures.sleep(isBusy ? BUSY_INTERVAL : IDLE_INTERVAL);
+                isBusy = false;
+                isBusy = followLog(catalogStore.getCached().getTable(tableId));
+            } catch (SonmarException e) {
+                LOGGER.debug("Cannot follow table {} in shard {}: {}", tableId, shard, e.getMessage());
+            }
+        }
+    }
+
+    /** Returns whether the log has grown. */
+    private boolean followLog(TableEntry table) {
+        long coveredPosition = archive.loadCoverage(table).positions().get(shard);
+        long now = System.nanoTime();
+        if (coverages.isEmpty() || coverages.getLast().position() != coveredPosition) {
+            coverages.addLast(new Coverage(coveredPosition, now));
+        }
+        ShardTail tail = tails.getTail(table, shard, coveredPosition);
+        while (!coverages.isEmpty() && now - coverages.getFirst().seenNanos() > trimDelay.toNanos()) {
+            tail.trim(coverages.removeFirst().position());
+        }
+        return tail.readCommitted();
+    }
+}

@@ -1,0 +1,168 @@
+package com.sonmar.worker;
+
+import com.sonmar.archive.Archive;
+import com.sonmar.archive.ArchiveReader;
+import com.sonmar.archive.ObjectStore;
+import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.memory.SpillableMemory;
+import com.sonmar.common.settings.Settings;
+import com.sonmar.coordinator.protocol.WorkerAssignment;
+import com.sonmar.coordinator.protocol.WorkerProtocol;
+import com.sonmar.coordinator.protocol.WorkerProtocol.CountRequest;
+import com.sonmar.execution.ExecutionSettings;
+import com.sonmar.keyed.KeyLocator;
+import com.sonmar.log.client.RemoteLogClient;
+import com.sonmar.log.entry.BucketRouter;
+import com.sonmar.metadata.Member;
+import com.sonmar.metadata.Role;
+import com.sonmar.metadata.TableEntry;
+import com.sonmar.node.NodeContext;
+import com.sonmar.node.RoleService;
+import com.sonmar.rpc.RpcServer;
+import com.sonmar.union.SplitReader;
+import com.sonmar.union.tail.TailStore;
+import com.sonmar.union.tail.TailView;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The worker role. It holds only what it can recompute from the log and the archive. */
+public final class WorkerNode implements RoleService {
+    private static final Logger LOGGER = LoggerFactory.getLogger(WorkerNode.class);
+    private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(500);
+    private static final Duration IDLE_TAIL_TIMEOUT = Duration.ofSeconds(30);
+
+    private final NodeContext context;
+    private final RemoteLogClient log;
+    private final ObjectStore store;
+    private final Archive archive;
+    private final TailStore tails;
+    private final ScanRegistry scans;
+    private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+    private final Map<TableShard, Future<?>> followers = new HashMap<>();
+    private volatile boolean isReady;
+
+    private record TableShard(long tableId, int shard) {}
+
+    private WorkerNode(NodeContext context) {
+        this.context = context;
+        Settings settings = context.settings();
+        log = RemoteLogClient.start(context.rpcClient(), context.metadata(), settings);
+        store = new ObjectStore(settings);
+        archive = new Archive(store);
+        SpillableMemory memory = SpillableMemory.create(settings, context.dataDirectory());
+        tails = new TailStore(log, archive, memory);
+        ArchiveReader archiveReader = new ArchiveReader(store, settings);
+        SplitReader reader = new SplitReader(tails, archiveReader, new KeyLocator(archiveReader, memory));
+        long memoryLimitBytes = settings.get(ExecutionSettings.QUERY_MEMORY_LIMIT);
+        scans = new ScanRegistry(request -> new FragmentScan(request, reader, memoryLimitBytes).run());
+
+        MeterRegistry meters = context.meterRegistry();
+        meters.gauge("sonmar.worker.native.bytes", memory, SpillableMemory::getNativeBytes);
+        meters.gauge("sonmar.worker.spilled.bytes", memory, SpillableMemory::getSpilledBytes);
+        meters.gauge("sonmar.worker.scans", scans, ScanRegistry::getScanCount);
+    }
+
+    public static WorkerNode start(NodeContext context) {
+        WorkerNode node = new WorkerNode(context);
+        RpcServer server = context.rpcServer();
+        server.register(WorkerProtocol.START, node.scans::start);
+        server.register(WorkerProtocol.POLL, node.scans::poll);
+        server.register(WorkerProtocol.CANCEL, scanId -> CompletableFuture.completedFuture(node.scans.cancel(scanId)));
+        server.register(
+                WorkerProtocol.COUNT_CHANGES,
+                request -> node.readTail(request, view -> {
+                    long[] counts = new long[request.table().definition().bucketCount()];
+                    view.advanceOffsets(counts);
+                    return counts;
+                }));
+        server.register(WorkerProtocol.ESTIMATE_ROWS, request -> node.readTail(request, TailView::estimateRowCount));
+        node.threads.execute(node::runMaintenance);
+        return node;
+    }
+
+    @Override
+    public boolean isReady() {
+        return isReady;
+    }
+
+    @Override
+    public void close() {
+        threads.shutdownNow();
+        scans.close();
+        log.close();
+        store.close();
+    }
+
+    private <T> CompletableFuture<T> readTail(CountRequest request, Function<TailView, T> reader) {
+        return CompletableFuture.supplyAsync(
+                () -> reader.apply(tails.getView(request.table(), request.range())), threads);
+    }
+
+    private void runMaintenance() {
+        while (!Thread.currentThread().isInterrupted()) {
+            try {
+                scans.cancelAbandonedScans();
+                tails.evictIdleTails(IDLE_TAIL_TIMEOUT);
+                updateFollowers();
+                isReady = true;
+            } catch (SonmarException e) {
+                LOGGER.warn("Cannot update the shards that this worker follows: {}", e.getMessage());
+            }
+            LockSupport.parkNanos(MAINTENANCE_INTERVAL.toNanos());
+        }
+    }
+
+    private void updateFollowers() {
+        Set<TableShard> ownedShards = findOwnedShards();
+        followers
+                .entrySet()
+                .removeIf(follower -> follower.getValue().isDone()
+                        || (!ownedShards.contains(follower.getKey())
+                                && follower.getValue().cancel(true)));
+        Duration tailRetention = context.settings().get(WorkerSettings.TAIL_RETENTION);
+        for (TableShard owned : ownedShards) {
+            followers.computeIfAbsent(
+                    owned,
+                    _ -> threads.submit(new TailFollower(
+                            owned.tableId(),
+                            owned.shard(),
+                            context.metadata().getCatalogStore(),
+                            archive,
+                            tails,
+                            tailRetention)));
+        }
+    }
+
+    private Set<TableShard> findOwnedShards() {
+        List<Member> workers = context.metadata().getMembership().getMembers(Role.WORKER);
+        Set<TableShard> ownedShards = new HashSet<>();
+        if (!workers.isEmpty()) {
+            WorkerAssignment assignment = new WorkerAssignment(workers);
+            for (TableEntry table :
+                    context.metadata().getCatalogStore().getCached().getTables()) {
+                IntStream.range(0, BucketRouter.getUsedShardCount(table.definition(), log.getShardCount()))
+                        .filter(shard -> assignment
+                                .findShardOwner(shard, _ -> true)
+                                .name()
+                                .equals(context.self().name()))
+                        .forEach(shard -> ownedShards.add(
+                                new TableShard(table.definition().id(), shard)));
+            }
+        }
+        return ownedShards;
+    }
+}
