@@ -17,6 +17,12 @@
       <artifactId>sonmar-functions</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>com.sonmar</groupId>
+      <artifactId>sonmar-test-support</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>

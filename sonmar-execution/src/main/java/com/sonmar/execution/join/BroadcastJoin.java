@@ -96,6 +96,10 @@ public final class BroadcastJoin {
 
         private void findPairs(Batch probe, boolean[] isMatched) {
             int[] keyIds = index.findKeys(probeKeys.evaluate(probe));
+            if (rangeValue == null && index.hasUniqueKeys()) {
+                findUniquePairs(probe, keyIds, isMatched);
+                return;
+            }
             LongVector values = rangeValue == null ? null : (LongVector) rangeValue.evaluate(probe);
             boolean needsOneCandidate = !outputsPairs && residual == null;
             int pairCount = 0;
@@ -118,6 +122,21 @@ public final class BroadcastJoin {
                 }
             }
             emitPairs(probe, pairCount, isMatched);
+        }
+
+        /** The join to a dimension table, in which a probe row has at most one candidate. */
+        private void findUniquePairs(Batch probe, int[] keyIds, boolean[] isMatched) {
+            for (int start = 0; start < keyIds.length; start += probeRows.length) {
+                int end = Math.min(keyIds.length, start + probeRows.length);
+                int pairCount = 0;
+                for (int row = start; row < end; row++) {
+                    if (keyIds[row] != GroupIndex.ABSENT) {
+                        probeRows[pairCount] = row;
+                        buildRows[pairCount++] = index.getBuildRow(keyIds[row]);
+                    }
+                }
+                emitPairs(probe, pairCount, isMatched);
+            }
         }
 
         private void emitPairs(Batch probe, int candidateCount, boolean[] isMatched) {

@@ -98,6 +98,11 @@ final class JoinIndex {
         return -1;
     }
 
+    /** Returns whether each key has exactly one entry, whose index is then the key's ID. */
+    boolean hasUniqueKeys() {
+        return buildRows.length == keyIndex.size();
+    }
+
     int getBuildRow(int entry) {
         return buildRows[entry];
     }
