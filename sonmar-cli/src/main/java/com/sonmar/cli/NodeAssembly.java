@@ -1,12 +1,13 @@
 package com.sonmar.cli;
 
 import com.sonmar.archive.ArchiveSettings;
-import com.sonmar.common.error.SonmarException;
-import com.sonmar.common.error.SqlState;
 import com.sonmar.common.memory.MemorySettings;
 import com.sonmar.common.settings.Setting;
 import com.sonmar.coordinator.CoordinatorSettings;
 import com.sonmar.execution.ExecutionSettings;
+import com.sonmar.gateway.GatewayNode;
+import com.sonmar.gateway.GatewaySettings;
+import com.sonmar.ingest.IngestSettings;
 import com.sonmar.log.LogSettings;
 import com.sonmar.logserver.LogNode;
 import com.sonmar.logserver.LogServerSettings;
@@ -31,6 +32,8 @@ final class NodeAssembly {
         settings.addAll(ArchiveSettings.ALL);
         settings.addAll(CoordinatorSettings.ALL);
         settings.addAll(ExecutionSettings.ALL);
+        settings.addAll(GatewaySettings.ALL);
+        settings.addAll(IngestSettings.ALL);
         settings.addAll(LogServerSettings.ALL);
         settings.addAll(LogSettings.ALL);
         settings.addAll(MemorySettings.ALL);
@@ -43,21 +46,11 @@ final class NodeAssembly {
     static RoleService startRole(NodeContext context) {
         return switch (context.self().role()) {
             case METADATA -> Node.NO_SERVICE;
-
             case LOG -> LogNode.start(context);
-
             case WORKER -> WorkerNode.start(context);
-
-            case GATEWAY -> throw createUnsupportedRole(context);
-
+            case GATEWAY -> GatewayNode.start(context);
             case TIERING -> TieringNode.start(context);
-
             case OBJECT_STORE -> ObjectStoreNode.start(context);
         };
-    }
-
-    static SonmarException createUnsupportedRole(NodeContext context) {
-        return SqlState.FEATURE_NOT_SUPPORTED.toException(
-                "role %s is not supported", context.self().role().getLabel());
     }
 }

@@ -1,0 +1,122 @@
+package com.sonmar.gateway;
+
+import com.sonmar.archive.Archive;
+import com.sonmar.archive.ArchiveSettings;
+import com.sonmar.archive.ObjectStore;
+import com.sonmar.archive.maintenance.MaintenanceClient;
+import com.sonmar.common.error.SqlState;
+import com.sonmar.common.settings.Setting;
+import com.sonmar.common.settings.Settings;
+import com.sonmar.coordinator.Coordinator;
+import com.sonmar.gateway.http.HttpApi;
+import com.sonmar.gateway.session.GatewaySession;
+import com.sonmar.gateway.session.SessionServices;
+import com.sonmar.gateway.session.StatementMetrics;
+import com.sonmar.ingest.LogWriteService;
+import com.sonmar.ingest.WriteService;
+import com.sonmar.log.client.RemoteLogClient;
+import com.sonmar.metadata.MetadataClient;
+import com.sonmar.metadata.MetadataSettings;
+import com.sonmar.node.NodeContext;
+import com.sonmar.node.RoleService;
+import com.sonmar.pgwire.PgwireServer;
+import com.sonmar.sql.Planner;
+import io.micrometer.core.instrument.Gauge;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** The gateway role: it serves the PostgreSQL protocol and the HTTP API over one read path and one write path. */
+public final class GatewayNode implements RoleService {
+    private static final long MAX_BUFFER_BYTES = 1L << 30;
+
+    private final RemoteLogClient log;
+    private final ObjectStore objectStore;
+    private final Coordinator coordinator;
+    private final WriteService writeService;
+    private final ReadinessProbe readinessProbe;
+    private final PgwireServer sqlServer;
+
+    private GatewayNode(NodeContext context) {
+        Settings settings = context.settings();
+        MetadataClient metadata = context.metadata();
+        log = RemoteLogClient.start(context.rpcClient(), metadata, settings);
+        objectStore = new ObjectStore(settings);
+        coordinator = Coordinator.start(metadata, context.rpcClient(), log, new Archive(objectStore), settings);
+        writeService = new LogWriteService(log, coordinator.getCutResolver(), coordinator.getQueryRunner(), settings);
+        readinessProbe = new ReadinessProbe(coordinator.getCutResolver(), metadata.getMembership());
+        SessionServices services = new SessionServices(
+                new Planner(),
+                coordinator.getCutResolver(),
+                coordinator.getQueryRunner(),
+                writeService,
+                metadata.getCatalogStore(),
+                new MaintenanceClient(context.rpcClient(), metadata),
+                new StatementMetrics(context.meterRegistry()),
+                Map.of(
+                        "sonmar.metadata_address", joinItems(settings.get(MetadataSettings.SERVERS)),
+                        "sonmar.object_store_endpoints", joinItems(settings.get(ArchiveSettings.ENDPOINTS))));
+
+        int maxMessageBytes = getBufferLimit(settings, GatewaySettings.MAX_MESSAGE_SIZE);
+        sqlServer = PgwireServer.start(
+                context.getSqlAddress(),
+                GatewaySession.createFactory(services),
+                new PgwireServer.Limits(settings.get(GatewaySettings.MAX_CONNECTIONS), maxMessageBytes));
+        Gauge.builder("sonmar.sql.sessions", sqlServer, PgwireServer::getSessionCount)
+                .register(context.meterRegistry());
+        HttpApi.Limits httpLimits =
+                new HttpApi.Limits(maxMessageBytes, getBufferLimit(settings, GatewaySettings.MAX_HTTP_RESULT_SIZE));
+        context.httpServer()
+                .createContext(
+                        "/",
+                        new HttpApi(
+                                services,
+                                httpLimits,
+                                context.httpServer().getAddress().getAddress()));
+    }
+
+    public static GatewayNode start(NodeContext context) {
+        checkListenAddress(context.getSqlAddress(), context.settings());
+        checkListenAddress(context.httpServer().getAddress(), context.settings());
+        return new GatewayNode(context);
+    }
+
+    /** Throws if clients on other hosts could reach {@code address} without the setting that allows it. */
+    static void checkListenAddress(InetSocketAddress address, Settings settings) {
+        boolean isLoopback = !address.isUnresolved() && address.getAddress().isLoopbackAddress();
+        if (!isLoopback && !settings.get(GatewaySettings.ALLOW_REMOTE_CLIENTS)) {
+            throw SqlState.CONFIG_FILE_ERROR.toException(
+                    "the gateway has no authentication, so it does not listen on %s, which is not a loopback address;"
+                            + " on a trusted network, set %s=true",
+                    address.getHostString(), GatewaySettings.ALLOW_REMOTE_CLIENTS.key());
+        }
+    }
+
+    public int getSqlPort() {
+        return sqlServer.getPort();
+    }
+
+    @Override
+    public boolean isReady() {
+        return readinessProbe.isReady();
+    }
+
+    @Override
+    public void close() {
+        try (log;
+                objectStore;
+                coordinator;
+                writeService) {
+            sqlServer.close();
+        }
+    }
+
+    private static int getBufferLimit(Settings settings, Setting<Long> setting) {
+        return (int) Math.min(settings.get(setting), MAX_BUFFER_BYTES);
+    }
+
+    private static String joinItems(List<?> items) {
+        return items.stream().map(Object::toString).collect(Collectors.joining(","));
+    }
+}
