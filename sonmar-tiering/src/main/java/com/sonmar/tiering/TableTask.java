@@ -12,6 +12,7 @@ import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.metadata.MetadataSettings;
 import com.sonmar.metadata.Pin;
 import com.sonmar.metadata.TableEntry;
 import com.sonmar.metadata.TaskLease;
@@ -19,6 +20,7 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -52,6 +54,7 @@ final class TableTask implements AutoCloseable {
     private final Counter tieredRows;
     private final Counter compactedFiles;
     private final Gauge lag;
+    private final Duration idleInterval;
     private long lastTieringCommitNanos = System.nanoTime();
     private volatile long caughtUpNanos = System.nanoTime();
     /** A new lease starts with a deletion pass, for what the previous lease left uncommitted. */
@@ -77,6 +80,9 @@ final class TableTask implements AutoCloseable {
         committer = new ArchiveCommitter(context.archive(), context.metadata().getCatalogStore(), lease, locations);
         compactor = new Compactor(context, locations);
         expiry = new Expiry(context);
+        idleInterval = Collections.min(List.of(
+                context.settings().get(TieringSettings.IDLE_INTERVAL),
+                context.settings().get(MetadataSettings.CUT_RETENTION)));
         tieredRows = context.meterRegistry().counter("sonmar.tiering.rows");
         compactedFiles = context.meterRegistry().counter("sonmar.compaction.files");
         lag = Gauge.builder("sonmar.tiering.lag", () -> (System.nanoTime() - caughtUpNanos) / 1e9)
@@ -169,8 +175,7 @@ final class TableTask implements AutoCloseable {
         SnapshotChange.Tiering change = new TieringRound(context, locations, head).writeChange(positions);
         long rowCount = Arrays.stream(change.end().offsets()).sum()
                 - Arrays.stream(change.start().offsets()).sum();
-        boolean isIdleCommitDue = System.nanoTime() - lastTieringCommitNanos
-                >= context.settings().get(TieringSettings.IDLE_INTERVAL).toNanos();
+        boolean isIdleCommitDue = System.nanoTime() - lastTieringCommitNanos >= idleInterval.toNanos();
         if (change.end().equals(change.start())
                 || (rowCount == 0 && emptyRound == EmptyRound.COMMIT_IF_DUE && !isIdleCommitDue)) {
             return RoundResult.CAUGHT_UP;

@@ -35,9 +35,9 @@ public final class Dates {
     public static final List<String> WEEKDAY_NAMES =
             List.of("Sunday", "Monday", "Tuesday", "Wednesday", "Thursday", "Friday", "Saturday");
 
-    private static final long MAX_DATE_DAY = 2_145_042_905;
+    public static final long MAX_DATE_DAY = 2_145_042_905;
     /** In the year 294246, so that adding a zone offset to a timestamp cannot overflow. */
-    private static final long MAX_TIMESTAMP_DAY = 106_751_900;
+    public static final long MAX_TIMESTAMP_DAY = 106_751_900;
     /** The days from 0000-03-01 to 1970-01-01. */
     private static final long EPOCH_OFFSET_DAYS = 719_468;
 

@@ -3,8 +3,9 @@ package com.sonmar.tiering.importer;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ascii;
+import com.google.common.hash.Funnels;
+import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
-import com.google.common.io.MoreFiles;
 import com.sonmar.archive.parquet.ColumnChunkReader;
 import com.sonmar.archive.parquet.ParquetFooter;
 import com.sonmar.archive.parquet.ParquetFooter.ChunkMetadata;
@@ -17,6 +18,7 @@ import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.Value;
+import com.sonmar.functions.format.TextFormat;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -25,7 +27,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.OptionalInt;
+import java.util.TreeMap;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
 import org.apache.parquet.format.SchemaElement;
@@ -43,6 +47,9 @@ final class SourceFile {
     private final String digest;
     private final Map<Integer, Mapping> mappingsByTableColumn = new HashMap<>();
 
+    /** The value of each table column that the file lacks. */
+    private final NavigableMap<Integer, Value> constantsByTableColumn = new TreeMap<>();
+
     private record Mapping(int fileColumn, SourceType type, ValueConverter converter) {}
 
     /** Reads the footer, checks the columns and computes the digest. */
@@ -52,11 +59,11 @@ final class SourceFile {
         try {
             footer = ParquetFooter.read(
                     path.toString(), Files.size(path), (offset, length) -> readRange(path, offset, length));
-            digest = MoreFiles.asByteSource(path).hash(Hashing.sha256()).toString();
+            matchColumns();
+            digest = computeDigest();
         } catch (IOException e) {
             throw SourcePaths.toReadError(path, e);
         }
-        matchColumns();
     }
 
     Path getPath() {
@@ -98,7 +105,7 @@ final class SourceFile {
                 ColumnChunkReader reader = readers.get(column);
                 vectors.add(
                         reader == null
-                                ? VectorBuilder.repeat(Value.ofNull(table.getColumnType(column)), rowCount)
+                                ? VectorBuilder.repeat(requireNonNull(constantsByTableColumn.get(column)), rowCount)
                                 : convertValues(column, reader.readNext(rowCount), firstRow));
             }
             consumer.accept(new Batch(vectors, rowCount), firstRow);
@@ -108,6 +115,19 @@ final class SourceFile {
     /** Names a row for an error message. Messages count rows from 1. */
     String describeRow(long row) {
         return path + ", row " + (row + 1);
+    }
+
+    /** Files with equal bytes in different partition directories hold different rows. */
+    private String computeDigest() throws IOException {
+        Hasher hasher = Hashing.sha256().newHasher();
+        Files.copy(path, Funnels.asOutputStream(hasher));
+        TextFormat format = new TextFormat("UTC");
+        constantsByTableColumn.forEach((column, value) -> {
+            if (value.object() != null) {
+                hasher.putUnencodedChars("\0" + table.columns().get(column).id() + "=" + format.format(value));
+            }
+        });
+        return hasher.hash().toString();
     }
 
     private void matchColumns() {
@@ -133,7 +153,13 @@ final class SourceFile {
         }
         for (int index = 0; index < table.columns().size(); index++) {
             Column column = table.columns().get(index);
-            if (!column.nullable() && !mappingsByTableColumn.containsKey(index)) {
+            if (mappingsByTableColumn.containsKey(index)) {
+                continue;
+            }
+            Value value = PartitionDirectories.findValue(path.toAbsolutePath(), column)
+                    .orElse(Value.ofNull(column.type()));
+            constantsByTableColumn.put(index, value);
+            if (!column.nullable() && value.object() == null) {
                 throw SqlState.NOT_NULL_VIOLATION.toException(
                         "%s has no column \"%s\", which is NOT NULL in table \"%s\"",
                         path, column.name(), table.name());

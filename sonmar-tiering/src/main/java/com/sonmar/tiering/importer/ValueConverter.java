@@ -8,10 +8,10 @@ import com.sonmar.common.batch.ObjectVector;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.batch.VectorBuilder;
 import com.sonmar.common.type.DataType;
-import com.sonmar.common.type.Interval;
 import com.sonmar.common.type.Representation;
 import com.sonmar.common.type.TypeKind;
 import com.sonmar.functions.format.TextFormat;
+import com.sonmar.functions.time.Dates;
 import com.sonmar.tiering.importer.SourceType.Kind;
 import java.math.BigDecimal;
 import java.time.Instant;
@@ -23,10 +23,6 @@ import org.jspecify.annotations.Nullable;
 /** Converts the non-null values of a Parquet column to a table column's type, and only without loss. */
 interface ValueConverter {
     int MICROS_SCALE = 6;
-    /** PostgreSQL's first day, 4714-11-24 BC, and last day, 5874897-12-31, in days since 1970. */
-    long MIN_DAY = -2_440_588;
-
-    long MAX_DAY = 2_145_042_905;
 
     /** Appends a row's value. It throws a SonmarException, ArithmeticException or NumberFormatException if it does not fit. */
     void appendValue(Vector source, int row, VectorBuilder target);
@@ -49,7 +45,7 @@ interface ValueConverter {
             case TEXT, VARCHAR, JSONB -> isText ? createParser(target) : null;
             case UUID -> kind == Kind.UUID ? copy : kind == Kind.STRING ? createParser(target) : null;
             case BYTEA -> isText || kind == Kind.UUID ? copy : null;
-            case DATE -> kind == Kind.DATE ? createRescaler(0, 0, MIN_DAY, MAX_DAY) : null;
+            case DATE -> kind == Kind.DATE ? createRescaler(0, 0, Dates.MIN_DAY, Dates.MAX_DATE_DAY) : null;
             case TIMESTAMP, TIMESTAMPTZ -> createTimestampConverter(source);
             default -> null;
         };
@@ -133,9 +129,10 @@ interface ValueConverter {
     }
 
     private static @Nullable ValueConverter createTimestampConverter(SourceType source) {
-        long min = MIN_DAY * Interval.MICROS_PER_DAY;
+        long min = Dates.MIN_DAY * Dates.MICROS_PER_DAY;
+        long max = (Dates.MAX_TIMESTAMP_DAY + 1) * Dates.MICROS_PER_DAY - 1;
         if (source.kind() == Kind.TIMESTAMP) {
-            return createRescaler(source.scale(), MICROS_SCALE, min, Long.MAX_VALUE - 1);
+            return createRescaler(source.scale(), MICROS_SCALE, min, max);
         }
         if (source.kind() != Kind.INT96_TIMESTAMP) {
             return null;
@@ -144,7 +141,7 @@ interface ValueConverter {
             Instant time = (Instant) ((ObjectVector) vector).values()[row];
             long micros =
                     TimeUnit.SECONDS.toMicros(time.getEpochSecond()) + TimeUnit.NANOSECONDS.toMicros(time.getNano());
-            checkLossless(time.getNano() % TimeUnit.MICROSECONDS.toNanos(1) == 0 && micros >= min);
+            checkLossless(time.getNano() % TimeUnit.MICROSECONDS.toNanos(1) == 0 && micros >= min && micros <= max);
             builder.appendLong(micros);
         };
     }

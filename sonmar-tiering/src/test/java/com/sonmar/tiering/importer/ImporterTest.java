@@ -234,6 +234,21 @@ class ImporterTest {
     }
 
     @Test
+    void takesMissingColumnsFromPartitionDirectories() throws IOException {
+        TableDefinition table = fixture.createTable(EVENT_COLUMNS, List.of(), 1);
+        for (String partition : List.of("channel=a%2Fb+c", "channel=web", "channel=__HIVE_DEFAULT_PARTITION__")) {
+            Files.createDirectory(directory.resolve(partition));
+            writeIds(partition + "/part-0.parquet", 1);
+        }
+
+        importDirectory(table);
+
+        assertThat(fixture.readRows(fixture.readHead(table), List.of(2)))
+                .map(List::getFirst)
+                .containsExactlyInAnyOrder(ByteString.ofUtf8("a/b+c"), ByteString.ofUtf8("web"), null);
+    }
+
+    @Test
     void rejectsTruncatedFile() throws IOException {
         TableDefinition table = fixture.createTable(List.of(ID), List.of(), null);
         Files.writeString(directory.resolve("a.parquet"), "PAR1 and then nothing more");
