@@ -25,7 +25,7 @@ were 300M, 200M and 30M rows/s.
 **Pipelines with lazy outputs.** A plan node becomes pipelines: a source, filters and joins, and output expressions that
 are inlined rather than computed. Only an aggregation, a limit, a join's build side or the end of the plan runs them.
 Column pruning, aggregation through `UNION ALL` and top-N on workers follow from that, without rewrite rules. The cost is
-that an expression that is used twice is evaluated twice.
+that an expression that is used twice is evaluated twice; one that grows beyond a million nodes is refused (54001).
 
 **Order is data.** Each pipeline carries the expressions of a total order: time and row identity for a scan, the keys for
 groups, and the left order followed by the right for a join. Workers can then reply in any order, and an aggregation never

@@ -9,7 +9,7 @@ public final class ExecutionSettings {
             "query.memory-limit",
             "512MiB",
             "The memory that one query may hold on a gateway, and one fragment on a worker, before it fails with"
-                    + " SQLSTATE 53200.");
+                    + " SQLSTATE 53200. At most a third of the heap is used.");
 
     public static final List<Setting<?>> ALL = List.of(QUERY_MEMORY_LIMIT);
 

@@ -6,6 +6,7 @@ import com.sonmar.common.type.DataType;
 import com.sonmar.execution.plan.ColumnMapping;
 import com.sonmar.execution.plan.JoinType;
 import com.sonmar.execution.plan.PlanNode;
+import com.sonmar.execution.plan.Plans;
 import com.sonmar.functions.evaluate.ConstantFolder;
 import com.sonmar.functions.expression.EvaluationContext;
 import com.sonmar.functions.expression.Expression;
@@ -70,7 +71,8 @@ record Pipeline(Source source, List<Step> steps, List<Expression> outputs, List<
 
     /** Translates an expression over the outputs to the pipeline's columns, and folds it. */
     Expression bindExpression(Expression expression, EvaluationContext context) {
-        return ConstantFolder.fold(RandomCalls.bindExpression(expression, outputs, order), context);
+        return ConstantFolder.fold(
+                Plans.checkExpressionSize(RandomCalls.bindExpression(expression, outputs, order)), context);
     }
 
     Pipeline withOutputs(List<Expression> newOutputs) {

@@ -120,6 +120,18 @@ class PlanExecutorTest {
     }
 
     @Test
+    void rejectsExponentialInlining() {
+        PlanNode plan = createSeries(0, 0);
+        for (int level = 0; level < 40; level++) {
+            Expression column = getColumn(plan, 0);
+            plan = new PlanNode.Project(plan, List.of(createCall("+", column, column)));
+        }
+        assertFailsWith(plan, SqlState.STATEMENT_TOO_COMPLEX);
+        assertFailsWith(
+                new PlanNode.Filter(plan, new Expression.IsNull(getColumn(plan, 0))), SqlState.STATEMENT_TOO_COMPLEX);
+    }
+
+    @Test
     void rejectsNegativeLimitAndOffset() {
         assertFailsWith(createLimit(createSeries(1, 2), -1, 0), SqlState.INVALID_ROW_COUNT_IN_LIMIT_CLAUSE);
         assertFailsWith(createLimit(createSeries(1, 2), 1, -1), SqlState.INVALID_ROW_COUNT_IN_RESULT_OFFSET_CLAUSE);

@@ -6,11 +6,14 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** The memory that the operators of one query may hold in one process. Thread-safe. */
 public final class MemoryBudget {
+    private static final long MAX_LIMIT_BYTES = Runtime.getRuntime().maxMemory() / 3;
+
     private final long limitBytes;
     private final AtomicLong reservedBytes = new AtomicLong();
 
+    /** The limit is lowered to a third of the heap, because operators report their size after they have grown. */
     public MemoryBudget(long limitBytes) {
-        this.limitBytes = limitBytes;
+        this.limitBytes = Math.min(limitBytes, MAX_LIMIT_BYTES);
     }
 
     public Reservation createReservation() {
@@ -34,8 +37,8 @@ public final class MemoryBudget {
                 reservedBytes.addAndGet(-difference);
                 throw new SonmarException(
                         SqlState.OUT_OF_MEMORY,
-                        "the query needs at least " + totalBytes + " bytes of memory, but query.memory-limit is "
-                                + limitBytes + " bytes");
+                        "the query needs at least " + totalBytes + " bytes of memory, but the limit is " + limitBytes
+                                + " bytes (query.memory-limit, at most a third of the heap)");
             }
             sizeInBytes = newSizeInBytes;
         }

@@ -1,16 +1,33 @@
 package com.sonmar.execution.plan;
 
+import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.error.SqlState;
 import com.sonmar.common.type.Value;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
 /** Traversals and rewrites of plans. */
 public final class Plans {
+    private static final int MAX_EXPRESSION_NODE_COUNT = 1_000_000;
+
     private Plans() {}
+
+    /** Returns {@code inlined}, or throws SQLSTATE 54001 if inlining, which can double a size at each level, made it too large. */
+    public static Expression checkExpressionSize(Expression inlined) {
+        AtomicInteger nodeCount = new AtomicInteger();
+        if (Expressions.anyMatch(inlined, _ -> nodeCount.incrementAndGet() > MAX_EXPRESSION_NODE_COUNT)) {
+            throw new SonmarException(
+                    SqlState.STATEMENT_TOO_COMPLEX,
+                    "an expression has more than " + MAX_EXPRESSION_NODE_COUNT
+                            + " nodes once subquery columns are inlined");
+        }
+        return inlined;
+    }
 
     public static List<PlanNode> getInputs(PlanNode plan) {
         return switch (plan) {

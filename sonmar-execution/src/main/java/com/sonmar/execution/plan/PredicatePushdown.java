@@ -45,7 +45,7 @@ public final class PredicatePushdown {
         List<Expression> kept = new ArrayList<>();
         for (Expression conjunct : conjuncts) {
             Expression inlined = ColumnMapping.readsOnly(conjunct, 0, definitions.size())
-                    ? Expressions.substituteColumns(conjunct, definitions)
+                    ? Plans.checkExpressionSize(Expressions.substituteColumns(conjunct, definitions))
                     : null;
             if (inlined == null || isVolatile(inlined) || (!kept.isEmpty() && FunctionResolver.canFail(inlined))) {
                 kept.add(conjunct);
