@@ -77,13 +77,14 @@ public final class ConstantFolder {
         if (traits.contains(Trait.VOLATILE)) {
             return expression;
         }
-        if (children.stream().allMatch(Constant.class::isInstance)) {
-            return new Constant(evaluateFolded(expression, context));
-        }
+
         if (expression instanceof Call
                 && !traits.contains(Trait.ACCEPTS_NULL)
                 && children.stream().anyMatch(ConstantFolder::isNullConstant)) {
             return new Constant(Value.ofNull(expression.type()));
+        }
+        if (children.stream().allMatch(Constant.class::isInstance)) {
+            return new Constant(evaluateFolded(expression, context));
         }
         return switch (expression) {
             case Logical _ -> negate(children.getFirst());

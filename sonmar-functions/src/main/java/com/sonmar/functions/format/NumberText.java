@@ -1,5 +1,7 @@
 package com.sonmar.functions.format;
 
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Longs;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.TypeKind;
@@ -55,7 +57,7 @@ final class NumberText {
         if (!INTEGER.matcher(digits).matches()) {
             throw TextFormat.createSyntaxError(type, text);
         }
-        Long value = com.google.common.primitives.Longs.tryParse(digits.startsWith("+") ? digits.substring(1) : digits);
+        Long value = Longs.tryParse(digits.startsWith("+") ? digits.substring(1) : digits);
         if (value == null || value < Numerics.getMinimum(type) || value > Numerics.getMaximum(type)) {
             throw SqlState.NUMERIC_VALUE_OUT_OF_RANGE.toException(
                     "value \"%s\" is out of range for type %s", text, type);
@@ -94,7 +96,7 @@ final class NumberText {
             output.writeByte('0' + (int) Math.abs(remaining % 10));
             remaining /= 10;
         }
-        com.google.common.primitives.Bytes.reverse(output.getBytes(), start, output.size());
+        Bytes.reverse(output.getBytes(), start, output.size());
     }
 
     /** Returns the shortest decimal that reads back as {@code value}, in PostgreSQL's notation. */

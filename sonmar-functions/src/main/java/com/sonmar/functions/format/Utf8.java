@@ -3,6 +3,7 @@ package com.sonmar.functions.format;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.type.DataType;
 import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
 import java.nio.charset.StandardCharsets;
 
 /** Checks and measures text in the range {@code data[start, end)}. */
@@ -23,7 +24,7 @@ public final class Utf8 {
         }
         if (!isAscii && !com.google.common.base.Utf8.isWellFormed(data, start, end - start)) {
             ByteBuffer input = ByteBuffer.wrap(data, start, end - start);
-            StandardCharsets.UTF_8.newDecoder().decode(input, java.nio.CharBuffer.allocate(end - start), true);
+            StandardCharsets.UTF_8.newDecoder().decode(input, CharBuffer.allocate(end - start), true);
             throw SqlState.CHARACTER_NOT_IN_REPERTOIRE.toException(
                     "invalid byte sequence for encoding \"UTF8\": 0x%02x", data[input.position()]);
         }

@@ -17,7 +17,7 @@ import java.util.stream.LongStream;
 public final class Numerics {
     public static final int MAX_SCALE = 16_383;
 
-    static final int MAX_INTEGER_DIGITS = 131_072;
+    public static final int MAX_INTEGER_DIGITS = 131_072;
     private static final int MAX_RESULT_SCALE = 1000;
     private static final int MIN_SIGNIFICANT_DIGITS = 16;
     /** PostgreSQL stores a numeric in base 10,000, and its scale rules count in those digits. */
@@ -118,7 +118,8 @@ public final class Numerics {
 
     /** Returns {@code number} with a scale that is not negative, if PostgreSQL's format holds it. */
     public static BigDecimal normalize(BigDecimal number) {
-        if (number.scale() > MAX_SCALE || (long) number.precision() - number.scale() > MAX_INTEGER_DIGITS) {
+        if (number.scale() > MAX_SCALE
+                || (number.signum() != 0 && (long) number.precision() - number.scale() > MAX_INTEGER_DIGITS)) {
             throw createOverflowError(DataType.NUMERIC);
         }
         return number.scale() < 0 ? number.setScale(0) : number;

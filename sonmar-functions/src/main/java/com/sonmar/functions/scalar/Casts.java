@@ -1,5 +1,7 @@
 package com.sonmar.functions.scalar;
 
+import com.sonmar.common.batch.LongVector;
+import com.sonmar.common.batch.ObjectVector;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.batch.VectorBuilder;
 import com.sonmar.common.error.SqlState;
@@ -152,6 +154,9 @@ public final class Casts {
                     ? (double) value / divisor
                     : BigDecimal.valueOf(value, source.scale()).doubleValue());
         }
+        if (isLongSource && target.equals(DataType.NUMERIC)) {
+            return (arguments, _) -> boxDecimals((LongVector) arguments[0], source.scale());
+        }
         if (!isLongSource || target.getRepresentation() != Representation.LONG) {
             return Kernels.mapRows(
                     target, row -> convertDecimal(Numerics.toBigDecimal(source, row.getObject(0)), target));
@@ -171,6 +176,16 @@ public final class Casts {
             }
             return value * factor;
         });
+    }
+
+    /** A run of equal values, such as a time bucket, shares one object. */
+    private static Vector boxDecimals(LongVector vector, int scale) {
+        long[] values = vector.values();
+        Object[] results = new Object[vector.size()];
+        for (int i = 0; i < results.length; i++) {
+            results[i] = i > 0 && values[i] == values[i - 1] ? results[i - 1] : BigDecimal.valueOf(values[i], scale);
+        }
+        return new ObjectVector(results, vector.nulls(), results.length);
     }
 
     private static Object convertDecimal(BigDecimal number, DataType target) {

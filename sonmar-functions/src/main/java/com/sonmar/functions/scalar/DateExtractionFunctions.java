@@ -13,7 +13,6 @@ import com.sonmar.common.batch.Vector;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Interval;
 import com.sonmar.common.type.TypeKind;
-import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.numeric.Numerics;
 import com.sonmar.functions.scalar.ScalarFunction.Trait;
 import com.sonmar.functions.time.DateField;
@@ -67,13 +66,29 @@ final class DateExtractionFunctions {
         };
     }
 
-    /** The kernel reads its last argument. */
+    /** The kernel reads its last argument, and rounds at the same steps as PostgreSQL's floating-point code. */
     private static Kernel createDatePartKernel(DateField field, DataType type, CallSite site) {
-        Kernel kernel = Kernels.chain(
-                createKernel(field, type, site),
-                Casts.createKernel(
-                        getResultType(field, type), DOUBLE, Expression.CastContext.IMPLICIT, site.context()));
+        Kernel kernel;
+        if (field == DateField.EPOCH) {
+            kernel = type.equals(INTERVAL)
+                    ? Kernels.mapRows(DOUBLE, row -> toSeconds(row.getInterval(0)))
+                    : Kernels.mapLongsToDoubles(micros -> micros / 1e6);
+        } else {
+            double unit = Numerics.getPowerOfTen(getResultType(field, type).scale());
+            kernel = Kernels.chain(createKernel(field, type, site), Kernels.mapLongsToDoubles(value -> {
+                long fraction = value % Dates.MICROS_PER_SECOND;
+                return (value - fraction) / unit + fraction / unit;
+            }));
+        }
         return (arguments, count) -> kernel.apply(new Vector[] {arguments[arguments.length - 1]}, count);
+    }
+
+    private static double toSeconds(Interval interval) {
+        int years = interval.months() / 12;
+        return interval.micros() / 1e6
+                + 365.25 * 86_400 * years
+                + 30.0 * 86_400 * (interval.months() % 12)
+                + 86_400.0 * interval.days();
     }
 
     private static Kernel createKernel(DateField field, DataType type, CallSite site) {

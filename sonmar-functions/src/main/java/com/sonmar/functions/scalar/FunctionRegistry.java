@@ -28,6 +28,8 @@ public final class FunctionRegistry {
         FloatingPointFunctions.register(this);
         NumericFunctions.register(this);
         ArrayFunctions.register(this);
+        JsonbFunctions.register(this);
+        FormattingFunctions.register(this);
         DateArithmeticFunctions.register(this);
         DateTruncationFunctions.register(this);
         DateExtractionFunctions.register(this);

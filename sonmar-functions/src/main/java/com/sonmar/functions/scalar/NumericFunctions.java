@@ -28,8 +28,6 @@ public final class NumericFunctions {
     /** The function {@code floor(dividend / divisor)}, whose result has a fixed scale although the quotient has none. */
     public static final String FLOOR_OF_QUOTIENT = "floor of quotient";
 
-    private static final int MAX_ROUNDING_SCALE = 2000;
-
     private NumericFunctions() {}
 
     static void register(FunctionRegistry registry) {
@@ -73,7 +71,10 @@ public final class NumericFunctions {
                         .withParameters(NUMERIC, INTEGER)
                         .withResult(NUMERIC)
                         .implementBoxed(row -> Numerics.normalize(row.getDecimal(0)
-                                .setScale(Math.clamp(row.getLong(1), -MAX_ROUNDING_SCALE, MAX_ROUNDING_SCALE), mode))));
+                                .setScale(
+                                        Math.clamp(
+                                                row.getLong(1), -Numerics.MAX_INTEGER_DIGITS - 1, Numerics.MAX_SCALE),
+                                        mode))));
         registry.define("sqrt")
                 .withParameters(NUMERIC)
                 .withResult(NUMERIC)

@@ -8,6 +8,7 @@ import static com.sonmar.common.type.DataType.TEXT;
 import com.google.common.base.Ascii;
 import com.google.common.base.Splitter;
 import com.google.common.hash.Hashing;
+import com.google.common.primitives.Bytes;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.type.ByteString;
 import com.sonmar.common.type.DataType;
@@ -175,7 +176,7 @@ final class StringFunctions {
     }
 
     private static ByteString concatenate(Row row) {
-        return new ByteString(com.google.common.primitives.Bytes.concat(row.getBytes(0), row.getBytes(1)));
+        return new ByteString(Bytes.concat(row.getBytes(0), row.getBytes(1)));
     }
 
     private static String getField(Row row) {

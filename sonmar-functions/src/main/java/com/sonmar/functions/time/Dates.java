@@ -3,6 +3,7 @@ package com.sonmar.functions.time;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.type.Interval;
+import java.time.Year;
 import java.util.List;
 
 /**
@@ -104,7 +105,7 @@ public final class Dates {
     }
 
     public static int getMonthLength(long year, int month) {
-        return month == 2 ? (java.time.Year.isLeap(year) ? 29 : 28) : 30 + ((month + month / 8) & 1);
+        return month == 2 ? (Year.isLeap(year) ? 29 : 28) : 30 + ((month + month / 8) & 1);
     }
 
     /** Returns the day of a timestamp. */

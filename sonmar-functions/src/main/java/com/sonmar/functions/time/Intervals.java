@@ -3,6 +3,7 @@ package com.sonmar.functions.time;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.type.Interval;
+import java.util.function.DoubleUnaryOperator;
 
 /** PostgreSQL's arithmetic on intervals, and its differences of timestamps. */
 public final class Intervals {
@@ -25,7 +26,7 @@ public final class Intervals {
     }
 
     /** Multiplies or divides each field with {@code operator}; fractions of months and days cascade downwards. */
-    public static Interval scale(Interval interval, java.util.function.DoubleUnaryOperator operator) {
+    public static Interval scale(Interval interval, DoubleUnaryOperator operator) {
         double months = operator.applyAsDouble(interval.months());
         double days = operator.applyAsDouble(interval.days());
         double extraDays = Math.rint(months % 1 * 30 * 1e6) / 1e6;

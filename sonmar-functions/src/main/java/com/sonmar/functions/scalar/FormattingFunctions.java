@@ -1,0 +1,165 @@
+package com.sonmar.functions.scalar;
+
+import static com.sonmar.common.type.DataType.TEXT;
+
+import com.sonmar.common.error.SqlState;
+import com.sonmar.common.type.DataType;
+import com.sonmar.common.type.TypeKind;
+import com.sonmar.common.type.Value;
+import com.sonmar.functions.format.TextFormat;
+import com.sonmar.functions.scalar.ScalarFunction.Signature;
+import com.sonmar.functions.scalar.ScalarFunction.Trait;
+import com.sonmar.functions.time.DateTemplate;
+import com.sonmar.functions.time.SqlTimeZone;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Functions that convert values of any type to text, and that format or parse timestamps by a template. */
+final class FormattingFunctions {
+    private static final Pattern SPECIFIER = Pattern.compile("%(?:(\\d{1,6})\\$)?(-?)(\\d{0,6})(.?)", Pattern.DOTALL);
+    private static final Pattern PLAIN_IDENTIFIER = Pattern.compile("[a-z_][a-z0-9_]*");
+    /** The keywords that PostgreSQL quotes as identifiers. */
+    private static final Set<String> KEYWORDS = ResourceLines.read(FormattingFunctions.class, "quoted-keywords.txt");
+
+    private FormattingFunctions() {}
+
+    static void register(FunctionRegistry registry) {
+        defineVariadic(
+                registry,
+                "concat",
+                texts -> texts.stream().filter(Objects::nonNull).collect(Collectors.joining()));
+        defineVariadic(
+                registry,
+                "concat_ws",
+                texts -> texts.getFirst() instanceof String separator
+                        ? texts.stream().skip(1).filter(Objects::nonNull).collect(Collectors.joining(separator))
+                        : null);
+        defineVariadic(
+                registry,
+                "format",
+                texts -> texts.getFirst() instanceof String template ? format(template, texts) : null);
+        registry.define("quote_ident")
+                .withParameters(TEXT)
+                .withResult(TEXT)
+                .implementBoxed(row -> quoteIdentifier(row.getText(0)));
+        registry.define("quote_literal")
+                .withParameters(TEXT)
+                .withResult(TEXT)
+                .implementBoxed(row -> quoteLiteral(row.getText(0)));
+        for (DataType type : List.of(DataType.TIMESTAMP, DataType.TIMESTAMPTZ)) {
+            registry.define("to_char")
+                    .withParameters(type, TEXT)
+                    .withResult(TEXT)
+                    .withTraits(DateArithmeticFunctions.getTraits(type))
+                    .implement(site -> Kernels.specializeOn(site, 1, text -> {
+                        DateTemplate template = new DateTemplate(text.toString());
+                        SqlTimeZone zone = DateArithmeticFunctions.getZone(site, type);
+                        return Kernels.mapRows(
+                                TEXT, row -> text.toString().isEmpty() ? null : template.format(row.getLong(0), zone));
+                    }));
+        }
+        registry.define("to_timestamp")
+                .withParameters(TEXT, TEXT)
+                .withResult(DataType.TIMESTAMPTZ)
+                .withTraits(Trait.USES_TIME_ZONE)
+                .implement(site -> Kernels.specializeOn(site, 1, text -> {
+                    DateTemplate template = new DateTemplate(text.toString());
+                    SqlTimeZone zone = site.getTimeZone();
+                    return Kernels.mapRows(
+                            DataType.TIMESTAMPTZ, row -> template.parse(TypeKind.TIMESTAMPTZ, row.getText(0), zone));
+                }));
+        registry.define("to_date")
+                .withParameters(TEXT, TEXT)
+                .withResult(DataType.DATE)
+                .implement(site -> Kernels.specializeOn(site, 1, text -> {
+                    DateTemplate template = new DateTemplate(text.toString());
+                    return Kernels.mapRows(
+                            DataType.DATE, row -> template.parse(TypeKind.DATE, row.getText(0), SqlTimeZone.UTC));
+                }));
+    }
+
+    /** Defines a function of the output texts of one or more arguments. */
+    private static void defineVariadic(
+            FunctionRegistry registry, String name, Function<List<@Nullable String>, @Nullable String> function) {
+        registry.define(name)
+                .withTraits(Trait.ACCEPTS_NULL, Trait.USES_TIME_ZONE)
+                .withTypeRule(types -> types.isEmpty()
+                        ? null
+                        : new Signature(
+                                types.stream()
+                                        .map(type -> type.equals(DataType.UNKNOWN) ? TEXT : type)
+                                        .toList(),
+                                TEXT))
+                .implement(site -> {
+                    TextFormat format = new TextFormat(site.context());
+                    return Kernels.mapNullableRows(TEXT, row -> {
+                        List<@Nullable String> texts = new ArrayList<>();
+                        for (int i = 0; i < row.getArgumentCount(); i++) {
+                            texts.add(format.format(new Value(site.getType(i), row.findObject(i))));
+                        }
+                        return function.apply(texts);
+                    });
+                });
+    }
+
+    private static String format(String template, List<@Nullable String> arguments) {
+        StringBuilder result = new StringBuilder();
+        Matcher specifier = SPECIFIER.matcher(template);
+        int index = 0;
+        while (specifier.find()) {
+            specifier.appendReplacement(result, "");
+            if (specifier.group().equals("%%")) {
+                result.append('%');
+                continue;
+            }
+            index = specifier.group(1) == null ? index + 1 : Integer.parseInt(specifier.group(1));
+            if (index < 1 || index >= arguments.size()) {
+                throw SqlState.INVALID_PARAMETER_VALUE.toException("format() has no argument %d", index);
+            }
+            String text = convertArgument(specifier.group(4), arguments.get(index));
+            String padding = StringFunctions.repeat(
+                    " ",
+                    Integer.parseInt("0" + specifier.group(3))
+                            - text.codePoints().count());
+            result.append(specifier.group(2).isEmpty() ? padding + text : text + padding);
+        }
+        return specifier.appendTail(result).toString();
+    }
+
+    private static String convertArgument(String conversion, @Nullable String text) {
+        return switch (conversion) {
+            case "s" -> text == null ? "" : text;
+            case "L" -> text == null ? "NULL" : quoteLiteral(text);
+            case "I" -> {
+                if (text == null) {
+                    throw SqlState.NULL_VALUE_NOT_ALLOWED.toException(
+                            "null values cannot be formatted as an SQL identifier");
+                }
+                yield quoteIdentifier(text);
+            }
+            case "*" ->
+                throw SqlState.FEATURE_NOT_SUPPORTED.toException(
+                        "format() with a width from an argument is not supported");
+            default ->
+                throw SqlState.INVALID_PARAMETER_VALUE.toException(
+                        "unrecognized format() type specifier \"%s\"", conversion);
+        };
+    }
+
+    private static String quoteIdentifier(String name) {
+        return PLAIN_IDENTIFIER.matcher(name).matches() && !KEYWORDS.contains(name)
+                ? name
+                : '"' + name.replace("\"", "\"\"") + '"';
+    }
+
+    private static String quoteLiteral(String text) {
+        return (text.contains("\\") ? "E'" : "'") + text.replace("\\", "\\\\").replace("'", "''") + "'";
+    }
+}
