@@ -141,3 +141,7 @@ VALUES (1), (1, 2)
 WITH a AS (SELECT 1), a AS (SELECT 2) SELECT 1
 SELECT * FROM generate_series(1)
 SELECT * FROM generate_series('1', '2')
+SELECT count(*) FROM (SELECT random() r FROM events, stores) t WHERE r < 0.5 HAVING max(r) >= 0.5
+SELECT count(DISTINCT r) FROM (SELECT random() r FROM generate_series(timestamp '2024-01-01', '2024-01-09', '1 day')) t
+WITH t AS (SELECT event_id, random() r FROM events) SELECT count(*) FROM t a JOIN t b ON a.event_id = b.event_id AND a.r = b.r
+SELECT count(*) FROM (SELECT event_id, random() r FROM events) t, stores GROUP BY event_id, r

@@ -28,10 +28,14 @@ final class Optimizer {
 
     private Optimizer() {}
 
-    static RelNode optimize(RelNode root) {
+    static RelNode pushPredicates(RelNode root) {
         HepPlanner planner = new HepPlanner(PUSH_PREDICATES);
         planner.setRoot(root);
-        return new ColumnPruner(BUILDERS.create(root.getCluster(), null)).trim(planner.findBestExp());
+        return planner.findBestExp();
+    }
+
+    static RelNode pruneColumns(RelNode root) {
+        return new ColumnPruner(BUILDERS.create(root.getCluster(), null)).trim(root);
     }
 
     private static HepProgram createProgram(RelRule<?>... rules) {

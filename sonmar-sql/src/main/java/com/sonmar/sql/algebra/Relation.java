@@ -142,9 +142,10 @@ public final class Relation {
         return derive(new BarrierRel(node, new BarrierRel.Limit(count, offset)), types);
     }
 
-    /** Returns the optimized plan. */
+    /** Returns the optimized plan. Predicates stay in position if moving them could move a call of {@code random()}. */
     public PlanNode toPlan() {
-        return PlanConverter.convert(Optimizer.optimize(node));
+        RelNode filtered = translator.hasVolatileCall() ? node : Optimizer.pushPredicates(node);
+        return PlanConverter.convert(Optimizer.pruneColumns(filtered));
     }
 
     private Relation derive(RelNode parent, List<DataType> parentTypes) {

@@ -7,6 +7,8 @@ import com.sonmar.execution.plan.Plans;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expression.ColumnReference;
 import com.sonmar.functions.expression.Expressions;
+import com.sonmar.functions.resolve.FunctionResolver;
+import com.sonmar.functions.resolve.Volatility;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -49,6 +51,7 @@ final class RexTranslator {
 
     private final Map<Expression, OpaqueFunction> functions = new HashMap<>();
     private int aggregateCount;
+    private boolean hasVolatileCall;
 
     static RelDataType createRowType(int columnCount) {
         RelDataTypeFactory.Builder row = REX_BUILDER.getTypeFactory().builder();
@@ -56,6 +59,11 @@ final class RexTranslator {
             row.add("c" + column, COLUMN_TYPE);
         }
         return row.build();
+    }
+
+    /** Returns whether any expression so far has a value that depends on where in the plan it is evaluated. */
+    boolean hasVolatileCall() {
+        return hasVolatileCall;
     }
 
     RexNode toRex(Expression expression) {
@@ -137,7 +145,8 @@ final class RexTranslator {
     }
 
     /** Makes each use of a column an operand of its own, so that Calcite's limit on expression growth counts it. */
-    private static Expression toTemplate(Expression expression, List<Integer> columns) {
+    private Expression toTemplate(Expression expression, List<Integer> columns) {
+        hasVolatileCall |= FunctionResolver.getVolatility(expression) == Volatility.VOLATILE;
         return Expressions.remapColumns(expression, column -> {
             columns.add(column);
             return columns.size() - 1;

@@ -22,16 +22,16 @@ final class BindContext {
     private final ParameterTable parameters;
     private final Coercions coercions;
     private final Placeholders placeholders = new Placeholders();
-    private final boolean identifiesRows;
+
     private @Nullable RelationFactory relations;
+    private int callSiteCount;
     private int depth;
     private int copiedNodeCount;
 
-    /** {@code identifiesRows} makes every query carry the row identity that {@code random()} hashes. */
-    BindContext(TableLookup tables, ParameterTable parameters, boolean identifiesRows) {
+    BindContext(TableLookup tables, ParameterTable parameters) {
         this.tables = tables;
         this.parameters = parameters;
-        this.identifiesRows = identifiesRows;
+
         coercions = new Coercions(parameters);
     }
 
@@ -47,8 +47,8 @@ final class BindContext {
         return placeholders;
     }
 
-    boolean identifiesRows() {
-        return identifiesRows;
+    int allocateCallSite() {
+        return callSiteCount++;
     }
 
     /** The factory is created on demand, so that INSERT ... VALUES does not touch Calcite. */

@@ -49,11 +49,7 @@ record Environment(BindContext context, Map<String, BoundQuery> commonTables, Li
             BoundQuery query = new QueryBinder(extended).bindResolved(definition.query());
             visible.put(
                     alias.name(),
-                    new BoundQuery(
-                            query.input(),
-                            FromBinder.applyAlias(alias, query.names()),
-                            query.outputs(),
-                            query.identity()));
+                    new BoundQuery(query.input(), FromBinder.applyAlias(alias, query.names()), query.outputs()));
         }
         return extended;
     }

@@ -32,8 +32,7 @@ final class FromBinder {
     /** The hidden columns that have a SQL name, in the order in which scans output them. */
     static final List<String> HIDDEN_COLUMN_NAMES = List.of("_bucket", "_offset");
 
-    /** {@code identity} gives values that differ between any two rows of {@code relation}. */
-    record Source(Relation relation, Scope scope, List<Expression> identity) {}
+    record Source(Relation relation, Scope scope) {}
 
     private final Environment environment;
     private final BindContext context;
@@ -65,7 +64,7 @@ final class FromBinder {
 
     Source bindAll(List<FromItem> items) {
         if (items.isEmpty()) {
-            return new Source(context.getRelations().createSingleRow(), Scope.EMPTY, List.of());
+            return new Source(context.getRelations().createSingleRow(), Scope.EMPTY);
         }
         Source result = bind(items.getFirst(), Scope.EMPTY);
         for (FromItem item : items.subList(1, items.size())) {
@@ -82,8 +81,7 @@ final class FromBinder {
         int columnCount = table.columns().size();
         List<Integer> indexes = Stream.concat(
                         IntStream.range(0, columnCount).boxed(),
-                        Stream.of(HiddenColumn.BUCKET, HiddenColumn.OFFSET, HiddenColumn.ROW_IDENTITY)
-                                .map(HiddenColumn::getIndex))
+                        Stream.of(HiddenColumn.BUCKET, HiddenColumn.OFFSET).map(HiddenColumn::getIndex))
                 .toList();
         Relation scan = context.getRelations().createLeaf(new PlanNode.Scan(table, indexes));
         List<Expression> columns = scan.getColumns();
@@ -96,7 +94,7 @@ final class FromBinder {
         List<Expression> primaryKey =
                 table.primaryKey().stream().map(columns::get).toList();
         Table entry = new Table(alias == null ? table.name() : alias.name(), fields, primaryKey);
-        return new Source(scan, new Scope(List.of(entry), fields), List.of(columns.getLast()));
+        return new Source(scan, new Scope(List.of(entry), fields));
     }
 
     /** {@code preceding} holds the items to the left, which PostgreSQL lets the arguments of a function read. */
@@ -125,15 +123,15 @@ final class FromBinder {
         BoundQuery rows = TableFunctions.bind(binder, function.call());
         Alias alias = function.alias();
         if (alias != null && rows.names().size() == 1) {
-            rows = new BoundQuery(rows.input(), List.of(alias.name()), rows.outputs(), rows.identity());
+            rows = new BoundQuery(rows.input(), List.of(alias.name()), rows.outputs());
         }
         return toSource(rows, ColumnLabels.getFunctionLabel(function.call()), alias);
     }
 
     private Source toSource(BoundQuery query, String name, @Nullable Alias alias) {
-        BoundQuery rows = query.materialize(context);
+        BoundQuery rows = query.materialize();
         Scope scope = Scope.of(alias == null ? name : alias.name(), applyAlias(alias, rows.names()), rows.outputs());
-        return new Source(rows.input(), scope, rows.identity());
+        return new Source(rows.input(), scope);
     }
 
     private Source bindJoin(JoinedTable join, Scope preceding) {
@@ -152,13 +150,12 @@ final class FromBinder {
             return join(join.joinType(), left, right, scope, condition);
         }
         if (join.joinType() != JoinType.INNER) {
-            throw SqlException.forUnsupported(
-                    join.offset(), "a subquery or random() in the condition of an outer join");
+            throw SqlException.forUnsupported(join.offset(), "a subquery in the condition of an outer join");
         }
         Source product = join(JoinType.INNER, left, right, scope, Expressions.TRUE);
-        RowSource rows = new RowSource(context, product.relation(), product.identity());
+        RowSource rows = new RowSource(context, product.relation());
         rows.filter(condition);
-        return new Source(rows.getRelation(), scope, product.identity());
+        return new Source(rows.getRelation(), scope);
     }
 
     /** Each USING column is output once, before the other columns. */
@@ -213,8 +210,7 @@ final class FromBinder {
     }
 
     private static Source join(JoinType joinType, Source left, Source right, Scope scope, Expression condition) {
-        List<Expression> identity = new ArrayList<>(left.identity());
-        identity.addAll(Scope.shiftAll(right.identity(), left.relation().getColumnCount()));
-        return new Source(left.relation().join(joinType, right.relation(), condition), scope, identity);
+
+        return new Source(left.relation().join(joinType, right.relation(), condition), scope);
     }
 }

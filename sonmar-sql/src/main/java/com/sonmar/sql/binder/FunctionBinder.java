@@ -3,6 +3,7 @@ package com.sonmar.sql.binder;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.type.ByteString;
 import com.sonmar.common.type.DataType;
+import com.sonmar.common.type.Value;
 import com.sonmar.execution.aggregate.AggregateResolver;
 import com.sonmar.execution.plan.AggregateCall;
 import com.sonmar.functions.expression.Expression;
@@ -14,7 +15,6 @@ import com.sonmar.functions.expression.Expressions;
 import com.sonmar.functions.resolve.FunctionResolver;
 import com.sonmar.functions.resolve.TypeCoercion;
 import com.sonmar.sql.binder.Placeholders.Aggregation;
-import com.sonmar.sql.binder.Placeholders.RandomNumber;
 import com.sonmar.sql.binder.Placeholders.RowSet;
 import com.sonmar.sql.statement.SessionValue;
 import com.sonmar.sql.syntax.ExpressionNode.FunctionCall;
@@ -100,15 +100,14 @@ final class FunctionBinder {
         };
     }
 
+    /** The argument keeps calls apart, and lets copies of one call agree. The executor adds the row identity. */
     private Expression bindRandom(FunctionCall call) {
         checkArgumentCount(call, 0, 0);
-        Placeholders placeholders = context.getPlaceholders();
-        int callSite = placeholders.getCount();
-        Expression placeholder = placeholders.add(new RandomNumber(callSite), List.of(), DataType.DOUBLE);
+
         if (binder.getClause() == Clause.ON_CONFLICT) {
             throw SqlException.forUnsupported(call.offset(), "random() in ON CONFLICT");
         }
-        return binder.getClause().hasRowSource() ? placeholder : RowSource.hashIdentity(callSite, List.of());
+        return coercions.createCall("random", List.of(new Constant(Value.ofBigint(context.allocateCallSite()))));
     }
 
     private Expression bindRowSet(FunctionCall call) {

@@ -9,7 +9,6 @@ import com.sonmar.execution.plan.Plans;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expression.ColumnReference;
 import com.sonmar.functions.expression.Expressions;
-import com.sonmar.sql.algebra.Relation;
 import com.sonmar.sql.binder.Placeholders.Aggregation;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -38,8 +37,7 @@ final class Grouping {
     RowSource aggregate(RowSource input) {
         List<Expression> keys = input.resolveAll(List.copyOf(keyIndexes.keySet()));
         List<AggregateCall> calls = Plans.rewriteCalls(List.copyOf(callIndexes.keySet()), input::resolve);
-        Relation groups = input.getRelation().aggregate(keys, calls);
-        return new RowSource(context, groups, groups.getColumns().subList(0, keys.size()));
+        return new RowSource(context, input.getRelation().aggregate(keys, calls));
     }
 
     /** Returns one of the constructor's expressions, over the output of {@link #aggregate}. */

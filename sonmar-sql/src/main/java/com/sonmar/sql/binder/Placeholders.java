@@ -34,8 +34,6 @@ final class Placeholders {
     /** A set-returning function in the select list. */
     record RowSet(Relation relation) implements Placeholder {}
 
-    record RandomNumber(int callSite) implements Placeholder {}
-
     private final List<Placeholder> placeholders = new ArrayList<>();
     private final Map<Placeholder, Integer> indexes = new HashMap<>();
 
@@ -64,11 +62,7 @@ final class Placeholders {
         return Expressions.anyMatch(expression, node -> kind.isInstance(find(node)));
     }
 
-    int getCount() {
-        return placeholders.size();
-    }
-
-    boolean hasRandomNumber() {
-        return placeholders.stream().anyMatch(RandomNumber.class::isInstance);
+    boolean isEmpty() {
+        return placeholders.isEmpty();
     }
 }

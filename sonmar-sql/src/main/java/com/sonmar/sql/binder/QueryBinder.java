@@ -88,9 +88,7 @@ final class QueryBinder {
             int column = addColumn(columns, result.sortKeys().get(keys.size())).index();
             keys.add(new SortKey(column, item.descending(), item.nullsFirst()));
         }
-        List<Expression> identity = context.identifiesRows()
-                ? Plans.rewriteAll(query.identity(), value -> addColumn(columns, value))
-                : List.of();
+
         Relation rows = query.input().project(columns);
         if (!keys.isEmpty()) {
             rows = rows.sort(List.copyOf(keys));
@@ -98,7 +96,7 @@ final class QueryBinder {
         if (node.limitCount() != null || node.limitOffset() != null) {
             rows = rows.limit(bindLimit("LIMIT", node.limitCount()), bindLimit("OFFSET", node.limitOffset()));
         }
-        return new BoundQuery(rows, query.names(), outputs, identity);
+        return new BoundQuery(rows, query.names(), outputs);
     }
 
     private static ColumnReference addColumn(List<Expression> columns, Expression expression) {
@@ -115,7 +113,7 @@ final class QueryBinder {
             return new SelectBinder.Result(body, List.of());
         }
         BoundQuery query = body.withOutputs(Plans.rewriteAll(body.outputs(), coercions::resolveUnknown))
-                .materialize(context);
+                .materialize();
         SelectList list = new SelectList(query.names(), query.outputs());
         ExpressionBinder binder =
                 new ExpressionBinder(environment, Scope.of("", query.names(), query.outputs()), Clause.ORDER_BY);
@@ -152,13 +150,7 @@ final class QueryBinder {
         List<String> names = IntStream.rangeClosed(1, rows.getFirst().size())
                 .mapToObj(number -> "column" + number)
                 .toList();
-        if (context.identifiesRows()) {
-            List<List<Expression>> numbered = new ArrayList<>();
-            for (List<Expression> row : rows) {
-                numbered.add(append(row, new Constant(Value.ofBigint(numbered.size()))));
-            }
-            rows = numbered;
-        }
+
         return BoundQuery.of(createRows(rows), names);
     }
 
@@ -169,7 +161,7 @@ final class QueryBinder {
         }
         List<Relation> queries = new ArrayList<>();
         for (List<Expression> row : rows) {
-            RowSource source = new RowSource(context, context.getRelations().createSingleRow(), List.of());
+            RowSource source = new RowSource(context, context.getRelations().createSingleRow());
             List<Expression> resolved = source.resolveAll(row);
             queries.add(source.getRelation().project(resolved));
         }
@@ -199,16 +191,14 @@ final class QueryBinder {
             int index = inputs.size();
             List<Expression> columns = outputs.get(index);
             if (operator == SetOperator.INTERSECT || operator == SetOperator.EXCEPT) {
-                columns = append(columns, new Constant(Value.ofBigint(index)));
-            } else if (context.identifiesRows()) {
-                columns = append(columns, RowSource.hashIdentity(-1L - index, operand.identity()));
+                columns = Stream.concat(columns.stream(), Stream.of(new Constant(Value.ofBigint(index))))
+                        .toList();
             }
             inputs.add(operand.input().project(columns));
         }
         Relation rows = Relation.unionAll(inputs);
-        return operator == SetOperator.UNION_ALL
-                ? BoundQuery.of(rows, names)
-                : BoundQuery.ofDistinct(groupSetOperands(operation, rows, names.size()), names);
+        return BoundQuery.of(
+                operator == SetOperator.UNION_ALL ? rows : groupSetOperands(operation, rows, names.size()), names);
     }
 
     /** For INTERSECT and EXCEPT, the last column of {@code rows} is the index of the operand that each row came from. */
@@ -228,9 +218,5 @@ final class QueryBinder {
                 Value.ofBigint(isIntersection ? operation.operands().size() : 0));
         Relation groups = rows.aggregate(keys, List.of(summary));
         return groups.filter(Expressions.compare("=", groups.getColumns().getLast(), expected));
-    }
-
-    private static List<Expression> append(List<Expression> expressions, Expression last) {
-        return Stream.concat(expressions.stream(), Stream.of(last)).toList();
     }
 }

@@ -7,7 +7,6 @@ import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Value;
 import com.sonmar.execution.plan.JoinType;
 import com.sonmar.functions.expression.Expression;
-import com.sonmar.functions.expression.Expression.Call;
 import com.sonmar.functions.expression.Expression.Case;
 import com.sonmar.functions.expression.Expression.Constant;
 import com.sonmar.functions.expression.Expression.IsNull;
@@ -19,10 +18,8 @@ import com.sonmar.sql.binder.Placeholders.Aggregation;
 import com.sonmar.sql.binder.Placeholders.ExistsQuery;
 import com.sonmar.sql.binder.Placeholders.InQuery;
 import com.sonmar.sql.binder.Placeholders.Placeholder;
-import com.sonmar.sql.binder.Placeholders.RandomNumber;
 import com.sonmar.sql.binder.Placeholders.RowSet;
 import com.sonmar.sql.binder.Placeholders.ScalarQuery;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,30 +29,17 @@ import java.util.stream.IntStream;
 /** A relation under construction. Each subquery of its expressions becomes a join, which appends columns. */
 final class RowSource {
     private final BindContext context;
-    private final List<Expression> identity;
+
     private final Map<Expression, Expression> resolved = new HashMap<>();
     private Relation relation;
 
-    /** {@code identity} gives values that differ between any two rows of {@code relation}. */
-    RowSource(BindContext context, Relation relation, List<Expression> identity) {
+    RowSource(BindContext context, Relation relation) {
         this.context = context;
         this.relation = relation;
-        this.identity = new ArrayList<>(identity);
-    }
-
-    /** Returns the call of {@code random()} at {@code callSite} for the row with {@code identity}. */
-    static Expression hashIdentity(long callSite, List<Expression> identity) {
-        List<Expression> arguments = new ArrayList<>(List.of(new Constant(Value.ofBigint(callSite))));
-        arguments.addAll(identity);
-        return new Call("random", List.copyOf(arguments), DataType.DOUBLE);
     }
 
     Relation getRelation() {
         return relation;
-    }
-
-    List<Expression> getIdentity() {
-        return List.copyOf(identity);
     }
 
     /** Applies the conjuncts without subqueries first. IN and EXISTS conjuncts become semi joins. */
@@ -98,12 +82,8 @@ final class RowSource {
                 isPositive(join(JoinType.SINGLE, query.relation().countRows(), Expressions.TRUE)
                         .getFirst());
             case InQuery query -> resolveMembership(query.relation(), Expressions.getChildren(node));
-            case RowSet set -> {
-                List<Expression> columns = join(JoinType.INNER, set.relation(), Expressions.TRUE);
-                identity.addAll(columns);
-                yield columns.getFirst();
-            }
-            case RandomNumber random -> hashIdentity(random.callSite(), identity);
+            case RowSet set ->
+                join(JoinType.INNER, set.relation(), Expressions.TRUE).getFirst();
             case Aggregation aggregation -> throw new IllegalStateException("ungrouped aggregate " + aggregation);
         };
     }
@@ -146,7 +126,7 @@ final class RowSource {
         return relation.getColumns().subList(leftCount, relation.getColumnCount());
     }
 
-    static Expression isPositive(Expression count) {
+    private static Expression isPositive(Expression count) {
         return Expressions.compare(">", count, new Constant(Value.ofBigint(0)));
     }
 }

@@ -41,7 +41,7 @@ final class SelectBinder {
 
     Result bind(List<SortItem> orderBy) {
         select.items().forEach(this::bindItem);
-        RowSource rows = new RowSource(context, from.relation(), from.identity());
+        RowSource rows = new RowSource(context, from.relation());
         rows.filter(binder.withClause(Clause.WHERE).bindCondition("WHERE", select.where()));
         Expression having = binder.withClause(Clause.HAVING).bindCondition("HAVING", select.having());
         List<Expression> sortKeys =
@@ -66,10 +66,10 @@ final class SelectBinder {
             outputs = Plans.rewriteAll(outputs, grouping::rewrite);
             sortKeys = Plans.rewriteAll(sortKeys, grouping::rewrite);
         }
-        resolveRowSet(rows, outputs);
+        checkRowSetCount();
         outputs = rows.resolveAll(outputs);
         sortKeys = rows.resolveAll(sortKeys);
-        BoundQuery query = new BoundQuery(rows.getRelation(), list.names(), outputs, rows.getIdentity());
+        BoundQuery query = new BoundQuery(rows.getRelation(), list.names(), outputs);
         return select.distinct() ? removeDuplicates(query, sortKeys) : new Result(query, sortKeys);
     }
 
@@ -120,8 +120,8 @@ final class SelectBinder {
         return key;
     }
 
-    /** Joins the select list's set-returning function first, so that {@code random()} differs between its rows. */
-    private void resolveRowSet(RowSource rows, List<Expression> outputs) {
+    /** PostgreSQL advances several set-returning functions in lockstep, which a join does not. */
+    private void checkRowSetCount() {
         Set<Expression> rowSets = new HashSet<>();
         for (Expression output : list.expressions()) {
             Expressions.anyMatch(
@@ -132,13 +132,10 @@ final class SelectBinder {
             throw SqlState.FEATURE_NOT_SUPPORTED.toException(
                     "more than one set-returning function in a select list is not supported");
         }
-        if (outputs.stream().anyMatch(output -> placeholders.contains(output, RowSet.class))) {
-            rowSets.forEach(rows::resolve);
-        }
     }
 
     private static Result removeDuplicates(BoundQuery query, List<Expression> sortKeys) {
-        BoundQuery distinct = BoundQuery.ofDistinct(query.input().aggregate(query.outputs(), List.of()), query.names());
+        BoundQuery distinct = BoundQuery.of(query.input().aggregate(query.outputs(), List.of()), query.names());
         return new Result(distinct, Plans.rewriteAll(sortKeys, key -> {
             int index = query.outputs().indexOf(key);
             if (index < 0) {

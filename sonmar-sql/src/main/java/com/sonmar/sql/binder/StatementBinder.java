@@ -32,16 +32,8 @@ public final class StatementBinder {
 
     /** The plan of a statement with a shape has {@link LiteralSlots} instead of the shape's literals. */
     public static BoundStatement bind(DataStatement statement, TableLookup tables, List<DataType> parameterTypes) {
-        BindContext context =
-                new BindContext(tables, new ParameterTable(parameterTypes, statement.parameterCount()), false);
-        BoundStatement bound = new StatementBinder(context, statement).bindStatement();
-        if (!context.getPlaceholders().hasRandomNumber()) {
-            return bound;
-        }
-        // Subqueries that were bound before the first random() have dropped the row identity that it needs.
-        BindContext identifying =
-                new BindContext(tables, new ParameterTable(parameterTypes, statement.parameterCount()), true);
-        return new StatementBinder(identifying, statement).bindStatement();
+        BindContext context = new BindContext(tables, new ParameterTable(parameterTypes, statement.parameterCount()));
+        return new StatementBinder(context, statement).bindStatement();
     }
 
     private BoundStatement bindStatement() {

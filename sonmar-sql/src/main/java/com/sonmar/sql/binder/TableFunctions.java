@@ -39,8 +39,7 @@ final class TableFunctions {
         BindContext context = binder.getEnvironment().context();
         String name = call.name();
         if (!isTableFunction(name)) {
-            return new BoundQuery(
-                    context.getRelations().createSingleRow(), List.of(name), List.of(binder.bind(call)), List.of());
+            return new BoundQuery(context.getRelations().createSingleRow(), List.of(name), List.of(binder.bind(call)));
         }
         List<Expression> arguments = binder.bindAll(call.arguments());
         if (!arguments.stream().allMatch(FunctionBinder::isConstant)) {
@@ -71,7 +70,7 @@ final class TableFunctions {
                 new PlanNode.TableFunction(name, context.getCoercions().convertAll(arguments, targets), outputTypes);
         List<String> names =
                 name.equals(CUT_OFFSETS) ? CUT_OFFSETS_NAMES : Collections.nCopies(outputTypes.size(), name);
-        return BoundQuery.ofDistinct(context.getRelations().createLeaf(plan), names);
+        return BoundQuery.of(context.getRelations().createLeaf(plan), names);
     }
 
     /** Returns the narrowest signature, or none. Dates take timestamptz, which is their category's preferred type. */

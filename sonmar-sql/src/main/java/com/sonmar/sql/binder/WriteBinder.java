@@ -102,7 +102,7 @@ final class WriteBinder {
             }
             rows.add(row);
         }
-        return context.getPlaceholders().getCount() == 0
+        return context.getPlaceholders().isEmpty()
                 ? new PlanNode.Values(table.getColumnTypes(), rows)
                 : new QueryBinder(valuesEnvironment).createRows(rows).toPlan();
     }
@@ -158,7 +158,7 @@ final class WriteBinder {
     }
 
     private RowSource filterRows(FromBinder.Source scan, @Nullable ExpressionNode where) {
-        RowSource rows = new RowSource(context, scan.relation(), scan.identity());
+        RowSource rows = new RowSource(context, scan.relation());
         rows.filter(new ExpressionBinder(environment, scan.scope(), Clause.WHERE).bindCondition("WHERE", where));
         return rows;
     }
