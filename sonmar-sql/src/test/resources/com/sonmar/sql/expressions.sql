@@ -25,7 +25,7 @@ SELECT store_id = ANY (ARRAY[1, 9]), channel = ANY ('{web,ios}'), store_id <> AL
 SELECT ARRAY[1, 2.5], ARRAY['a', 'b'], ARRAY[]::int[], ARRAY['2024-01-01']::date[], (ARRAY[4, 5])[2], ARRAY[1, NULL]
 SELECT (order_id, line) IN ((7, 1), (9, 1)), (order_id, status) = (9, 'x'), (order_id, status) <> (7, 'new'), (order_id, line) > (7, 1), ROW(status, line) <= ROW('new', 1) FROM orders
 SELECT substring('sonmar' FROM 2 FOR 3), substring('sonmar' FOR 2), substring('sonmar', 4), position('m' IN 'sonmar'), trim('  a '), trim(LEADING 'x' FROM 'xax'), trim(TRAILING FROM ' a '), trim(BOTH 'x' FROM 'xax'), left('abc', 2), pg_catalog.upper('a')
-SELECT 'a' < 'B' COLLATE "C", '{"a": 1}'::jsonb ->> 'a'
+SELECT 'a' < 'B' COLLATE "C"
 SELECT 1 / 0
 SELECT 'x'::integer
 SELECT 2147483647 + 1

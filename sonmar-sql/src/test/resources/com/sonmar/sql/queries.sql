@@ -145,3 +145,39 @@ SELECT count(*) FROM (SELECT random() r FROM events, stores) t WHERE r < 0.5 HAV
 SELECT count(DISTINCT r) FROM (SELECT random() r FROM generate_series(timestamp '2024-01-01', '2024-01-09', '1 day')) t
 WITH t AS (SELECT event_id, random() r FROM events) SELECT count(*) FROM t a JOIN t b ON a.event_id = b.event_id AND a.r = b.r
 SELECT count(*) FROM (SELECT event_id, random() r FROM events) t, stores GROUP BY event_id, r
+SELECT e.channel, h.name, sum(amount) FILTER (WHERE refunded) FROM events e JOIN holidays h ON e.event_time >= h.day::timestamp AT TIME ZONE 'America/New_York' AND e.event_time < (h.day + 1)::timestamp AT TIME ZONE 'America/New_York' GROUP BY 1, 2 UNION ALL SELECT channel, 'now', sum(amount) FROM events WHERE event_time > '2024-07-01' GROUP BY channel ORDER BY 1, 2
+SELECT g, coalesce(n, 0) FROM generate_series('2024-01-01 09:00'::timestamptz, '2024-01-01 12:00', '1 hour') g LEFT JOIN (SELECT date_trunc('hour', event_time) h, count(*) n FROM events GROUP BY 1) t ON h = g ORDER BY g
+SELECT round(100.0 * count(*) FILTER (WHERE refunded) / nullif(count(*), 0), 2), count(1), count(NULL), sum(1), max('a') FROM events
+SELECT count(*) FROM events ORDER BY count(*), max(amount)
+SELECT 1 FROM events ORDER BY count(*)
+SELECT CASE WHEN amount > 3 THEN 'a' ELSE 'b' END, count(*) FROM events GROUP BY CASE WHEN amount > 3 THEN 'a' ELSE 'b' END
+SELECT store_id IN (SELECT store_id FROM stores), count(*) FROM events GROUP BY 1
+SELECT store_id IN (SELECT store_id FROM stores), count(*) FROM events GROUP BY store_id
+SELECT e.channel FROM events e GROUP BY channel HAVING e.channel > 'a' ORDER BY e.channel || 'x'
+SELECT * FROM stores GROUP BY store_id
+SELECT DISTINCT lower(channel) FROM events ORDER BY lower(channel) LIMIT 2
+SELECT DISTINCT channel FROM events GROUP BY channel, store_id
+SELECT count(*) FROM (SELECT count(*) FROM events GROUP BY channel) t
+SELECT max(n), count(*) FROM (SELECT channel, count(*) n, sum(1 / (event_id - 1)) FROM events GROUP BY channel) t
+SELECT count(*) FROM (SELECT * FROM events ORDER BY amount) t
+SELECT count(*) FROM (SELECT FROM events LIMIT 2) t, stores
+SELECT count(*) FROM (SELECT (SELECT max(store_id) FROM stores) FROM events) t
+SELECT count(*) FROM events LEFT JOIN vacant ON true
+SELECT count(*) FROM vacant FULL JOIN stores ON true WHERE 1 = 1
+SELECT event_id FROM events e LEFT JOIN stores s USING (store_id) WHERE coalesce(s.name, 'none') = 'none'
+SELECT * FROM (SELECT event_id, (SELECT max(store_id) FROM stores) m FROM events) t WHERE m > event_id AND m > 2
+SELECT * FROM (SELECT event_id, (SELECT id FROM vacant) m FROM events) t WHERE m IS NOT NULL
+SELECT * FROM (SELECT event_id FROM events WHERE store_id IN (SELECT store_id FROM stores) AND NOT EXISTS (TABLE vacant)) t WHERE event_id > 1
+SELECT * FROM (SELECT 1 a) t FULL JOIN (SELECT 2.5 a) u USING (a) JOIN (VALUES (1::bigint)) v (a) USING (a)
+SELECT * FROM (SELECT 1 a, 2 a) t
+SELECT a FROM (SELECT 1 a, 2 a) t
+SELECT amount FROM events UNION SELECT total FROM orders UNION SELECT 4
+SELECT name FROM stores UNION SELECT channel FROM events ORDER BY 1 LIMIT 3
+SELECT name FROM stores UNION SELECT 'more than ten characters'
+SELECT coalesce(name, 'more than ten characters'), name = 'more than ten characters', name IN ('Alpha', 'more than ten characters') FROM stores RIGHT JOIN events USING (store_id)
+SELECT amount = '10.504', amount IN ('10.504', 3), amount > 2.999, coalesce(amount, '1.234'), CASE WHEN refunded THEN amount ELSE '1.234' END FROM events
+SELECT store_id IN (1, 2.5, 3000000000), event_time IN ('2024-01-01 11:00', date '2024-01-01') FROM events
+SELECT event_id FROM events WHERE amount IN (SELECT event_id FROM events) OR channel IN (SELECT name FROM stores)
+SELECT 1.5 UNION ALL SELECT 2.25 UNION ALL SELECT 100
+SELECT 1 WHERE EXISTS (SELECT count(*) FROM vacant) AND NOT EXISTS (SELECT 1 FROM events LIMIT 0)
+SELECT * FROM (SELECT event_id FROM events ORDER BY amount DESC, event_id) t LIMIT 10

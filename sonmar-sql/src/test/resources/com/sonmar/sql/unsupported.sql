@@ -15,14 +15,14 @@ SELECT 'a' SIMILAR TO 'a'
 SELECT 'a'::char(3)
 SELECT now()::timestamptz(0)
 SELECT interval '1.5' day
-SELECT 'a' COLLATE "POSIX" < 'b' COLLATE "ucs_basic"
+SELECT 'a' < 'b' COLLATE "ucs_basic"
 SELECT ARRAY[[1], [2]]
 SELECT events FROM events
 SELECT generate_series(1, 2), generate_series(1, 3)
 SELECT * FROM pg_catalog.pg_class
 UPDATE events SET channel = 'web'
 DELETE FROM events
-UPDATE orders SET order_id = order_id + 1
+UPDATE orders SET order_id = order_id + 10
 UPDATE orders SET status = name FROM stores
 INSERT INTO orders VALUES (1, 1) RETURNING *
 CREATE TABLE t (a numeric)

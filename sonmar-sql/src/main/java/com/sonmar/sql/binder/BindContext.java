@@ -2,12 +2,16 @@ package com.sonmar.sql.binder;
 
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.common.type.DataType;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
 import com.sonmar.sql.algebra.RelationFactory;
+import com.sonmar.sql.statement.DataStatement;
 import com.sonmar.sql.statement.TableLookup;
+import com.sonmar.sql.syntax.ExpressionNode.Literal;
 import com.sonmar.sql.syntax.FromItem.TableReference;
 import com.sonmar.sql.syntax.SqlException;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +24,7 @@ final class BindContext {
 
     private final TableLookup tables;
     private final ParameterTable parameters;
+    private final boolean hasShape;
     private final Coercions coercions;
     private final Placeholders placeholders = new Placeholders();
 
@@ -28,9 +33,10 @@ final class BindContext {
     private int depth;
     private int copiedNodeCount;
 
-    BindContext(TableLookup tables, ParameterTable parameters) {
+    BindContext(DataStatement statement, TableLookup tables, List<DataType> parameterTypes) {
         this.tables = tables;
-        this.parameters = parameters;
+        parameters = new ParameterTable(parameterTypes, statement.parameterCount());
+        hasShape = statement.shape() != null;
 
         coercions = new Coercions(parameters);
     }
@@ -45,6 +51,11 @@ final class BindContext {
 
     Placeholders getPlaceholders() {
         return placeholders;
+    }
+
+    /** Without a shape nothing fills the slots, which the literals of a WITH clause before INSERT still have. */
+    Expression bindLiteral(Literal literal) {
+        return hasShape ? LiteralSlots.toExpression(literal) : new Expression.Constant(literal.value());
     }
 
     int allocateCallSite() {

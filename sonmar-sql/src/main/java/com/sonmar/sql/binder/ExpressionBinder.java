@@ -110,7 +110,7 @@ final class ExpressionBinder {
 
     private Expression bindNode(ExpressionNode node) {
         return switch (node) {
-            case Literal literal -> LiteralSlots.toExpression(literal);
+            case Literal literal -> context.bindLiteral(literal);
             case ParameterMarker marker -> context.getParameters().getParameter(marker.number() - 1);
             case ColumnName column -> bindColumn(column);
             case Operation operation

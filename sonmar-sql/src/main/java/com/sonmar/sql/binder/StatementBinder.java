@@ -32,7 +32,7 @@ public final class StatementBinder {
 
     /** The plan of a statement with a shape has {@link LiteralSlots} instead of the shape's literals. */
     public static BoundStatement bind(DataStatement statement, TableLookup tables, List<DataType> parameterTypes) {
-        BindContext context = new BindContext(tables, new ParameterTable(parameterTypes, statement.parameterCount()));
+        BindContext context = new BindContext(statement, tables, parameterTypes);
         return new StatementBinder(context, statement).bindStatement();
     }
 
