@@ -33,7 +33,7 @@ Aggregate arguments stay inside the opaque aggregate. Calcite's usual form proje
 | Option | Verdict |
 | --- | --- |
 | Key on the text | Moving timestamps miss every time. |
-| Replace literals in the lexer, and skip the parser on a hit | Saves part of about 15 µs, but the lexer cannot tell an ordinal or a type modifier from a value. |
+| Replace literals in the lexer, and skip the parser on a hit | Saves part of about 12 µs, but the lexer cannot tell an ordinal or a type modifier from a value. |
 | Parse always, and let the parser decide | Chosen. |
 
 The binder gets a parameter in place of each literal, so a plan cannot depend on a value by accident. The key has each
@@ -43,10 +43,18 @@ literal costs one more cache entry. An entry is used only if the tables that it 
 
 ## Measurements
 
-One thread of a shared 32-core machine under a load of about 15, JDK 25, a plain timing loop; ranges span three warm rounds.
+One thread of a shared 32-core machine with a load average of about 40, JDK 25, a plain timing loop; ranges span three warm rounds.
 The query has a join, two aggregates, `GROUP BY`, `ORDER BY`, `LIMIT` and five literals.
 
-@@TABLE@@
+| Step | Time |
+| --- | --- |
+| Parse and cache hit | 10 to 13 µs (17 µs in the first round) |
+| Parse and cache miss | 0.54 to 0.65 ms (4.4 ms in the first round) |
+| Parse and bind an `INSERT` of 7 columns: 10,000 rows; 100,000 rows | 28 to 55 ms (144 ms the first time); 200 to 400 ms |
+| Loading Calcite, once, in `Planner`'s constructor | 2.5 s |
+| Miss on a `UNION ALL` of 1,000 scans; on a join of 60 tables | 1.2 s; 0.12 s |
+
+At 2,400 queries a second the cache cuts planning from about 1.4 cores to 0.03.
 
 ## Wrong guesses
 
@@ -54,3 +62,7 @@ The query has a join, two aggregates, `GROUP BY`, `ORDER BY`, `LIMIT` and five l
   20,000 conjuncts over a join took 2.1 s inside Calcite's rules. Both are quadratic, and both now have a limit.
 - Calcite's column pruning fails an assertion on a projection without columns (`SELECT FROM t`), so such a projection gets a
   constant column.
+- The binder first carried a row identity through every subquery for `random()`. The executor already has one for its
+  canonical order, so the binder now gives only a call site, and a statement with `random()` skips predicate pushdown.
+- `INSERT` is not cached, but a `WITH` clause before it is parsed before that is known. Its literals became parameters that
+  nothing bound; the comparison with PostgreSQL found it.
