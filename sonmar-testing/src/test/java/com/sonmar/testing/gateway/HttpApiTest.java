@@ -1,0 +1,112 @@
+package com.sonmar.testing.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.sonmar.testing.TestCluster;
+import java.io.IOException;
+import java.net.http.HttpResponse;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** {@code /v1/query} and {@code /v1/tables/{table}/events}. */
+class HttpApiTest {
+    private static final ObjectMapper MAPPER = new ObjectMapper();
+    private static final String GATEWAY = TestCluster.FIRST_GATEWAY;
+
+    private static TestCluster cluster;
+
+    @BeforeAll
+    static void startCluster() {
+        cluster = TestCluster.start(options -> options.putSetting("gateway.max-message-size", "1MiB")
+                .putSetting("gateway.max-http-result-size", "1MiB"));
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        cluster.close();
+    }
+
+    @Test
+    void returnsIngestedRowsAsJsonAndRereadsCut() throws Exception {
+        assertThat(sendQuery(Map.of(
+                                "sql",
+                                "CREATE TABLE typed (id bigint PRIMARY KEY, time timestamptz, amount numeric(12,2),"
+                                        + " paid boolean, ratio double precision, details jsonb, note text)"))
+                        .statusCode())
+                .isEqualTo(200);
+        assertThat(sendEvents("typed", """
+                {"id": 1, "time": "2024-01-01T09:00:00.5+09:00", "amount": 1.5, "paid": true, "ratio": 0.25, "details": {"a": [1]}}
+                """).body()).isEqualTo("{\"rows\":1}");
+        JsonNode result =
+                MAPPER.readTree(sendQuery(Map.of("sql", "SELECT * FROM typed")).body());
+        assertThat(result.get("columns").get(1).asText()).isEqualTo("time");
+        assertThat(result.get("rows"))
+                .hasToString("[[1,\"2024-01-01T00:00:00.500Z\",\"1.50\",true,0.25,{\"a\":[1]},null]]");
+
+        assertThat(sendEvents("typed", "{\"_op\": \"delete\", \"id\": 1}").statusCode())
+                .isEqualTo(200);
+        assertThat(cluster.queryRows("SELECT * FROM typed")).isEmpty();
+        assertThat(MAPPER.readTree(sendQuery(Map.of(
+                                "sql",
+                                "SELECT * FROM typed",
+                                "cut",
+                                result.get("cut").asText()))
+                        .body()))
+                .isEqualTo(result);
+        assertThat(cluster.sendGet(GATEWAY, "/metrics").body()).contains("sonmar_query_duration", "sonmar_write_rows");
+    }
+
+    @Test
+    void writesNothingForClientErrorsAndRetries() throws Exception {
+        cluster.execute("CREATE TABLE checked (id integer NOT NULL)");
+        for (int attempt = 0; attempt < 2; attempt++) {
+            assertThat(sendEvents("checked", "{\"id\": 1}", "Idempotency-Key", "k")
+                            .statusCode())
+                    .isEqualTo(200);
+        }
+        assertError(sendEvents("checked", "{\"id\": 2}", "Idempotency-Key", "k"), 400, "22023");
+        assertError(
+                sendEvents("checked", "{\"id\": 2}\n{\"id\": null}\n" + "{\"id\": 3}\n".repeat(500_000)), 400, "23502");
+        assertError(sendEvents("checked", "{\"id\": 2}", "Content-Type", "image/png"), 415, "0A000");
+        assertError(sendEvents("checked", "{\"id\": 2}", "Origin", "http://other.example"), 403, "28000");
+        assertError(sendEvents("missing", "{\"id\": 2}"), 404, "42P01");
+        assertThat(cluster.queryRows("SELECT id FROM checked")).containsExactly(List.of("1"));
+    }
+
+    @Test
+    void refusesBadQueryRequests() throws Exception {
+        assertError(cluster.sendPost(GATEWAY, "/v1/query", "{\"sql\": "), 400, "22P02");
+        assertError(cluster.sendPost(GATEWAY, "/v1/query", ""), 400, "22023");
+        assertError(sendQuery(Map.of("sql", "SELECT 1", "cutt", "x")), 400, "22023");
+        assertError(sendQuery(Map.of("sql", "SELECT 1", "cut", "x")), 400, "22023");
+        assertError(sendQuery(Map.of("sql", "SELECT 1; SELECT 2")), 400, "42601");
+        assertError(
+                sendQuery(Map.of("sql", "SELECT 1 / (20000 - n) FROM generate_series(1, 20000) AS n")), 400, "22012");
+        assertError(sendQuery(Map.of("sql", "SELECT * FROM generate_series(1, 1000000)")), 400, "54000");
+        assertError(sendQuery(Map.of("sql", " ".repeat(2 << 20))), 413, "54000");
+        assertError(cluster.sendGet(GATEWAY, "/v1/query"), 405, "08P01");
+        assertError(cluster.sendGet(GATEWAY, "/v2"), 404, "42704");
+        assertThat(cluster.sendGet(GATEWAY, "/").body()).contains("POST /v1/query");
+    }
+
+    private static HttpResponse<String> sendQuery(Map<String, String> request) throws Exception {
+        return cluster.sendPost(GATEWAY, "/v1/query", MAPPER.writeValueAsString(request));
+    }
+
+    private static HttpResponse<String> sendEvents(String table, String body, String... headers) throws Exception {
+        return cluster.sendPost(GATEWAY, "/v1/tables/" + table + "/events", body, headers);
+    }
+
+    private static void assertError(HttpResponse<String> response, int expectedStatus, String expectedCode)
+            throws IOException {
+        assertThat(response.statusCode()).as(response.body()).isEqualTo(expectedStatus);
+        assertThat(MAPPER.readTree(response.body()).at("/error/code").asText())
+                .as(response.body())
+                .isEqualTo(expectedCode);
+    }
+}
