@@ -29,6 +29,7 @@ import com.sonmar.functions.resolve.TypeCoercion;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -118,6 +119,24 @@ class ExpressionCompilerTest {
                         ((Expression.Cast) bucket).operand(),
                         node -> node.type().getRepresentation() != Representation.LONG))
                 .isFalse();
+    }
+
+    @Test
+    void alignsTimeBucketsToMondayAndJanuary() {
+        Expression time = new Constant(FORMAT.parse(DataType.TIMESTAMPTZ, "2024-05-16 10:11:12"));
+        Map.of(
+                        "60.000s",
+                        "2024-05-16 10:11:00+00",
+                        "1 week",
+                        "2024-05-13 00:00:00+00",
+                        "3 months",
+                        "2024-04-01 00:00:00+00")
+                .forEach((width, expected) -> {
+                    Expression bucket =
+                            createCall("time_bucket", new Constant(FORMAT.parse(DataType.UNKNOWN, width)), time);
+                    assertThat(FORMAT.format(ConstantFolder.evaluate(bucket, CONTEXT)))
+                            .isEqualTo(expected);
+                });
     }
 
     @Test

@@ -289,6 +289,44 @@ class PostgresCompatibilityTest {
         }
     }
 
+    @Test
+    void matchesConstructorsAndArrayFunctions() {
+        List<Literal> numbers = split(INTEGER, "1|2|12|-1");
+        List<Literal> seconds = split(DOUBLE, "0|1.5|59.9999999|-1|1700000000.123456");
+        List<Literal> arrays = getLiterals(SampleValues.TEXT_ARRAY);
+        List<Literal> year = split(INTEGER, "2024");
+        List<Literal> positive = numbers.subList(0, 3);
+        compareCalls("make_timestamptz", List.of(year, numbers, numbers, numbers, numbers, seconds));
+        compareCalls(
+                "make_timestamptz",
+                List.of(
+                        year,
+                        positive,
+                        positive,
+                        positive,
+                        positive,
+                        seconds,
+                        split(TEXT, "+02|-03:30|Asia/Tokyo|PST")));
+        compareCalls("make_interval", List.of(numbers, numbers, numbers, numbers, numbers, numbers, seconds));
+        compareCalls("to_timestamp", List.of(seconds));
+        compareCalls("width_bucket", List.of(getLiterals(DOUBLE), seconds, seconds, numbers));
+        compareCalls("power", List.of(split(DOUBLE, "0|1|-4|4|1e300|NaN"), split(DOUBLE, "0|0.5|-2|3|NaN")));
+        Stream.of("@>", "<@", "&&", "=", "<").forEach(name -> compareCalls(name, List.of(arrays, arrays)));
+        Stream.of("array_length", "array_lower").forEach(name -> compareCalls(name, List.of(arrays, numbers)));
+        compareCalls("array_to_string", List.of(arrays, getLiterals(TEXT)));
+    }
+
+    @Test
+    void matchesResolutionOfUntypedLiterals() {
+        for (String name : List.of("+", "-", "*", "=", "<")) {
+            compareCalls(name, List.of(split(SampleValues.MONEY, "19.99"), split(DataType.UNKNOWN, "1.005|x")));
+            compareCalls(name, List.of(split(INTEGER, "7"), split(DataType.UNKNOWN, "2|1.5")));
+            for (DataType type : List.of(DATE, TIMESTAMPTZ)) {
+                compareCalls(name, List.of(split(type, "2024-01-05"), split(DataType.UNKNOWN, "1 day")));
+            }
+        }
+    }
+
     private static List<Literal> getLiteralsOf(Predicate<DataType> filter) {
         return SampleValues.TEXTS.keySet().stream()
                 .filter(filter)
