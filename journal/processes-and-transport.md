@@ -43,6 +43,8 @@ Three metadata nodes, three log nodes and one object store, until all are health
 | 2 | default | 17.7, 14.6 s | 3.1 to 5.9 s |
 | 2 | a static CDS archive of the 8,000 to 9,000 classes that a node loads | 9.4 s (one run) | 1.8 to 3.1 s |
 
+The default cluster of 11 nodes took 10.4 s on 32 cores and 26.2 s on 2, at a load average of up to 45.
+
 The archive is not adopted. It needs a training run for the class list and 7.8 s to dump after every rebuild, which is
 more than one start saves. It would pay in a packaged release, where it is built once; `--jvm-option
 ROLE=-XX:SharedArchiveFile=FILE` uses one.
