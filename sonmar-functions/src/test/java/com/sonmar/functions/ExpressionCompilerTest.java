@@ -88,6 +88,13 @@ class ExpressionCompilerTest {
     }
 
     @Test
+    void comparesJsonbInListsByValue() {
+        Expression candidate = new Constant(FORMAT.parse(DataType.JSONB, "22.0"));
+        assertThat(evaluate(new In(Expressions.cast(WORD, DataType.JSONB), List.of(candidate))))
+                .isEqualTo("f t f null t f f t");
+    }
+
+    @Test
     void appliesThreeValuedLogicToInLists() {
         assertThat(evaluate(new In(NUMBER, List.of(ZERO, new Constant(Value.ofBigint(7))))))
                 .isEqualTo("t f null f f t t null");

@@ -4,6 +4,7 @@ import com.sonmar.common.batch.Vector;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Representation;
+import com.sonmar.common.type.TypeKind;
 import com.sonmar.common.type.Value;
 import com.sonmar.functions.expression.EvaluationContext;
 import com.sonmar.functions.expression.Expression;
@@ -119,7 +120,9 @@ public final class ExpressionCompiler {
         List<Value> values = new ArrayList<>();
         List<Expression> alternatives = new ArrayList<>();
         for (Expression candidate : in.candidates()) {
+            // Equal jsonb values may differ in their bytes, as 1 and 1.0 do, so they cannot be hashed.
             if (candidate instanceof Constant(Value value)
+                    && value.type().kind() != TypeKind.JSONB
                     && value.type().equals(in.operand().type())) {
                 values.add(value);
             } else {
