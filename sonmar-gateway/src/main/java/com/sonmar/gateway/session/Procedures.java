@@ -23,6 +23,8 @@ import java.util.stream.Collectors;
 
 /** The {@code CALL sonmar.*} procedures, each of which takes a table's name. */
 record Procedures(GatewaySession session) {
+    private static final String SCHEMA_PREFIX = "public.";
+
     void callProcedure(BoundStatement.Call call, List<Value> values) {
         CatalogStore store = session.getServices().catalogStore();
         MaintenanceClient maintenance = session.getServices().maintenanceClient();
@@ -82,7 +84,10 @@ record Procedures(GatewaySession session) {
             throw SqlState.NULL_VALUE_NOT_ALLOWED.toException(
                     "the table name of %s must not be NULL", call.procedure());
         }
-        return name.toString();
+        String text = name.toString();
+        boolean isQualified = text.startsWith(SCHEMA_PREFIX)
+                && cut.getCatalog().findTable(text).isEmpty();
+        return isQualified ? text.substring(SCHEMA_PREFIX.length()) : text;
     }
 
     private static SonmarException toUndefinedProcedure(BoundStatement.Call call) {

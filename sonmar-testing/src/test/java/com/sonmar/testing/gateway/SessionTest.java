@@ -271,7 +271,7 @@ class SessionTest {
         assertThat(first.queryValue("SELECT sum(archive_offset) FROM sonmar.cut_offsets('" + token
                         + "') WHERE table_name = 'tiered'"))
                 .isEqualTo("2");
-        first.execute("CALL sonmar.compact('tiered'); CALL sonmar.expire('tiered')");
+        first.execute("CALL sonmar.compact('public.tiered'); CALL sonmar.expire('tiered')");
         assertThat(second.queryValue("SELECT sum(id) FROM tiered")).isEqualTo("3");
     }
 
