@@ -42,6 +42,9 @@ are lower bounds, and the rows with one figure are single runs.
 | The same: time, channel, kind and amount | 107 to 114M rows/s |
 | The same: all 8 columns | 46 to 55M rows/s |
 
+On a real local cluster on the same busy machine, with 20 ms of object-store latency and 5% failed requests, `bin/sonmar import` loaded
+140M rows from 2,002 files in 28 s, and 40M keyed rows in 12 s (one run each, process start included).
+
 The scan rows time decoding only, with no filter or aggregate. The write profile is flat: the largest item, 11%, is comparing strings
 to rebuild dictionaries, which concatenating the batches had flattened.
 

@@ -82,7 +82,9 @@ final class CreateTableBinder {
         if (columnIndexes.putIfAbsent(name.name(), columnIndexes.size()) != null) {
             throw createDuplicateColumnError(name);
         }
-        if (FromBinder.HIDDEN_COLUMN_NAMES.contains(name.name()) || name.name().equals(OPERATION_FIELD)) {
+        if (FromBinder.HIDDEN_COLUMN_NAMES.contains(name.name())
+                || name.name().equals(OPERATION_FIELD)
+                || name.name().startsWith("_sonmar_")) {
             throw new SqlException(
                     SqlState.DUPLICATE_COLUMN,
                     name.offset(),
