@@ -17,6 +17,7 @@ import com.sonmar.logserver.simulation.SimulatedCluster.LogHost;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -149,6 +150,22 @@ class LogScenarioTest {
         assertThat(follower.isReady()).isFalse();
         leader.start();
         cluster.waitUntilReady();
+        assertThat(countReadableEntries()).isEqualTo(1);
+    }
+
+    @Test
+    void keepsAnEntryThatRecoveryFoundOnlyInThePageCache() {
+        cluster.hosts.forEach(host -> host.disk.setNextForceFault(host::kill));
+        // The more sectors an entry has, the less likely it is to survive a power loss by chance.
+        CompletableFuture<AppendResult> call = client.append(AppendRequest.of(0, 1, 0, new byte[30_000], 1));
+        scheduler.runFor(Duration.ofMillis(100));
+        assertThat(cluster.hosts).noneMatch(LogHost::isRunning);
+        cluster.hosts.forEach(LogHost::start);
+        assertThat(scheduler.getResult(call)).isEqualTo(new AppendResult.Committed(0, 1));
+        assertThat(cluster.epochStore.getRecord(0).epoch().startPosition()).isEqualTo(1);
+
+        cluster.hosts.forEach(LogHost::losePower);
+        cluster.hosts.forEach(LogHost::start);
         assertThat(countReadableEntries()).isEqualTo(1);
     }
 
