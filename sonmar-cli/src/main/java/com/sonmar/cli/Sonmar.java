@@ -2,6 +2,8 @@ package com.sonmar.cli;
 
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.settings.Setting;
+import java.time.Duration;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -12,7 +14,14 @@ import picocli.CommandLine.ScopeType;
 @Command(
         name = "sonmar",
         description = "Distributed SQL over a replicated log and an Iceberg archive.",
-        subcommands = {ClusterCommand.class, ImportCommand.class, NodeCommand.class, SettingsCommand.class})
+        subcommands = {
+            BenchCommand.class,
+            ClusterCommand.class,
+            DemoCommand.class,
+            ImportCommand.class,
+            NodeCommand.class,
+            SettingsCommand.class
+        })
 public final class Sonmar {
     @Option(
             names = {"-h", "--help"},
@@ -28,6 +37,8 @@ public final class Sonmar {
     public static CommandLine createCommandLine() {
         return new CommandLine(new Sonmar())
                 .setExpandAtFiles(false)
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .registerConverter(Duration.class, Setting::parseDuration)
                 .setExecutionExceptionHandler(Sonmar::reportFailure);
     }
 

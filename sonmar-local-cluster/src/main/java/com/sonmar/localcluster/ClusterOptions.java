@@ -31,6 +31,11 @@ public final class ClusterOptions {
         return this;
     }
 
+    /** Is like {@link #setBasePort}, unless a base port is already set. */
+    public ClusterOptions setDefaultBasePort(int port) {
+        return setBasePort(basePort.orElse(port));
+    }
+
     public ClusterOptions setNodeCount(Role role, int count) {
         nodeCounts.put(role, count);
         return this;

@@ -1,0 +1,128 @@
+package com.sonmar.benchmark.data;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Every row of a run: the history that is imported, and the live changes that follow it. */
+public final class Dataset {
+    /** The live streams start this long before the run, so that catching up fills the dashboards' windows. */
+    public static final long WINDOW_MICROS = 10 * Micros.MINUTE;
+
+    private static final double KEYED_SHARE = 0.1;
+    private static final int PEAK_HOUR_COUNT = 2;
+
+    private final long seed;
+    private final Size size;
+    private final long startMicros;
+    private final List<Holiday> holidays;
+    private final List<RowChunk> eventHistory = new ArrayList<>();
+    private long eventHistoryCount;
+
+    /**
+     * @param rowsPerPeakHour the events in each of the two peak hours of each holiday
+     * @param backgroundRowCount the events that are spread over all other times since 2019
+     * @param changesPerSecond the live rate of both tables together
+     */
+    public record Size(long rowsPerPeakHour, long backgroundRowCount, long orderCount, double changesPerSecond) {
+        public static final Size FULL = new Size(5_000_000, 100_000_000, 30_000_000, 1_000_000);
+
+        public Size multiply(double scale) {
+            return new Size(
+                    (long) Math.ceil(rowsPerPeakHour * scale),
+                    (long) Math.ceil(backgroundRowCount * scale),
+                    (long) Math.ceil(orderCount * scale),
+                    changesPerSecond * scale);
+        }
+    }
+
+    /** Creates the data of a run that begins at {@code nowMicros}. The peak starts at the local hour {@code peakHour}. */
+    public Dataset(long seed, Size size, long nowMicros, int peakHour) {
+        this.seed = seed;
+        this.size = size;
+        startMicros = nowMicros - WINDOW_MICROS;
+        holidays = Holiday.listBefore(startMicros);
+        long time = getHistoryStart();
+        double backgroundRowsPerMicro = (double) size.backgroundRowCount / (startMicros - time);
+        for (Holiday holiday : holidays) {
+            for (int hour : IntStream.range(peakHour, peakHour + PEAK_HOUR_COUNT)
+                    .map(each -> each % 24)
+                    .sorted()
+                    .toArray()) {
+                long peakStart = holiday.getHourStart(hour);
+                addEventHistory(time, peakStart, (long) ((peakStart - time) * backgroundRowsPerMicro));
+                time = peakStart + Micros.HOUR;
+                addEventHistory(peakStart, time, size.rowsPerPeakHour);
+            }
+        }
+        addEventHistory(time, startMicros, (long) ((startMicros - time) * backgroundRowsPerMicro));
+    }
+
+    /** Returns the time at which history ends and the live streams start. */
+    public long getStartMicros() {
+        return startMicros;
+    }
+
+    public long getHistoryStart() {
+        return holidays.getFirst().getHourStart(0);
+    }
+
+    public long getHistoryRowCount() {
+        return eventHistoryCount + size.orderCount;
+    }
+
+    public List<Holiday> getHolidays() {
+        return holidays;
+    }
+
+    public EventStream getEventStream() {
+        return new EventStream(seed, eventHistoryCount, startMicros, size.changesPerSecond * (1 - KEYED_SHARE));
+    }
+
+    public OrderStream getOrderStream() {
+        return new OrderStream(seed, size.orderCount, startMicros, size.changesPerSecond * KEYED_SHARE);
+    }
+
+    public ChangeStream getStream(Table table) {
+        return table == Table.EVENTS ? getEventStream() : getOrderStream();
+    }
+
+    /** Returns the table's history in time order. */
+    public List<RowChunk> listHistory(Table table) {
+        if (table == Table.EVENTS) {
+            return List.copyOf(eventHistory);
+        }
+        OrderStream orders = getOrderStream();
+        List<RowChunk> chunks = new ArrayList<>();
+        for (long key = 0; key < size.orderCount; key += RowChunk.MAX_ROW_COUNT) {
+            long firstKey = key;
+            int rowCount = (int) Math.min(RowChunk.MAX_ROW_COUNT, size.orderCount - key);
+            chunks.add(new RowChunk(
+                    rowCount, orders.getCreationTime(key), orders.getCreationTime(key + rowCount), () -> {
+                        Rows rows = new Rows(Table.ORDERS, rowCount);
+                        for (int row = 0; row < rowCount; row++) {
+                            orders.appendVersion(rows, firstKey + row, OrderStream.IMPORTED_VERSION);
+                        }
+                        return rows;
+                    }));
+        }
+        return chunks;
+    }
+
+    private void addEventHistory(long start, long end, long totalRowCount) {
+        double microsPerRow = (double) (end - start) / totalRowCount;
+        for (long offset = 0; offset < totalRowCount; offset += RowChunk.MAX_ROW_COUNT) {
+            int rowCount = (int) Math.min(RowChunk.MAX_ROW_COUNT, totalRowCount - offset);
+            long firstId = eventHistoryCount;
+            long minTime = start + (long) (offset * microsPerRow);
+            eventHistory.add(new RowChunk(rowCount, minTime, minTime + (long) ((rowCount - 1) * microsPerRow), () -> {
+                Rows rows = new Rows(Table.EVENTS, rowCount);
+                for (int row = 0; row < rowCount; row++) {
+                    Retail.appendEvent(rows, seed, firstId + row, minTime + (long) (row * microsPerRow));
+                }
+                return rows;
+            }));
+            eventHistoryCount += rowCount;
+        }
+    }
+}

@@ -1,0 +1,46 @@
+package com.sonmar.benchmark.load;
+
+import java.util.Locale;
+import org.HdrHistogram.Histogram;
+
+/** A latency distribution in which a failure counts as infinite. Thread-safe. */
+public final class Latencies {
+    private static final int SIGNIFICANT_DIGITS = 3;
+
+    private final Histogram successes = new Histogram(SIGNIFICANT_DIGITS);
+    private long failureCount;
+
+    public static String formatMillis(double millis) {
+        if (Double.isNaN(millis)) {
+            return "-";
+        }
+        return Double.isInfinite(millis) ? "inf" : String.format(Locale.ROOT, "%.1f", millis);
+    }
+
+    public synchronized void recordLatency(long micros) {
+        successes.recordValue(Math.max(0, micros));
+    }
+
+    public synchronized void recordFailure() {
+        failureCount++;
+    }
+
+    public synchronized long getCount() {
+        return successes.getTotalCount() + failureCount;
+    }
+
+    public synchronized long getFailureCount() {
+        return failureCount;
+    }
+
+    /** Returns the latency in milliseconds at {@code percentile}, from 0 to 100, or NaN if nothing was recorded. */
+    public synchronized double getMillis(double percentile) {
+        if (getCount() == 0) {
+            return Double.NaN;
+        }
+        double rank = Math.ceil(Math.nextDown(percentile * getCount() / 100));
+        return rank > successes.getTotalCount()
+                ? Double.POSITIVE_INFINITY
+                : successes.getValueAtPercentile(100 * (rank - 0.5) / successes.getTotalCount()) / 1000.0;
+    }
+}

@@ -1,0 +1,213 @@
+package com.sonmar.benchmark.load;
+
+import com.sonmar.benchmark.data.ChangeStream;
+import com.sonmar.benchmark.data.Dataset;
+import com.sonmar.benchmark.data.Micros;
+import com.sonmar.benchmark.data.Rows;
+import com.sonmar.benchmark.data.Table;
+import com.sonmar.benchmark.model.StreamProgress;
+import com.sonmar.common.concurrent.Futures;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Sends both tables' changes on a fixed schedule. A producer has one request in flight, which keeps each bucket in index
+ * order, and puts all that is due into the next one. Latency is counted per tick, from the time that the tick was due.
+ */
+public final class LiveIngest implements AutoCloseable {
+    private static final long TICK_MICROS = 25_000;
+    private static final Map<Table, Integer> PRODUCER_COUNTS = Map.of(Table.EVENTS, 4, Table.ORDERS, 2);
+    private static final int MAX_REQUEST_ROWS = 50_000;
+    private static final Duration RETRY_DELAY = Duration.ofMillis(200);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
+    /** Limits catching up, because the log keeps all rows of the last {@code cut.retention} on disk. */
+    private static final double MAX_CATCH_UP_ROWS_PER_SECOND = 3_000_000;
+
+    private static final double MIN_CATCH_UP_FACTOR = 2;
+
+    private final Target target;
+    private final long startMicros;
+    private final long launchMicros = Micros.readClock();
+    private final double catchUpFactor;
+    private final List<Producer> producers = new ArrayList<>();
+    private final ExecutorService threads = Executors.newThreadPerTaskExecutor(
+            Thread.ofPlatform().name("producer-", 0).daemon().factory());
+    private final Latencies latencies = new Latencies();
+    private final FailureLog failures = new FailureLog();
+    private final LongAdder acknowledgedRowCount = new LongAdder();
+    private volatile MeasuredInterval interval = MeasuredInterval.EMPTY;
+
+    /** Starts sending, from the beginning of the dataset's streams. */
+    public LiveIngest(Target target, Dataset dataset) {
+        this.target = target;
+        startMicros = dataset.getStartMicros();
+        double rowsPerSecond = dataset.getEventStream().rowsPerSecond()
+                + dataset.getOrderStream().rowsPerSecond();
+        catchUpFactor = Math.max(MIN_CATCH_UP_FACTOR, MAX_CATCH_UP_ROWS_PER_SECOND / rowsPerSecond);
+        PRODUCER_COUNTS.forEach((table, count) -> {
+            for (int number = 0; number < count; number++) {
+                producers.add(new Producer(dataset.getStream(table), number, count));
+            }
+        });
+        producers.forEach(producer -> threads.submit(producer::sendChanges));
+    }
+
+    /** Returns the age of the oldest change that is due and not acknowledged. */
+    public long getLagMicros() {
+        return Math.max(0, Micros.readClock() - getAcknowledgedTime());
+    }
+
+    /** Waits until every change before {@code timeMicros} is acknowledged, or until {@code deadlineMicros}. */
+    public void waitUntilAcknowledged(long timeMicros, long deadlineMicros) {
+        while (getAcknowledgedTime() < timeMicros && Micros.readClock() < deadlineMicros) {
+            Futures.sleep(POLL_INTERVAL);
+        }
+    }
+
+    public void setMeasuredInterval(MeasuredInterval measuredInterval) {
+        interval = measuredInterval;
+    }
+
+    public StreamProgress getAcknowledged(Table table) {
+        return new StreamProgress(listProducers(table)
+                .mapToLong(producer -> producer.getIndex(producer.acknowledgedTick))
+                .toArray());
+    }
+
+    public StreamProgress getSent(Table table) {
+        return new StreamProgress(listProducers(table)
+                .mapToLong(producer -> producer.getIndex(producer.sentTick))
+                .toArray());
+    }
+
+    public long getAcknowledgedRowCount() {
+        return acknowledgedRowCount.sum();
+    }
+
+    /** Returns the acknowledgement latencies, which are complete after {@link #close}. */
+    public Latencies getLatencies() {
+        return latencies;
+    }
+
+    /** Returns the failed attempts, each of which was retried. */
+    public FailureLog getFailures() {
+        return failures;
+    }
+
+    @Override
+    public void close() {
+        threads.shutdownNow();
+        threads.close();
+    }
+
+    private long getAcknowledgedTime() {
+        return producers.stream()
+                .mapToLong(producer -> producer.getDueTime(producer.acknowledgedTick))
+                .min()
+                .orElseThrow();
+    }
+
+    private Stream<Producer> listProducers(Table table) {
+        return producers.stream().filter(producer -> producer.stream.getTable() == table);
+    }
+
+    /** Sends the changes of a range of buckets. Tick numbers are exclusive ends. */
+    private final class Producer {
+        private final ChangeStream stream;
+        private final int number;
+        private final int producerCount;
+        private volatile long sentTick;
+        private volatile long acknowledgedTick;
+
+        Producer(ChangeStream stream, int number, int producerCount) {
+            this.stream = stream;
+            this.number = number;
+            this.producerCount = producerCount;
+        }
+
+        void sendChanges() {
+            long maxTickCount = Math.max(1, (long) (MAX_REQUEST_ROWS * producerCount / getRowsPerTick()));
+            try {
+                while (!threads.isShutdown()) {
+                    long startTick = acknowledgedTick;
+                    Micros.sleepUntil(Math.max(
+                            getDueTime(startTick), launchMicros + (long) (startTick * TICK_MICROS / catchUpFactor)));
+                    long endTick = startTick
+                            + Math.clamp(
+                                    (Micros.readClock() - getDueTime(startTick)) / TICK_MICROS + 1, 1, maxTickCount);
+                    Rows rows = generateRows(getIndex(startTick), getIndex(endTick));
+                    sentTick = endTick;
+                    if (rows.getRowCount() > 0) {
+                        writeWithRetry(rows, stream.getTable().getSqlName() + "-" + number + "-" + startTick);
+                        recordLatencies(startTick, endTick);
+                    }
+                    acknowledgedTick = endTick;
+                    acknowledgedRowCount.add(rows.getRowCount());
+                }
+            } finally {
+                for (long tick = acknowledgedTick; getDueTime(tick) < interval.endMicros(); tick++) {
+                    if (interval.containsTime(getDueTime(tick))) {
+                        latencies.recordFailure();
+                    }
+                }
+            }
+        }
+
+        private void recordLatencies(long startTick, long endTick) {
+            long now = Micros.readClock();
+            for (long tick = startTick; tick < endTick; tick++) {
+                if (interval.containsTime(getDueTime(tick))) {
+                    latencies.recordLatency(now - getDueTime(tick));
+                }
+            }
+        }
+
+        private void writeWithRetry(Rows rows, String requestId) {
+            while (true) {
+                try {
+                    target.writeRows(rows, requestId);
+                    return;
+                } catch (RuntimeException e) {
+                    if (threads.isShutdown()) {
+                        throw e;
+                    }
+                    failures.recordFailure(e);
+                    Futures.sleep(RETRY_DELAY);
+                }
+            }
+        }
+
+        private Rows generateRows(long start, long end) {
+            int[] buckets = stream.getBuckets(start, end);
+            int[] offsets = IntStream.range(0, buckets.length)
+                    .filter(offset -> StreamProgress.getProducer(buckets[offset], producerCount) == number)
+                    .toArray();
+            Rows rows = new Rows(stream.getTable(), offsets.length);
+            for (int offset : offsets) {
+                stream.appendChange(rows, start + offset);
+            }
+            return rows;
+        }
+
+        /** Returns when a tick is sent: after its end, and staggered between the producers. */
+        private long getDueTime(long tick) {
+            return startMicros + (tick + 1) * TICK_MICROS + number * TICK_MICROS / producerCount;
+        }
+
+        private long getIndex(long tick) {
+            return (long) (tick * getRowsPerTick());
+        }
+
+        private double getRowsPerTick() {
+            return stream.getRowsPerSecond() * Micros.toSeconds(TICK_MICROS);
+        }
+    }
+}

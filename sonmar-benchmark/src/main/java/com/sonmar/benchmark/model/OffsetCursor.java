@@ -1,0 +1,69 @@
+package com.sonmar.benchmark.model;
+
+import static java.util.Objects.requireNonNull;
+
+import com.sonmar.benchmark.data.ChangeStream;
+import com.sonmar.benchmark.data.RowChunk;
+import com.sonmar.benchmark.data.Table;
+import java.util.Arrays;
+import java.util.BitSet;
+
+/** Converts cuts' offsets to indexes of a stream. Samples must come in order of their acknowledged prefixes. */
+final class OffsetCursor {
+    private final ChangeStream stream;
+    private final long[] offsets = new long[Table.BUCKET_COUNT];
+    private long nextIndex;
+
+    /** A cut that lacks an acknowledged change or has one that was not sent. */
+    static final class InvalidCutException extends Exception {
+        InvalidCutException(String format, Object... arguments) {
+            super(format.formatted(arguments));
+        }
+    }
+
+    OffsetCursor(ChangeStream stream) {
+        this.stream = stream;
+    }
+
+    VisibleChanges findVisibleChanges(Sample sample) throws InvalidCutException {
+        advanceTo(sample.acknowledged().getMinIndex());
+        long[] endOffsets = requireNonNull(sample.cut().endOffsets().get(stream.getTable()));
+        long[] reachedOffsets = offsets.clone();
+        BitSet suffix = new BitSet();
+        for (long start = nextIndex; start < sample.sent().getMaxIndex(); start += RowChunk.MAX_ROW_COUNT) {
+            int[] buckets = stream.getBuckets(start, start + RowChunk.MAX_ROW_COUNT);
+            for (int row = 0; row < buckets.length; row++) {
+                int bucket = buckets[row];
+                long index = start + row;
+                boolean isVisible = reachedOffsets[bucket] < endOffsets[bucket]
+                        && index < sample.sent().getEndIndex(bucket);
+                if (isVisible) {
+                    suffix.set(Math.toIntExact(index - nextIndex));
+                }
+                if (isVisible || index < sample.acknowledged().getEndIndex(bucket)) {
+                    reachedOffsets[bucket]++;
+                }
+            }
+        }
+        int bucket = Arrays.mismatch(reachedOffsets, endOffsets);
+        if (bucket >= 0) {
+            throw new InvalidCutException(
+                    "the cut ends bucket %d at offset %d, but %d changes had been %s",
+                    bucket,
+                    endOffsets[bucket],
+                    reachedOffsets[bucket],
+                    reachedOffsets[bucket] > endOffsets[bucket] ? "acknowledged before the query" : "sent");
+        }
+        return new VisibleChanges(nextIndex, suffix);
+    }
+
+    private void advanceTo(long endIndex) {
+        while (nextIndex < endIndex) {
+            long end = Math.min(endIndex, nextIndex + RowChunk.MAX_ROW_COUNT);
+            for (int bucket : stream.getBuckets(nextIndex, end)) {
+                offsets[bucket]++;
+            }
+            nextIndex = end;
+        }
+    }
+}

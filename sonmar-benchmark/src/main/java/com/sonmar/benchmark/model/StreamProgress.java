@@ -1,0 +1,26 @@
+package com.sonmar.benchmark.model;
+
+import com.sonmar.benchmark.data.Table;
+import java.util.Arrays;
+
+/**
+ * For each producer of a stream, the exclusive end of the indexes that it has handled. The producers own equal,
+ * consecutive ranges of buckets, so each bucket receives its changes in index order.
+ */
+public record StreamProgress(long[] endIndexes) {
+    public static int getProducer(int bucket, int producerCount) {
+        return bucket * producerCount / Table.BUCKET_COUNT;
+    }
+
+    public long getEndIndex(int bucket) {
+        return endIndexes[getProducer(bucket, endIndexes.length)];
+    }
+
+    public long getMinIndex() {
+        return Arrays.stream(endIndexes).min().orElseThrow();
+    }
+
+    public long getMaxIndex() {
+        return Arrays.stream(endIndexes).max().orElseThrow();
+    }
+}

@@ -1,0 +1,26 @@
+package com.sonmar.benchmark.query;
+
+import com.sonmar.benchmark.data.Holiday;
+import com.sonmar.benchmark.data.Micros;
+
+/**
+ * One execution of a panel.
+ *
+ * @param clientTimeMicros the current time that timestamp literals state
+ * @param hourShiftSeconds what is added to the current time before a holiday comparison takes its hour
+ */
+public record Query(Panel panel, long clientTimeMicros, long hourShiftSeconds) {
+    /** Returns the statement in PostgreSQL's dialect. */
+    public String toSql() {
+        return new SqlWriter(this).writeStatement();
+    }
+
+    public boolean usesLiterals() {
+        return panel.timeStyle() == Panel.TimeStyle.LITERAL;
+    }
+
+    /** Returns the local hour that a holiday comparison covers at the time {@code nowMicros}. */
+    public int getHolidayHour(long nowMicros) {
+        return Holiday.getLocalHour(nowMicros + hourShiftSeconds * Micros.SECOND);
+    }
+}

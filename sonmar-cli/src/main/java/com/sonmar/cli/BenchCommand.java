@@ -1,0 +1,171 @@
+package com.sonmar.cli;
+
+import static java.util.Objects.requireNonNull;
+
+import com.sonmar.benchmark.DashboardBenchmark;
+import com.sonmar.benchmark.IngestBenchmark;
+import com.sonmar.benchmark.data.Table;
+import com.sonmar.benchmark.load.Console;
+import com.sonmar.benchmark.target.SonmarTarget;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+@Command(
+        name = "bench",
+        description = "Run a benchmark on a temporary cluster. The last line is its figure.",
+        subcommands = {BenchCommand.Dashboards.class, BenchCommand.Ingest.class})
+final class BenchCommand {
+    /** What the workloads' commands share. */
+    abstract static class Workload implements Callable<Integer> {
+        @Option(
+                names = "--seed",
+                paramLabel = "N",
+                description = "The seed of the data and the queries (default: ${DEFAULT-VALUE}).")
+        long seed = 1;
+
+        @Mixin
+        TemporaryClusterOptions cluster = new TemporaryClusterOptions();
+
+        @Spec
+        @Nullable
+        CommandSpec spec;
+
+        /** Returns whether every checked answer was right. */
+        abstract boolean runWorkload(Console console);
+
+        @Override
+        public Integer call() {
+            return runWorkload(new Console(requireNonNull(spec).commandLine().getOut()))
+                    ? ExitCode.OK
+                    : ExitCode.SOFTWARE;
+        }
+
+        void checkRange(String option, Number value, Number min, Number max) {
+            if (!(value.doubleValue() >= min.doubleValue() && value.doubleValue() <= max.doubleValue())) {
+                throw new ParameterException(
+                        requireNonNull(spec).commandLine(),
+                        "%s is %s; expected %s to %s".formatted(option, value, min, max));
+            }
+        }
+    }
+
+    @Command(
+            name = "dashboards",
+            description =
+                    "Refresh dashboards beside ingest, tiering and analysts. The figure is the p99 query latency.")
+    static final class Dashboards extends Workload {
+        @Option(
+                names = "--scale",
+                paramLabel = "FACTOR",
+                description = "Multiplies the history and the rate of 1M changes a second (default 1).")
+        double scale = 1;
+
+        @Option(
+                names = "--query-rate",
+                paramLabel = "N",
+                description = "Panel queries a second, which sets the number of dashboards (default 2400).")
+        double queryRate = 2400;
+
+        @Option(names = "--analysts", paramLabel = "N", description = "Concurrent ad hoc queries (default 4).")
+        int analystCount = 4;
+
+        @Option(names = "--warm-up", paramLabel = "DURATION", description = "Full load before measuring (default 60s).")
+        Duration warmUp = Duration.ofSeconds(60);
+
+        @Option(names = "--duration", paramLabel = "DURATION", description = "The measured interval (default 120s).")
+        Duration duration = Duration.ofSeconds(120);
+
+        @Option(
+                names = "--timeout",
+                paramLabel = "DURATION",
+                description = "When a panel query fails, from its intended send time (default 30s).")
+        Duration timeout = Duration.ofSeconds(30);
+
+        @Override
+        boolean runWorkload(Console console) {
+            checkRange("--scale", scale, 0.001, 10);
+            checkRange("--query-rate", queryRate, 0, 1_000_000);
+            checkRange("--analysts", analystCount, 0, 500);
+            checkRange("--duration in seconds", duration.toSeconds(), 1, 3600);
+            checkRange("--timeout in seconds", timeout.toSeconds(), 1, 3600);
+            DashboardBenchmark.Options options =
+                    new DashboardBenchmark.Options(scale, queryRate, analystCount, warmUp, duration, timeout, seed);
+            return new DashboardBenchmark(options, console).runWorkload(cluster.toOptions(DashboardBenchmark.SETTINGS));
+        }
+    }
+
+    @Command(
+            name = "ingest",
+            description = "Write rows with random keys. The figure is the acknowledged rows a second.")
+    static final class Ingest extends Workload {
+        enum Mode {
+            APPEND,
+            UPSERT
+        }
+
+        enum Tiering {
+            PAUSED,
+            ON
+        }
+
+        @Option(names = "--mode", paramLabel = "MODE", description = "append (default) or upsert.")
+        Mode mode = Mode.APPEND;
+
+        @Option(names = "--format", paramLabel = "FORMAT", description = "arrow (default), json or copy.")
+        SonmarTarget.WriteFormat format = SonmarTarget.WriteFormat.ARROW;
+
+        @Option(names = "--tiering", paramLabel = "STATE", description = "paused (default) or on.")
+        Tiering tiering = Tiering.PAUSED;
+
+        @Option(
+                names = "--rate",
+                paramLabel = "N",
+                description = "Rows a second, sent open loop (default: as fast as they are acknowledged).")
+        double rowsPerSecond;
+
+        @Option(names = "--clients", paramLabel = "N", description = "Concurrent requests (default 16).")
+        int clientCount = 16;
+
+        @Option(names = "--request-rows", paramLabel = "N", description = "Rows in a request (default 10000).")
+        int requestRowCount = 10_000;
+
+        @Option(names = "--keys", paramLabel = "N", description = "The keys that upserts choose from (default 50M).")
+        int keyCount = 50_000_000;
+
+        @Option(names = "--warm-up", paramLabel = "DURATION", description = "Full load before measuring (default 10s).")
+        Duration warmUp = Duration.ofSeconds(10);
+
+        @Option(names = "--duration", paramLabel = "DURATION", description = "The measured interval (default 20s).")
+        Duration duration = Duration.ofSeconds(20);
+
+        @Override
+        boolean runWorkload(Console console) {
+            checkRange("--rate", rowsPerSecond, 0, 1_000_000_000);
+            checkRange("--clients", clientCount, 1, 1000);
+            checkRange("--request-rows", requestRowCount, 1, 1_000_000);
+            checkRange("--keys", keyCount, 1, Integer.MAX_VALUE);
+            checkRange("--duration in seconds", duration.toSeconds(), 1, 3600);
+            IngestBenchmark.Options options = new IngestBenchmark.Options(
+                    mode == Mode.APPEND ? Table.EVENTS : Table.ORDERS,
+                    format,
+                    tiering == Tiering.PAUSED,
+                    rowsPerSecond,
+                    clientCount,
+                    requestRowCount,
+                    keyCount,
+                    warmUp,
+                    duration,
+                    seed);
+            return new IngestBenchmark(options, console).runWorkload(cluster.toOptions(Map.of()));
+        }
+    }
+}
