@@ -1,0 +1,76 @@
+package com.sonmar.benchmark.target;
+
+import com.google.common.collect.Lists;
+import com.sonmar.benchmark.data.RowChunk;
+import com.sonmar.benchmark.data.Table;
+import com.sonmar.benchmark.load.Console;
+import com.sonmar.common.concurrent.Futures;
+import com.sonmar.common.concurrent.TaskGroup;
+import com.sonmar.common.error.SqlState;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Loads history with {@code sonmar import}, in parts, so that only one part's files are staged at a time. */
+record HistoryImport(String jdbcUrl, Path stagingDirectory, Console console) {
+    private static final String MAIN_CLASS = "com.sonmar.cli.Sonmar";
+    private static final int CHUNKS_PER_FILE = 8;
+    private static final int FILES_PER_IMPORT = 128;
+
+    void importTable(Table table, List<RowChunk> history) {
+        long totalRowCount = history.stream().mapToLong(RowChunk::rowCount).sum();
+        long rowCount = 0;
+        try {
+            Path directory = Files.createDirectories(stagingDirectory.resolve(table.getSqlName()));
+            for (List<RowChunk> part : Lists.partition(history, CHUNKS_PER_FILE * FILES_PER_IMPORT)) {
+                List<Path> files = writeFiles(table, part, directory);
+                runImport(table, directory);
+                for (Path file : files) {
+                    Files.delete(file);
+                }
+                rowCount += part.stream().mapToLong(RowChunk::rowCount).sum();
+                console.printProgress("Imported %,d of %,d %s", rowCount, totalRowCount, table.getSqlName());
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static List<Path> writeFiles(Table table, List<RowChunk> chunks, Path directory) {
+        List<Path> files = new ArrayList<>();
+        try (TaskGroup tasks = new TaskGroup(Runtime.getRuntime().availableProcessors())) {
+            for (List<RowChunk> fileChunks : Lists.partition(chunks, CHUNKS_PER_FILE)) {
+                Path file = directory.resolve(fileChunks.getFirst().minTimeMicros() + ".parquet");
+                files.add(file);
+                tasks.submit(() -> ParquetStaging.writeFile(table, fileChunks, file));
+            }
+            tasks.awaitCompletion();
+        }
+        return files;
+    }
+
+    private void runImport(Table table, Path directory) throws IOException {
+        List<String> command = new ArrayList<>();
+        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
+        command.addAll(
+                List.of(MAIN_CLASS, "import", "--url", jdbcUrl, "--table", table.getSqlName(), directory.toString()));
+        Path logFile = stagingDirectory.resolve(table.getSqlName() + ".log");
+        ProcessBuilder builder =
+                new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(logFile.toFile());
+        builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+        Process process = builder.start();
+        try {
+            if (Futures.getResult(process.onExit()).exitValue() != 0) {
+                throw SqlState.SYSTEM_ERROR.toException(
+                        "the import into %s failed:%n%s", table.getSqlName(), Files.readString(logFile));
+            }
+        } finally {
+            process.destroyForcibly().onExit().join();
+        }
+    }
+}

@@ -1,0 +1,195 @@
+package com.sonmar.benchmark.target;
+
+import com.sonmar.benchmark.data.Dataset;
+import com.sonmar.benchmark.data.Field;
+import com.sonmar.benchmark.data.Holiday;
+import com.sonmar.benchmark.data.Micros;
+import com.sonmar.benchmark.data.Retail;
+import com.sonmar.benchmark.data.Rows;
+import com.sonmar.benchmark.data.Table;
+import com.sonmar.benchmark.load.Console;
+import com.sonmar.benchmark.load.Target;
+import com.sonmar.benchmark.model.Answer;
+import com.sonmar.common.concurrent.Futures;
+import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.error.SqlState;
+import com.sonmar.localcluster.NodeStatus;
+import com.sonmar.metadata.Role;
+import java.io.IOException;
+import java.net.HttpURLConnection;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/** A Sonmar cluster, through its public interfaces. Connections and requests take turns among the gateways. */
+public final class SonmarTarget implements Target, AutoCloseable {
+    private static final int MAX_CONNECTION_COUNT = 1024;
+    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(60);
+
+    private final List<NodeStatus> gateways;
+    private final HistoryImport historyImport;
+    private final HttpClient http =
+            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    private final Semaphore connectionPermits = new Semaphore(MAX_CONNECTION_COUNT, true);
+    private final Deque<SonmarSession> idleSessions = new ConcurrentLinkedDeque<>();
+    private final AtomicInteger gatewayCounter = new AtomicInteger();
+
+    /** The ways to send rows. {@code COPY} has no request ID. */
+    public enum WriteFormat {
+        ARROW,
+        JSON,
+        COPY
+    }
+
+    public SonmarTarget(TemporaryCluster cluster, Console console) {
+        gateways = cluster.getNodes(Role.GATEWAY);
+        historyImport = new HistoryImport(gateways.getFirst().getJdbcUrl(), cluster.getStagingDirectory(), console);
+    }
+
+    @Override
+    public void loadHistory(Dataset dataset) {
+        runStatement(
+                "CREATE TABLE stores (store_id integer PRIMARY KEY, name text, region text, store_format text, district integer) WITH (buckets = 1)");
+        runStatement(LongStream.rangeClosed(1, Retail.STORE_COUNT)
+                .mapToObj(id -> Stream.of(Field.REGION, Field.STORE_FORMAT, Field.DISTRICT)
+                        .map(field -> field.toLiteral(Retail.getStoreAttribute(field, id)))
+                        .collect(Collectors.joining(", ", "(" + id + ", 'Store " + id + "', ", ")")))
+                .collect(Collectors.joining(", ", "INSERT INTO stores VALUES ", "")));
+        runStatement(
+                "CREATE TABLE holidays (holiday_date date PRIMARY KEY, name text, time_zone text) WITH (buckets = 1)");
+        runStatement(dataset.getHolidays().stream()
+                .map(holiday -> "('%s', '%s', '%s')".formatted(holiday.date(), holiday.name(), Holiday.TIME_ZONE))
+                .collect(Collectors.joining(", ", "INSERT INTO holidays VALUES ", "")));
+        for (Table table : Table.values()) {
+            createTable(table);
+            historyImport.importTable(table, dataset.listHistory(table));
+        }
+    }
+
+    public void createTable(Table table) {
+        String key = table.getKeyField().getColumnName();
+        runStatement("CREATE TABLE %s (%s%s) WITH (buckets = %d, %stime_column = '%s')"
+                .formatted(
+                        table.getSqlName(),
+                        table.getFields().stream()
+                                .map(field -> field.getColumnName() + " "
+                                        + field.getType().getSqlName())
+                                .collect(Collectors.joining(", ")),
+                        table == Table.ORDERS ? ", PRIMARY KEY (" + key + ")" : "",
+                        Table.BUCKET_COUNT,
+                        table == Table.ORDERS ? "" : "bucket_key = '" + key + "', ",
+                        table.getTimeField().getColumnName()));
+    }
+
+    public Answer runStatement(String sql) {
+        try (SonmarSession session = openSession(Micros.readClock() + Micros.fromDuration(REQUEST_TIMEOUT))) {
+            return session.runStatement(sql);
+        }
+    }
+
+    @Override
+    public void writeRows(Rows rows, String requestId) {
+        prepareWrite(rows, WriteFormat.ARROW, requestId).run();
+    }
+
+    /** Encodes {@code rows}, and returns the action that sends them and waits for the acknowledgement. */
+    public Runnable prepareWrite(Rows rows, WriteFormat format, String requestId) {
+        Table table = rows.getTable();
+        byte[] body = switch (format) {
+            case ARROW -> ArrowEncoder.encodeRows(rows);
+            case JSON -> TextEncoder.encodeJsonLines(rows);
+            case COPY -> TextEncoder.encodeCsv(rows);
+        };
+        return switch (format) {
+            case ARROW -> () -> postEvents(table, "application/vnd.apache.arrow.stream", body, requestId);
+            case JSON -> () -> postEvents(table, "application/x-ndjson", body, requestId);
+            case COPY ->
+                () -> {
+                    try (SonmarSession session =
+                            openSession(Micros.readClock() + Micros.fromDuration(REQUEST_TIMEOUT))) {
+                        session.copyCsv(table, body);
+                    }
+                };
+        };
+    }
+
+    @Override
+    public SonmarSession openSession(long deadlineMicros) {
+        try {
+            if (!connectionPermits.tryAcquire(deadlineMicros - Micros.readClock(), TimeUnit.MICROSECONDS)) {
+                throw SqlState.QUERY_CANCELED.toException(
+                        "timed out while all %d connections were busy", MAX_CONNECTION_COUNT);
+            }
+        } catch (InterruptedException e) {
+            throw Futures.toCancellation(e);
+        }
+        try {
+            SonmarSession idle = idleSessions.pollLast();
+            return idle != null ? idle : new SonmarSession(selectGateway().getJdbcUrl(), this::releaseSession);
+        } catch (RuntimeException e) {
+            connectionPermits.release();
+            throw e;
+        }
+    }
+
+    /** Returns the values of a node's Prometheus metric, one for each combination of labels. */
+    public double[] readMetric(NodeStatus node, String name) {
+        return sendRequest(HttpRequest.newBuilder(node.getHttpUri("/metrics")).timeout(Duration.ofSeconds(5)))
+                .lines()
+                .filter(line -> line.startsWith(name + " ") || line.startsWith(name + "{"))
+                .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' ') + 1)))
+                .toArray();
+    }
+
+    @Override
+    public void close() {
+        http.shutdownNow();
+        idleSessions.forEach(SonmarSession::disconnect);
+    }
+
+    private void releaseSession(SonmarSession session) {
+        if (!session.isBroken()) {
+            idleSessions.addLast(session);
+        }
+        connectionPermits.release();
+    }
+
+    private NodeStatus selectGateway() {
+        return gateways.get(Math.floorMod(gatewayCounter.getAndIncrement(), gateways.size()));
+    }
+
+    private void postEvents(Table table, String contentType, byte[] body, String requestId) {
+        sendRequest(HttpRequest.newBuilder(selectGateway().getHttpUri("/v1/tables/" + table.getSqlName() + "/events"))
+                .timeout(REQUEST_TIMEOUT)
+                .header("Content-Type", contentType)
+                .header("Idempotency-Key", requestId)
+                .POST(HttpRequest.BodyPublishers.ofByteArray(body)));
+    }
+
+    private String sendRequest(HttpRequest.Builder builder) {
+        HttpRequest request = builder.build();
+        try {
+            HttpResponse<String> response = http.send(request, HttpResponse.BodyHandlers.ofString());
+            if (response.statusCode() != HttpURLConnection.HTTP_OK) {
+                throw SqlState.SYSTEM_ERROR.toException(
+                        "%s returned status %d: %s", request.uri(), response.statusCode(), response.body());
+            }
+            return response.body();
+        } catch (IOException e) {
+            throw new SonmarException(
+                    SqlState.CONNECTION_FAILURE, "the request to " + request.uri() + " failed: " + e, e);
+        } catch (InterruptedException e) {
+            throw Futures.toCancellation(e);
+        }
+    }
+}
