@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.sonmar.benchmark.DashboardBenchmark;
 import com.sonmar.benchmark.IngestBenchmark;
+import com.sonmar.benchmark.chaos.ChaosCommand;
 import com.sonmar.benchmark.data.Table;
 import com.sonmar.benchmark.load.Console;
 import com.sonmar.benchmark.target.SonmarTarget;
@@ -22,7 +23,7 @@ import picocli.CommandLine.Spec;
 @Command(
         name = "bench",
         description = "Run a benchmark on a temporary cluster. The last line is its figure.",
-        subcommands = {BenchCommand.Dashboards.class, BenchCommand.Ingest.class})
+        subcommands = {BenchCommand.Dashboards.class, BenchCommand.Ingest.class, ChaosCommand.class})
 final class BenchCommand {
     /** What the workloads' commands share. */
     abstract static class Workload implements Callable<Integer> {

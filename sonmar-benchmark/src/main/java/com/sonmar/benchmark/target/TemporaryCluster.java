@@ -33,17 +33,17 @@ public final class TemporaryCluster implements AutoCloseable {
     private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(60);
     private static final double GIGABYTE = 1e9;
 
-    private final Options options;
     private final Path directory;
     private final PortRange ports = PortRange.reserve();
     private final CountDownLatch closed = new CountDownLatch(1);
     private @Nullable LocalCluster cluster;
+    private boolean keepsData;
 
     /** The cluster's directory is created in {@code parentDirectory}; {@code keepsData} leaves it there, with the logs. */
     public record Options(ClusterOptions cluster, Path parentDirectory, boolean keepsData) {}
 
     private TemporaryCluster(Options options, Path directory) {
-        this.options = options;
+        this.keepsData = options.keepsData;
         this.directory = directory;
     }
 
@@ -91,6 +91,20 @@ public final class TemporaryCluster implements AutoCloseable {
         return requireNonNull(cluster).getNodes(role);
     }
 
+    /** Returns the nodes' processes, to kill, pause or start them. */
+    public LocalCluster getProcesses() {
+        return requireNonNull(cluster);
+    }
+
+    public Path getDirectory() {
+        return directory;
+    }
+
+    /** Leaves the directory, with the logs, when the cluster is closed. */
+    public void retainDirectory() {
+        keepsData = true;
+    }
+
     Path getStagingDirectory() {
         return directory.resolve("staging");
     }
@@ -115,7 +129,7 @@ public final class TemporaryCluster implements AutoCloseable {
             running.getNodes().parallelStream().forEach(node -> running.killNode(node.name()));
         }
         try {
-            if (!options.keepsData) {
+            if (!keepsData) {
                 MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
             }
         } catch (IOException e) {

@@ -1,0 +1,31 @@
+package com.sonmar.benchmark.chaos.check;
+
+import com.sonmar.benchmark.chaos.history.History;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** Checks a history against one promise. */
+public interface Checker {
+    /** Returns every checker, by the name of its promise. */
+    static Map<String, Checker> createAll(Duration cutRetention, Duration recoveryTimeout) {
+        Map<String, Checker> checkers = new LinkedHashMap<>();
+        checkers.put("no lost acknowledged write", new LostWriteChecker());
+        checkers.put("no duplicate", new DuplicateChecker());
+        checkers.put("no refused or invented row", new RefusedWriteChecker());
+        checkers.put("no stale answer", new StaleReadChecker());
+        checkers.put("no partial answer", new PartialAnswerChecker());
+        checkers.put("a prefix of every bucket", new PrefixChecker());
+        checkers.put("offsets never go backwards", new MonotonicOffsetChecker());
+        checkers.put("no revived delete", new RevivedDeleteChecker());
+        checkers.put("no lost update", new LostUpdateChecker());
+        checkers.put("identical reruns", new RerunChecker(cutRetention));
+        checkers.put("sonmar.tier archives earlier writes", new TieringChecker());
+        checkers.put("progress", new ProgressChecker(recoveryTimeout));
+        return checkers;
+    }
+
+    /** Passes a description of each violation to {@code violations}. */
+    void checkHistory(History history, Consumer<String> violations);
+}

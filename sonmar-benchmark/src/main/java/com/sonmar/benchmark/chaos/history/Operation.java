@@ -1,0 +1,45 @@
+package com.sonmar.benchmark.chaos.history;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One scheduled operation, timed from its intended start.
+ *
+ * @param error null if it succeeded
+ */
+public record Operation(
+        Type type, Interval interval, @Nullable String error) {
+    /** The streams of the workload, each with its share of the rate. */
+    public enum Type {
+        EVENT_WRITE(0.25),
+        ORDER_WRITE(0.2),
+        COUNTER_WRITE(0.1),
+        EVENT_READ(0.2),
+        ORDER_READ(0.08),
+        COUNTER_READ(0.06),
+        RERUN(0.1),
+        MAINTENANCE(0.01);
+
+        private final double share;
+
+        Type(double share) {
+            this.share = share;
+        }
+
+        public double getShare() {
+            return share;
+        }
+
+        public boolean isWrite() {
+            return this == EVENT_WRITE || this == ORDER_WRITE || this == COUNTER_WRITE;
+        }
+
+        public boolean isFreshRead() {
+            return this == EVENT_READ || this == ORDER_READ || this == COUNTER_READ;
+        }
+    }
+
+    public boolean isSuccessful() {
+        return error == null;
+    }
+}

@@ -1,0 +1,182 @@
+package com.sonmar.benchmark.chaos.workload;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Splitter;
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
+import com.google.common.collect.Maps;
+import com.google.common.primitives.ImmutableLongArray;
+import com.sonmar.benchmark.chaos.history.CutState;
+import com.sonmar.benchmark.chaos.history.Interval;
+import com.sonmar.benchmark.chaos.history.Query;
+import com.sonmar.benchmark.chaos.history.Query.Shape;
+import com.sonmar.benchmark.chaos.history.Query.Window;
+import com.sonmar.benchmark.chaos.history.Read;
+import com.sonmar.benchmark.chaos.history.Rerun;
+import com.sonmar.benchmark.chaos.history.Row;
+import com.sonmar.benchmark.chaos.history.StoredRow;
+import com.sonmar.benchmark.chaos.history.Table;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Queue;
+import java.util.Random;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentSkipListMap;
+
+/** Draws random queries, runs them and records their results. */
+final class Readers {
+    private static final String CUT_EXPIRED = "72000";
+    private static final long SECOND_MICROS = 1_000_000;
+    private static final Duration MAX_RERUN_AGE = Duration.ofMinutes(1);
+    private static final Duration CUT_STATE_TIMEOUT = Duration.ofSeconds(20);
+
+    private final Gateways gateways;
+    private final long maxRerunAgeMicros;
+    private final Queue<Read> reads = new ConcurrentLinkedQueue<>();
+    private final Queue<Rerun> reruns = new ConcurrentLinkedQueue<>();
+    private final NavigableMap<Long, Read> readsByStart = new ConcurrentSkipListMap<>();
+    private final Interner<StoredRow> orderVersions = Interners.newStrongInterner();
+
+    private record Answer(Gateway gateway, Interval interval, List<String> lines, String token) {}
+
+    /** Some reruns are older than {@code cutRetention}, where they may fail but must not differ. */
+    Readers(Gateways gateways, Duration cutRetention) {
+        this.gateways = gateways;
+        this.maxRerunAgeMicros = Math.min(cutRetention.toNanos() * 6 / 5, MAX_RERUN_AGE.toNanos()) / 1000;
+    }
+
+    List<Read> getReads() {
+        return List.copyOf(reads);
+    }
+
+    List<Rerun> getReruns() {
+        return List.copyOf(reruns);
+    }
+
+    /** Draws from few shapes and window lengths, so that panels repeat as a dashboard's do. */
+    static Query drawQuery(Random random, Table table) {
+        Shape shape = Writers.pickOne(
+                random,
+                Shape.SUMS,
+                Shape.SUMS,
+                Shape.SUMS,
+                Shape.EXTREMES,
+                Shape.EXTREMES,
+                Shape.ROWS,
+                Shape.UNORDERED,
+                Shape.INEXACT);
+        Integer channel = random.nextInt(3) == 0 ? random.nextInt(Row.CHANNEL_COUNT) : null;
+        long nowMicros = Interval.getNowMicros();
+        if (shape == Shape.ROWS) {
+            long startMicros = nowMicros - random.nextLong(20 * SECOND_MICROS);
+            long lengthMicros = table == Table.EVENTS ? SECOND_MICROS / 10 : 5 * SECOND_MICROS;
+            return new Query(shape, table, new Window.Fixed(startMicros, startMicros + lengthMicros), channel);
+        }
+        int seconds = Writers.pickOne(random, 5, 30, 90);
+        Window window = switch (random.nextInt(5)) {
+            case 0 -> new Window.Unbounded();
+            case 1, 2 -> new Window.Trailing(seconds);
+            default -> new Window.Fixed(nowMicros - seconds * SECOND_MICROS, nowMicros);
+        };
+        return new Query(shape, table, window, channel);
+    }
+
+    /** Runs a query on a fresh cut, and then reads that cut's state from any gateway. */
+    void runQuery(Random random, Query query) throws SQLException {
+        Answer answer = gateways.sendOnce(
+                random,
+                gateway -> gateway.runInSession(statement -> {
+                    long startMicros = Interval.getNowMicros();
+                    List<String> lines = Gateway.queryLines(statement, query.toSql());
+                    return new Answer(
+                            gateway,
+                            Interval.endNow(startMicros),
+                            lines,
+                            Gateway.queryLines(statement, "SHOW sonmar.last_cut")
+                                    .getFirst());
+                }));
+        CutState cut = gateways.sendWithRetries(
+                random, CUT_STATE_TIMEOUT, gateway -> readCutState(gateway, answer.token(), query.table()));
+        Read read =
+                new Read(query, answer.interval(), answer.gateway().toString(), answer.token(), answer.lines(), cut);
+        reads.add(read);
+        readsByStart.put(read.interval().startMicros(), read);
+    }
+
+    void rerunQuery(Random random) throws SQLException {
+        Map.Entry<Long, Read> earlier =
+                readsByStart.floorEntry(Interval.getNowMicros() - random.nextLong(maxRerunAgeMicros));
+        Read original = requireNonNull(earlier == null ? readsByStart.firstEntry() : earlier)
+                .getValue();
+        boolean isCacheEnabled = random.nextBoolean();
+        reruns.add(gateways.sendOnce(random, gateway -> {
+            long startMicros = Interval.getNowMicros();
+            List<String> lines;
+            try {
+                lines = gateway.runInSession(statement -> {
+                    statement.execute("SET sonmar.cut = '" + original.token() + "'; SET sonmar.cache = "
+                            + (isCacheEnabled ? "on" : "off"));
+                    List<String> result =
+                            Gateway.queryLines(statement, original.query().toSql());
+                    statement.execute("RESET sonmar.cut; RESET sonmar.cache");
+                    return result;
+                });
+            } catch (SQLException e) {
+                if (!CUT_EXPIRED.equals(e.getSQLState())) {
+                    throw e;
+                }
+                lines = null;
+            }
+            return new Rerun(original, Interval.endNow(startMicros), gateway.toString(), isCacheEnabled, lines);
+        }));
+    }
+
+    /** Reads one bucket at a time, which bounds the size of each result. */
+    List<StoredRow> readAllEvents(Random random, Duration timeout) throws SQLException {
+        List<StoredRow> rows = new ArrayList<>();
+        for (int bucket = 0; bucket < Table.BUCKET_COUNT; bucket++) {
+            String sql = "SELECT " + StoredRow.SELECT_LIST + " FROM " + Table.EVENTS.getSqlName() + " WHERE _bucket = "
+                    + bucket;
+            gateways.sendWithRetries(
+                            random,
+                            timeout,
+                            gateway -> gateway.runInSession(statement -> Gateway.queryLines(statement, sql)))
+                    .forEach(line -> rows.add(StoredRow.parseLine(line)));
+        }
+        return rows;
+    }
+
+    private CutState readCutState(Gateway gateway, String token, Table readTable) throws SQLException {
+        String select = "SELECT /*+ cut('" + token + "') */ ";
+        return gateway.runInSession(statement -> {
+            List<List<String>> rows = Gateway.queryLines(
+                            statement,
+                            select
+                                    + "table_name, archive_offset, end_offset, (extract(epoch FROM now()) * 1000000)::bigint"
+                                    + " FROM sonmar.cut_offsets('" + token + "') ORDER BY bucket")
+                    .stream()
+                    .map(Splitter.on(',')::splitToList)
+                    .toList();
+            List<StoredRow> orders = readTable != Table.ORDERS
+                    ? null
+                    : Gateway.queryLines(statement, Query.ALL_ORDERS.toSql().replace("SELECT ", select)).stream()
+                            .map(line -> orderVersions.intern(StoredRow.parseLine(line)))
+                            .toList();
+            return new CutState(
+                    Long.parseLong(rows.getFirst().get(3)), collectOffsets(rows, 1), collectOffsets(rows, 2), orders);
+        });
+    }
+
+    private static Map<Table, ImmutableLongArray> collectOffsets(List<List<String>> rows, int column) {
+        return Maps.toMap(
+                List.of(Table.values()),
+                table -> ImmutableLongArray.copyOf(rows.stream()
+                        .filter(row -> row.getFirst().equals(table.getSqlName()))
+                        .mapToLong(row -> Long.parseLong(row.get(column)))));
+    }
+}

@@ -1,0 +1,221 @@
+package com.sonmar.benchmark.chaos.workload;
+
+import com.sonmar.benchmark.chaos.history.History;
+import com.sonmar.benchmark.chaos.history.Interval;
+import com.sonmar.benchmark.chaos.history.Operation;
+import com.sonmar.benchmark.chaos.history.Query;
+import com.sonmar.benchmark.chaos.history.StoredRow;
+import com.sonmar.benchmark.chaos.history.Table;
+import com.sonmar.common.concurrent.Futures;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Random;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Open-loop writers and readers that record a {@link History}. They use only the gateways' public interfaces and know
+ * nothing of faults.
+ */
+public final class Workload implements AutoCloseable {
+    private static final int MAX_IN_FLIGHT_PER_TYPE = 256;
+    private static final int MAX_IN_FLIGHT_PROCEDURES = 16;
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+
+    private final Options options;
+    private final Gateways gateways;
+    private final Random random;
+    private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+    private final Writers writers;
+    private final Readers readers;
+    private final List<Future<?>> schedulers = new ArrayList<>();
+    private final AtomicInteger taskCount = new AtomicInteger();
+    private final Queue<Operation> operations = new ConcurrentLinkedQueue<>();
+    private final Queue<Interval> eventTierings = new ConcurrentLinkedQueue<>();
+    private final Map<Operation.Type, Long> lastSuccessStartMicros = new ConcurrentHashMap<>();
+    private final AtomicReference<@Nullable RuntimeException> clientFailure = new AtomicReference<>();
+    private volatile boolean isStopped;
+
+    /**
+     * The load, and what the workload may expect of the cluster.
+     *
+     * @param recoveryTimeout how long the cluster may take to serve again
+     */
+    public record Options(
+            long seed,
+            double operationsPerSecond,
+            int eventsPerWrite,
+            Duration cutRetention,
+            Duration recoveryTimeout) {}
+
+    public Workload(List<Gateway> gateways, Options options) {
+        this.options = options;
+        this.gateways = new Gateways(gateways);
+        this.random = new Random(options.seed());
+        this.writers = new Writers(this.gateways, options.eventsPerWrite(), this::startTask);
+        this.readers = new Readers(this.gateways, options.cutRetention());
+    }
+
+    /** Replaces the workload's tables and starts the load. */
+    public void start() throws SQLException {
+        for (Table table : Table.values()) {
+            executeWithRetries("DROP TABLE IF EXISTS " + table.getSqlName());
+            executeWithRetries(table.getCreateStatement());
+        }
+        executeWithRetries(
+                "INSERT INTO %s SELECT id, 0 FROM generate_series(0, %d) AS ids(id) ON CONFLICT (id) DO NOTHING"
+                        .formatted(Table.COUNTERS.getSqlName(), Writers.COUNTER_COUNT - 1));
+        readAllTables();
+        for (Operation.Type type : Operation.Type.values()) {
+            Random typeRandom = new Random(random.nextLong());
+            schedulers.add(executor.submit(() -> scheduleOperations(type, typeRandom)));
+        }
+    }
+
+    /** Returns the types of write and fresh read of which none that started after {@code startMicros} has succeeded. */
+    public List<Operation.Type> listStalledTypes(long startMicros) {
+        return Arrays.stream(Operation.Type.values())
+                .filter(type -> type.isWrite() || type.isFreshRead())
+                .filter(type -> lastSuccessStartMicros.getOrDefault(type, 0L) < startMicros)
+                .toList();
+    }
+
+    /** Stops the load, and reads every table before and after it is tiered, compacted and expired. */
+    public History finish() throws SQLException {
+        isStopped = true;
+        schedulers.forEach(Futures::getResult);
+        while (taskCount.get() > 0) {
+            Futures.sleep(POLL_INTERVAL);
+        }
+        RuntimeException failure = clientFailure.get();
+        if (failure != null) {
+            throw failure;
+        }
+        readAllTables();
+        for (Table table : Table.values()) {
+            for (String procedure : List.of("tier", "compact", "expire")) {
+                gateways.sendWithRetries(
+                        random, options.recoveryTimeout(), gateway -> callProcedure(gateway, procedure, table));
+            }
+        }
+        readAllTables();
+        return getHistory(readers.readAllEvents(random, options.recoveryTimeout()));
+    }
+
+    /** Returns what has been recorded so far. */
+    public History getHistory(List<StoredRow> finalEvents) {
+        return new History(
+                List.copyOf(operations),
+                writers.getWrites(),
+                readers.getReads(),
+                readers.getReruns(),
+                List.copyOf(eventTierings),
+                finalEvents);
+    }
+
+    @Override
+    public void close() {
+        isStopped = true;
+        executor.shutdownNow();
+        gateways.members().forEach(Gateway::close);
+    }
+
+    private void scheduleOperations(Operation.Type type, Random typeRandom) {
+        Semaphore permits =
+                new Semaphore(type == Operation.Type.MAINTENANCE ? MAX_IN_FLIGHT_PROCEDURES : MAX_IN_FLIGHT_PER_TYPE);
+        double meanGapMicros = 1e6 / (options.operationsPerSecond() * type.getShare());
+        long nextStartMicros = Interval.getNowMicros();
+        while (!isStopped) {
+            long startMicros = nextStartMicros;
+            Random operationRandom = new Random(typeRandom.nextLong());
+            if (permits.tryAcquire()) {
+                startTask(() -> {
+                    runOperation(type, operationRandom, startMicros);
+                    permits.release();
+                });
+            } else {
+                operations.add(
+                        new Operation(type, Interval.endNow(startMicros), "not sent: too many requests in flight"));
+            }
+            nextStartMicros += (long) (meanGapMicros * typeRandom.nextDouble(2));
+            Futures.sleep(Duration.ofNanos(1000 * (nextStartMicros - Interval.getNowMicros())));
+        }
+    }
+
+    private void startTask(Runnable task) {
+        taskCount.incrementAndGet();
+        executor.execute(() -> {
+            try {
+                task.run();
+            } catch (RuntimeException e) {
+                clientFailure.compareAndSet(null, e);
+            } finally {
+                taskCount.decrementAndGet();
+            }
+        });
+    }
+
+    private void runOperation(Operation.Type type, Random operationRandom, long startMicros) {
+        String error = null;
+        try {
+            switch (type) {
+                case EVENT_WRITE -> writers.writeEvents(operationRandom);
+                case ORDER_WRITE -> writers.writeOrders(operationRandom);
+                case COUNTER_WRITE -> writers.incrementCounters(operationRandom);
+                case EVENT_READ -> readers.runQuery(operationRandom, Readers.drawQuery(operationRandom, Table.EVENTS));
+                case ORDER_READ -> readers.runQuery(operationRandom, Readers.drawQuery(operationRandom, Table.ORDERS));
+                case COUNTER_READ -> readers.runQuery(operationRandom, Query.ALL_COUNTERS);
+                case RERUN -> readers.rerunQuery(operationRandom);
+                case MAINTENANCE -> {
+                    String procedure = Writers.pickOne(operationRandom, "tier", "compact", "expire");
+                    Table table = Writers.pickOne(operationRandom, Table.values());
+                    gateways.sendOnce(operationRandom, gateway -> callProcedure(gateway, procedure, table));
+                }
+            }
+            lastSuccessStartMicros.merge(type, startMicros, Math::max);
+        } catch (SQLException e) {
+            error = e.getSQLState() + " " + e.getMessage();
+        }
+        operations.add(new Operation(type, Interval.endNow(startMicros), error));
+    }
+
+    private Interval callProcedure(Gateway gateway, String procedure, Table table) throws SQLException {
+        long startMicros = Interval.getNowMicros();
+        gateway.runInSession(
+                statement -> statement.execute("CALL sonmar." + procedure + "('" + table.getSqlName() + "')"));
+        Interval call = Interval.endNow(startMicros);
+        if (procedure.equals("tier") && table == Table.EVENTS) {
+            eventTierings.add(call);
+        }
+        return call;
+    }
+
+    private void readAllTables() throws SQLException {
+        Query allEvents = new Query(Query.Shape.SUMS, Table.EVENTS, new Query.Window.Unbounded(), null);
+        for (Query query : List.of(allEvents, Query.ALL_ORDERS, Query.ALL_COUNTERS)) {
+            gateways.sendWithRetries(random, options.recoveryTimeout(), _ -> {
+                readers.runQuery(random, query);
+                return query;
+            });
+        }
+    }
+
+    private void executeWithRetries(String sql) throws SQLException {
+        gateways.sendWithRetries(
+                random,
+                options.recoveryTimeout(),
+                gateway -> gateway.runInSession(statement -> statement.execute(sql)));
+    }
+}
