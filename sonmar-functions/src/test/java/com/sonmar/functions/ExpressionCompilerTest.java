@@ -95,6 +95,13 @@ class ExpressionCompilerTest {
     }
 
     @Test
+    void skipsUnusedDictionaryEntryThatIsNotValidJsonb() {
+        Expression candidate = new Constant(FORMAT.parse(DataType.JSONB, "22"));
+        assertThat(evaluate(createCall("=", new ColumnReference(1, DataType.JSONB), candidate)))
+                .isEqualTo("f t f null t f f t");
+    }
+
+    @Test
     void appliesThreeValuedLogicToInLists() {
         assertThat(evaluate(new In(NUMBER, List.of(ZERO, new Constant(Value.ofBigint(7))))))
                 .isEqualTo("t f null f f t t null");

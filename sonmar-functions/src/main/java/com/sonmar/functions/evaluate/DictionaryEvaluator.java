@@ -6,6 +6,7 @@ import com.sonmar.common.batch.DictionaryVector;
 import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.type.Representation;
+import com.sonmar.common.type.TypeKind;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expression.ColumnReference;
 import com.sonmar.functions.expression.Expressions;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param evaluator reads the column at index 0
  */
-record DictionaryEvaluator(int columnIndex, Evaluator evaluator) implements Evaluator {
+record DictionaryEvaluator(int columnIndex, TypeKind columnKind, Evaluator evaluator) implements Evaluator {
     private static final Batch NULL_ROW = Batch.of(new BytesVector(new byte[0], new int[2], new boolean[] {true}, 1));
 
     /** Returns the only column that {@code expression} reads, or null if this evaluator does not apply to it. */
@@ -65,6 +66,11 @@ record DictionaryEvaluator(int columnIndex, Evaluator evaluator) implements Eval
             return new DictionaryVector(dictionary, resultIndexes, values.selectNulls(resultIndexes, count), count);
         }
         return results.select(resultIndexes, count);
+    }
+
+    /** An unused entry may be the empty placeholder of null rows, which is not a valid jsonb or uuid. */
+    boolean canEvaluateUnusedEntries() {
+        return columnKind == TypeKind.TEXT || columnKind == TypeKind.VARCHAR || columnKind == TypeKind.BYTEA;
     }
 
     /** Implements {@link RowFilter} for a predicate that cannot fail, and may therefore see unused entries. */

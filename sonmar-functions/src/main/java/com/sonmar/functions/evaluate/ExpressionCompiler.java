@@ -60,7 +60,9 @@ public final class ExpressionCompiler {
             return RowFilters.compareColumn(column.index(), operator, bound);
         }
         Evaluator evaluator = createEvaluator(predicate);
-        return evaluator instanceof DictionaryEvaluator dictionaryEvaluator && !FunctionResolver.canFail(predicate)
+        return evaluator instanceof DictionaryEvaluator dictionaryEvaluator
+                        && dictionaryEvaluator.canEvaluateUnusedEntries()
+                        && !FunctionResolver.canFail(predicate)
                 ? dictionaryEvaluator::selectRows
                 : RowFilters.selectTrue(evaluator);
     }
@@ -70,7 +72,7 @@ public final class ExpressionCompiler {
         if (column != null) {
             Evaluator evaluator = new ExpressionCompiler(context, false)
                     .createEvaluator(Expressions.remapColumns(expression, _ -> 0));
-            return new DictionaryEvaluator(column.index(), evaluator);
+            return new DictionaryEvaluator(column.index(), column.type().kind(), evaluator);
         }
         return switch (expression) {
             case ColumnReference(int index, DataType _) ->
