@@ -89,7 +89,7 @@ final class InsertOnConflict implements KeyedStatement {
             CutEvaluator cut, Set<RowKey> allKeys, BufferedRows buffered, Consumer<InputRows> output) {
         for (List<RowKey> keys : Iterables.partition(allKeys, ConditionalWrite.MAX_KEYS_PER_READ)) {
             Map<RowKey, RowReference> currentRows = readRows(cut, keys);
-            List<RowReference> inserted = new ArrayList<>();
+            Map<RowKey, RowReference> newRows = new HashMap<>();
             List<RowReference> existing = new ArrayList<>();
             List<RowReference> excluded = new ArrayList<>();
             for (RowKey key : keys) {
@@ -101,13 +101,19 @@ final class InsertOnConflict implements KeyedStatement {
                 } else if (proposed.size() > 1 && action instanceof ConflictAction.DoUpdate) {
                     throw toRepeatedKeyError(table, proposed.getFirst());
                 } else {
-                    inserted.add(proposed.getFirst());
+                    newRows.put(key, proposed.getFirst());
                 }
             }
-            output.accept(new InputRows(RowReference.gatherRows(table.getColumnTypes(), inserted), null));
             if (action instanceof ConflictAction.DoUpdate update && !existing.isEmpty()) {
-                output.accept(new InputRows(applyUpdate(update, existing, excluded, cut.getEvaluationContext()), null));
+                Batch updated = applyUpdate(update, existing, excluded, cut.getEvaluationContext());
+                for (int row = 0; row < updated.rowCount(); row++) {
+                    newRows.put(RowKey.of(table, updated, row), new RowReference(updated, row));
+                }
             }
+            // Inserted and updated rows keep the statement's order.
+            List<RowReference> rows =
+                    keys.stream().map(newRows::get).filter(Objects::nonNull).toList();
+            output.accept(new InputRows(RowReference.gatherRows(table.getColumnTypes(), rows), null));
         }
     }
 

@@ -2,10 +2,13 @@ package com.sonmar.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sonmar.common.batch.Batch;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.DataType;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
+import com.sonmar.log.entry.RowChanges;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -122,6 +125,18 @@ class ConditionalWriteTest extends WriteFixture {
         assertThat(gateway.execute(createInsert(COUNTERS, keepMaximum, 1, 5, 1, 15, 2, 5, 5, 50), NO_KEY))
                 .isEqualTo(2);
         assertThat(readCounters()).isEqualTo(Map.of(1L, 15L, 2L, 20L, 3L, 30L, 4L, 40L, 5L, 50L));
+    }
+
+    @Test
+    void onConflictKeepsTheOrderOfInsertedAndUpdatedRows() {
+        TableDefinition table = new TableDefinition(4, "one_bucket", COLUMNS, List.of(0), 1, List.of(0), null);
+        cluster.setTables(table);
+        gateway.execute(createInsert(table, null, 1, 0, 3, 0), NO_KEY);
+        gateway.execute(createInsert(table, ADD_EXCLUDED, 3, 1, 2, 1, 1, 1, 4, 1), NO_KEY);
+        Batch rows = RowChanges.decode(cluster.readEntries(table, 0).getLast().payload())
+                .rows();
+        assertThat(IntStream.range(0, rows.rowCount()).mapToObj(rows.getColumn(0)::getObject))
+                .containsExactly(3L, 2L, 1L, 4L);
     }
 
     @Test
