@@ -77,7 +77,8 @@ public final class Demo {
                         return false;
                     }
                     printActivity(cluster, target, ingest);
-                    Micros.sleepUntil(refreshStart + Math.min(REFRESH_MICROS, Micros.fromDuration(duration)));
+                    Micros.sleepUntil(
+                            start + Math.min(refreshStart + REFRESH_MICROS - start, Micros.fromDuration(duration)));
                 } while (Micros.readClock() - start < Micros.fromDuration(duration));
             }
         }

@@ -11,7 +11,6 @@ import com.sonmar.common.error.SqlState;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.math.BigDecimal;
-import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -24,20 +23,21 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Consumer;
-import org.postgresql.PGConnection;
+import org.postgresql.core.BaseConnection;
 
-/** A JDBC connection to a gateway. Any failure closes it, which also cancels its query. */
+/** A JDBC connection to a gateway. Any failure cancels its query and closes it. */
 public final class SonmarSession implements Target.Session {
     private static final long UTILITY_TIMEOUT_MICROS = 30 * Micros.SECOND;
 
-    private final Connection connection;
+    private final BaseConnection connection;
     private final Consumer<SonmarSession> release;
     private boolean isBroken;
 
     SonmarSession(String jdbcUrl, Consumer<SonmarSession> release) {
         this.release = release;
         try {
-            connection = DriverManager.getConnection(jdbcUrl + "&socketTimeout=30");
+            connection =
+                    DriverManager.getConnection(jdbcUrl + "&socketTimeout=30").unwrap(BaseConnection.class);
         } catch (SQLException e) {
             throw toException(e);
         }
@@ -80,6 +80,7 @@ public final class SonmarSession implements Target.Session {
                     Runnable::run, (int) Math.max(1, (deadlineMicros - Micros.readClock()) / 1000));
             return new Answer(statement.execute(sql) ? readRows(statement.getResultSet()) : List.of());
         } catch (SQLException e) {
+            cancelQuery();
             disconnect();
             throw Micros.readClock() + 1000 < deadlineMicros
                     ? toException(e)
@@ -90,7 +91,6 @@ public final class SonmarSession implements Target.Session {
     void copyCsv(Table table, byte[] csv) {
         try {
             connection
-                    .unwrap(PGConnection.class)
                     .getCopyAPI()
                     .copyIn("COPY " + table.getSqlName() + " FROM STDIN (FORMAT csv)", new ByteArrayInputStream(csv));
         } catch (SQLException | IOException e) {
@@ -112,6 +112,15 @@ public final class SonmarSession implements Target.Session {
         isBroken = true;
         try {
             connection.close();
+        } catch (SQLException e) {
+            throw toException(e);
+        }
+    }
+
+    /** A server notices a closed connection only when it writes, so an abandoned query would go on using its CPU. */
+    private void cancelQuery() {
+        try {
+            connection.getQueryExecutor().sendQueryCancel();
         } catch (SQLException e) {
             throw toException(e);
         }

@@ -21,9 +21,12 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -70,9 +73,16 @@ public final class SonmarTarget implements Target, AutoCloseable {
         runStatement(dataset.getHolidays().stream()
                 .map(holiday -> "('%s', '%s', '%s')".formatted(holiday.date(), holiday.name(), Holiday.TIME_ZONE))
                 .collect(Collectors.joining(", ", "INSERT INTO holidays VALUES ", "")));
-        for (Table table : Table.values()) {
-            createTable(table);
-            historyImport.importTable(table, dataset.listHistory(table));
+        Arrays.stream(Table.values()).forEach(this::createTable);
+        ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+        try {
+            Arrays.stream(Table.values())
+                    .map(table -> threads.submit(() -> historyImport.importTable(table, dataset.listHistory(table))))
+                    .toList()
+                    .forEach(Futures::getResult);
+        } finally {
+            threads.shutdownNow();
+            threads.close();
         }
     }
 

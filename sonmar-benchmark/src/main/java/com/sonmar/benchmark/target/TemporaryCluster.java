@@ -140,7 +140,9 @@ public final class TemporaryCluster implements AutoCloseable {
     private void interruptOwner(Thread owner) {
         if (closed.getCount() > 0) {
             owner.interrupt();
-            Uninterruptibles.awaitUninterruptibly(closed, SHUTDOWN_TIMEOUT);
+            if (!Uninterruptibles.awaitUninterruptibly(closed, SHUTDOWN_TIMEOUT)) {
+                System.err.println("sonmar: the cleanup timed out; delete " + directory);
+            }
         }
     }
 

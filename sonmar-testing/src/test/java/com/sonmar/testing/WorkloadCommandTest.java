@@ -1,0 +1,42 @@
+package com.sonmar.testing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sonmar.cli.Sonmar;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The {@code demo} and {@code bench} commands, each on its own cluster. */
+class WorkloadCommandTest {
+    @TempDir
+    Path directory;
+
+    @Test
+    void demoVerifiesItsAnswers() {
+        assertThat(runCommand("demo --duration 1s"))
+                .contains("Refunds per channel", "psql -h 127.0.0.1", "answers were verified");
+    }
+
+    @Test
+    void ingestBenchmarkVerifiesTheRowCount() {
+        assertThat(
+                        runCommand(
+                                "bench ingest --mode upsert --keys 5000 --request-rows 500 --rate 5000 --warm-up 0s --duration 2s"))
+                .containsPattern("the table has ([\\d,]+), expected \\1\\R\\d+ rows/s\\R$");
+    }
+
+    private String runCommand(String command) {
+        StringWriter output = new StringWriter();
+        int exitStatus = Sonmar.createCommandLine()
+                .setOut(new PrintWriter(output, true))
+                .execute(Stream.concat(Stream.of(command.split(" ")), Stream.of("--temp-dir", directory.toString()))
+                        .toArray(String[]::new));
+        assertThat(exitStatus).as(output.toString()).isZero();
+        assertThat(directory).isEmptyDirectory();
+        return output.toString();
+    }
+}
