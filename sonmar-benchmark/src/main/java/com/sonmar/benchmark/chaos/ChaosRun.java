@@ -117,7 +117,8 @@ final class ChaosRun {
         }
         if (failure != null) {
             console.printLine(
-                    "FAILED with seed %d after %d faults: %s", options.seed(), countFaults(), failure.getMessage());
+                    "FAILED with seed %d after %d faults: %s",
+                    options.seed(), countFaults(), String.valueOf(failure.getMessage()));
             return false;
         }
         int violationCount =

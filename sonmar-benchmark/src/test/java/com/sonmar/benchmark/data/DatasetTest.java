@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class DatasetTest {
@@ -53,7 +54,7 @@ class DatasetTest {
     @Test
     void orderChangesReplaceAndDeleteImportedKeys() {
         OrderStream orders = dataset.getOrderStream();
-        Map<Boolean, Long> countsByDelete = IntStream.range(0, CHANGE_COUNT)
+        Map<Boolean, Long> countsByDelete = LongStream.range(0, CHANGE_COUNT)
                 .filter(index -> orders.getKey(index) < orders.historyCount())
                 .boxed()
                 .collect(Collectors.partitioningBy(orders::isDelete, Collectors.counting()));
