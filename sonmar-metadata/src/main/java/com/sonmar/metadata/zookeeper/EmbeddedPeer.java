@@ -8,8 +8,6 @@ import java.util.Map;
 import org.apache.zookeeper.server.DatadirCleanupManager;
 import org.apache.zookeeper.server.ServerCnxnFactory;
 import org.apache.zookeeper.server.ZooKeeperServer;
-import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
-import org.apache.zookeeper.server.persistence.Util;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 
 /** A running ZooKeeper peer. It listens only on its configured host. */
@@ -61,23 +59,6 @@ final class EmbeddedPeer implements AutoCloseable {
     /** Lets the next start create an empty database that votes. ZooKeeper deletes the marker. */
     static void markForInitialization(Path directory) throws IOException {
         Files.write(directory.resolve("initialize"), new byte[0]);
-    }
-
-    static PeerStatus readDiskStatus(Path directory) throws IOException {
-        FileTxnSnapLog storage = new FileTxnSnapLog(directory.toFile(), directory.toFile());
-        try {
-            File snapshot = storage.findMostRecentSnapshot();
-            long zxid = snapshot == null
-                    ? -1
-                    : Math.max(Util.getZxidFromName(snapshot.getName(), "snapshot"), storage.getLastLoggedZxid());
-            Path epochFile = storage.getSnapDir().toPath().resolve(QuorumPeer.CURRENT_EPOCH_FILENAME);
-            long epoch = Files.exists(epochFile)
-                    ? Long.parseLong(Files.readString(epochFile).strip())
-                    : 0;
-            return new PeerStatus(PeerStatus.State.WAITING, epoch, zxid);
-        } finally {
-            storage.close();
-        }
     }
 
     long getEpoch() throws IOException {

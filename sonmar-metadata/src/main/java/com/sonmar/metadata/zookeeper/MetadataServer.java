@@ -37,7 +37,8 @@ public final class MetadataServer implements AutoCloseable {
     private final int selfIndex;
     private final Path directory;
     private final RpcClient rpcClient;
-    private final PeerStatus diskStatus;
+    private final PeerDisk disk;
+    private volatile PeerStatus diskStatus;
     private volatile @Nullable EmbeddedPeer peer;
 
     /** Whether the peer started with a database, which may be a newly initialized one. */
@@ -58,7 +59,8 @@ public final class MetadataServer implements AutoCloseable {
         }
         this.directory = dataDirectory;
         this.rpcClient = rpcClient;
-        this.diskStatus = EmbeddedPeer.readDiskStatus(dataDirectory);
+        this.disk = new PeerDisk(dataDirectory);
+        this.diskStatus = disk.recoverStatus();
         rpcServer.register(GET_STATUS, _ -> CompletableFuture.completedFuture(getStatus()));
     }
 
@@ -70,7 +72,7 @@ public final class MetadataServer implements AutoCloseable {
                 List<PeerStatus> statuses = collectStatuses();
                 Decision decision = RestartGuard.decide(statuses, selfIndex);
                 if (decision != Decision.WAIT) {
-                    prepareStart(decision);
+                    prepareStart(decision, statuses);
                     hasDatabase = decision == Decision.INITIALIZE || diskStatus.zxid() >= 0;
                     LOG.info("Starting the ZooKeeper peer: {} on statuses {}", decision, statuses);
                     break;
@@ -134,7 +136,8 @@ public final class MetadataServer implements AutoCloseable {
         return replies.stream().map(Futures::getResult).toList();
     }
 
-    private void prepareStart(Decision decision) throws IOException, KeeperException, InterruptedException {
+    private void prepareStart(Decision decision, List<PeerStatus> statuses)
+            throws IOException, KeeperException, InterruptedException {
         if (decision == Decision.INITIALIZE) {
             EmbeddedPeer.markForInitialization(directory);
         } else if (decision == Decision.JOIN_AFTER_WRITE) {
@@ -142,6 +145,17 @@ public final class MetadataServer implements AutoCloseable {
             try (ZooKeeper others = new ZooKeeper(connectString, (int) REQUEST_TIMEOUT.toMillis(), _ -> {})) {
                 // A multi is a transaction that a quorum logs, even if it only checks.
                 others.multi(List.of(Op.check("/", Znodes.ANY_VERSION)));
+            }
+            // Epoch files have no checksum, and a peer never follows a leader below its accepted epoch.
+            long quorumEpoch = statuses.stream()
+                    .filter(status -> status.state() == State.SERVING)
+                    .mapToLong(PeerStatus::epoch)
+                    .max()
+                    .orElseThrow();
+            if (diskStatus.state() == State.DAMAGED || disk.readAcceptedEpoch() > quorumEpoch) {
+                LOG.warn("Discarding this server's database, since the other two hold the whole history");
+                disk.discardDatabase();
+                diskStatus = disk.recoverStatus();
             }
         }
     }

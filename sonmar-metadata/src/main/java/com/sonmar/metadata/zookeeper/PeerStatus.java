@@ -10,6 +10,8 @@ record PeerStatus(State state, long epoch, long zxid) {
     enum State {
         /** The guard has not let the peer start. */
         WAITING,
+        /** The peer has not started, and its files are corrupt. It joins only a quorum of the other two. */
+        DAMAGED,
         /** The peer runs with an empty disk, and does not vote until it has copied a leader's database. */
         NON_VOTING,
         /** The peer runs and is not part of a quorum. */

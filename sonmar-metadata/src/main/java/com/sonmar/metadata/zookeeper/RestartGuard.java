@@ -46,6 +46,7 @@ final class RestartGuard {
         if (!isChosen) {
             return Decision.WAIT;
         }
-        return statuses.stream().allMatch(status -> status.epoch() == 0) ? Decision.INITIALIZE : Decision.START;
+        boolean isNew = statuses.stream().allMatch(status -> status.epoch() == 0 && status.state() != State.DAMAGED);
+        return isNew ? Decision.INITIALIZE : Decision.START;
     }
 }

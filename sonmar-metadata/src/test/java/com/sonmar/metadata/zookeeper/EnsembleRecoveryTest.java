@@ -1,14 +1,20 @@
 package com.sonmar.metadata.zookeeper;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.sonmar.metadata.CatalogStore;
+import java.io.File;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.Stream;
+import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.server.persistence.Util;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -18,6 +24,16 @@ class EnsembleRecoveryTest {
     enum Damage {
         EMPTY_DISK,
         OLD_DISK
+    }
+
+    enum Corruption {
+        /** ZooKeeper reads this as the end of the file, and continues with the next one. */
+        FRAME_END_IN_OLDER_LOG,
+        TRANSACTION_IN_OLDER_LOG,
+        TRANSACTION_IN_LAST_LOG,
+        SNAPSHOTS,
+        UNREADABLE_EPOCH,
+        HIGHER_ACCEPTED_EPOCH
     }
 
     @TempDir
@@ -67,6 +83,61 @@ class EnsembleRecoveryTest {
             assertThat(ensemble.connect("reader").getCatalogStore().readLatest().getVersion())
                     .isEqualTo(3);
         }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void corruptServerRecoversTheWholeHistory(Corruption corruption) throws Exception {
+        try (TestEnsemble ensemble = new TestEnsemble(directory, 3)) {
+            for (int restart = 0; restart < 2; restart++) {
+                ensemble.startAllServers();
+                try (ZooKeeperMetadataClient writer = ensemble.connect("writer")) {
+                    writer.getCatalogStore().createTable(TestEnsemble.createDefinition("table" + restart), List.of(0L));
+                }
+                ensemble.stopServer(0);
+            }
+            corruptDatabase(ensemble.getDataDirectory(0).resolve("version-2"), corruption);
+
+            ensemble.startAllServers();
+
+            try (ZooKeeper repaired = new ZooKeeper(
+                    ensemble.getAddress(0).host() + ":"
+                            + (ensemble.getAddress(0).port() + 1),
+                    30_000,
+                    _ -> {})) {
+                assertThat(repaired.getChildren("/sonmar/catalog", false)).hasSize(2);
+            }
+        }
+    }
+
+    private static void corruptDatabase(Path database, Corruption corruption) throws IOException {
+        int firstTransactionIndex = 28;
+        List<File> logs =
+                Util.sortDataDir(database.toFile().listFiles((_, name) -> name.startsWith("log.")), "log", true);
+        assertThat(logs).hasSizeGreaterThan(1);
+        switch (corruption) {
+            case FRAME_END_IN_OLDER_LOG -> {
+                int length = ByteBuffer.wrap(Files.readAllBytes(logs.getFirst().toPath()))
+                        .getInt(firstTransactionIndex - Integer.BYTES);
+                invertByte(logs.getFirst(), firstTransactionIndex + length);
+            }
+            case TRANSACTION_IN_OLDER_LOG -> invertByte(logs.getFirst(), firstTransactionIndex);
+            case TRANSACTION_IN_LAST_LOG -> invertByte(logs.getLast(), firstTransactionIndex);
+            case SNAPSHOTS -> {
+                for (File snapshot :
+                        requireNonNull(database.toFile().listFiles((_, name) -> name.startsWith("snapshot.")))) {
+                    invertByte(snapshot, (int) snapshot.length() / 2);
+                }
+            }
+            case UNREADABLE_EPOCH -> Files.writeString(database.resolve("currentEpoch"), "?");
+            case HIGHER_ACCEPTED_EPOCH -> Files.writeString(database.resolve("acceptedEpoch"), "9");
+        }
+    }
+
+    private static void invertByte(File file, int index) throws IOException {
+        byte[] bytes = Files.readAllBytes(file.toPath());
+        bytes[index] = (byte) ~bytes[index];
+        Files.write(file.toPath(), bytes);
     }
 
     private static void copyDirectory(Path source, Path target) throws IOException {

@@ -41,6 +41,14 @@ class RestartGuardTest {
     }
 
     @Test
+    void damagedServerOnlyJoinsAQuorumAndPreventsInitialization() {
+        PeerStatus damaged = new PeerStatus(State.DAMAGED, 0, -1);
+        assertThat(RestartGuard.decide(List.of(damaged, ELECTING, OLD), 0)).isEqualTo(WAIT);
+        assertThat(RestartGuard.decide(List.of(damaged, SERVING, SERVING), 0)).isEqualTo(JOIN_AFTER_WRITE);
+        assertThat(decideForWaiting(damaged, EMPTY, EMPTY)).containsExactly(START, START);
+    }
+
+    @Test
     void thirdPeerJoinsAfterAWriteThroughTheOthers() {
         assertThat(decideForWaiting(SERVING, OLD, SERVING)).containsExactly(JOIN_AFTER_WRITE);
     }

@@ -1,0 +1,166 @@
+package com.sonmar.metadata.zookeeper;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import java.io.File;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import java.util.zip.Adler32;
+import org.apache.zookeeper.server.DataTree;
+import org.apache.zookeeper.server.persistence.FileTxnLog;
+import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
+import org.apache.zookeeper.server.persistence.SnapStream;
+import org.apache.zookeeper.server.persistence.Util;
+import org.apache.zookeeper.server.quorum.QuorumPeer;
+import org.apache.zookeeper.server.util.ZxidUtils;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Verifies a stopped peer's files. ZooKeeper refuses to start on some corruption, and on other corruption skips the rest of
+ * a log file, which leaves a server that is up to date by its zxid but lacks transactions.
+ */
+record PeerDisk(Path directory) {
+    private static final Logger LOG = LoggerFactory.getLogger(PeerDisk.class);
+    private static final int LOG_HEADER_BYTES = 16;
+    private static final int FRAME_HEADER_BYTES = Long.BYTES + Integer.BYTES;
+    private static final byte FRAME_END = 'B';
+
+    /** Truncates a torn last log file, and returns the disk's status: {@code WAITING} or {@code DAMAGED}. */
+    PeerStatus recoverStatus() throws IOException {
+        FileTxnSnapLog storage = new FileTxnSnapLog(directory.toFile(), directory.toFile());
+        try {
+            verifyLogs();
+            long zxid = loadDatabase(storage);
+            long epoch = readEpoch(QuorumPeer.CURRENT_EPOCH_FILENAME);
+            long acceptedEpoch = readAcceptedEpoch();
+            if (acceptedEpoch < epoch || (zxid < 0 ? epoch > 0 : epoch < ZxidUtils.getEpochFromZxid(zxid))) {
+                throw new IOException("accepted epoch %d, current epoch %d and zxid 0x%x disagree"
+                        .formatted(acceptedEpoch, epoch, zxid));
+            }
+            return new PeerStatus(PeerStatus.State.WAITING, epoch, zxid);
+        } catch (IOException | RuntimeException e) {
+            LOG.error(
+                    "The database in {} is damaged, and will be copied from the other metadata servers", directory, e);
+            return new PeerStatus(PeerStatus.State.DAMAGED, 0, -1);
+        } finally {
+            storage.close();
+        }
+    }
+
+    long readAcceptedEpoch() throws IOException {
+        return readEpoch(QuorumPeer.ACCEPTED_EPOCH_FILENAME);
+    }
+
+    /** Leaves the disk empty. The database replaces any earlier one in {@code damaged}, for inspection. */
+    void discardDatabase() throws IOException {
+        Path target = directory.resolve("damaged");
+        if (Files.exists(target)) {
+            MoreFiles.deleteRecursively(target, RecursiveDeleteOption.ALLOW_INSECURE);
+        }
+        Files.move(getDatabaseDirectory(), target, StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    /**
+     * Each log file must hold valid frames and then zeros. The last one is cut at its first invalid frame, which a crash
+     * can leave. If corruption left it, the result is an old disk, and {@link RestartGuard} allows for that.
+     */
+    private void verifyLogs() throws IOException {
+        List<File> files = listFiles(FileTxnLog.LOG_FILE_PREFIX);
+        for (File file : files) {
+            byte[] bytes = Files.readAllBytes(file.toPath());
+            int validLength = findValidLength(bytes);
+            boolean isIntact = validLength > 0
+                    && IntStream.range(validLength, bytes.length).allMatch(index -> bytes[index] == 0);
+            if (!file.equals(files.getLast())) {
+                if (!isIntact) {
+                    throw new IOException("%s is corrupt after byte %d".formatted(file, validLength));
+                }
+            } else if (validLength <= LOG_HEADER_BYTES) {
+                Files.delete(file.toPath());
+            } else if (!isIntact) {
+                LOG.warn("Truncating {} at its first invalid frame, byte {}", file, validLength);
+                try (FileChannel channel = FileChannel.open(file.toPath(), StandardOpenOption.WRITE)) {
+                    channel.truncate(validLength).force(true);
+                }
+            }
+        }
+    }
+
+    /** A frame is an Adler-32 checksum, a length, the transaction and {@link #FRAME_END}. */
+    private static int findValidLength(byte[] bytes) {
+        ByteBuffer buffer = ByteBuffer.wrap(bytes);
+        if (bytes.length < LOG_HEADER_BYTES || buffer.getInt(0) != FileTxnLog.TXNLOG_MAGIC) {
+            return 0;
+        }
+        int frameStart = LOG_HEADER_BYTES;
+        while (bytes.length - frameStart > FRAME_HEADER_BYTES) {
+            int start = frameStart + FRAME_HEADER_BYTES;
+            int length = buffer.getInt(frameStart + Long.BYTES);
+            if (length <= 0 || length >= bytes.length - start || bytes[start + length] != FRAME_END) {
+                break;
+            }
+            Adler32 checksum = new Adler32();
+            checksum.update(bytes, start, length);
+            if (checksum.getValue() != buffer.getLong(frameStart)) {
+                break;
+            }
+            frameStart = start + length + 1;
+        }
+        return frameStart;
+    }
+
+    /** Returns the last zxid, or -1 if the disk is empty. */
+    private long loadDatabase(FileTxnSnapLog storage) throws IOException {
+        if (storage.findMostRecentSnapshot() == null) {
+            if (!listFiles(FileTxnLog.LOG_FILE_PREFIX).isEmpty()) {
+                throw new IOException("there is a transaction log but no complete snapshot");
+            }
+            return -1;
+        }
+        Set<Long> replayedZxids = new HashSet<>();
+        long lastZxid =
+                storage.restore(new DataTree(), new HashMap<>(), (header, _, _) -> replayedZxids.add(header.getZxid()));
+        // ZooKeeper falls back to an older snapshot, although no log leads up to one that a leader sent.
+        for (File snapshot : listFiles("snapshot")) {
+            long zxid = Util.getZxidFromName(snapshot.getName(), "snapshot");
+            if (zxid > storage.getLastSnapshotInfo().zxid
+                    && (SnapStream.isValidSnapshot(snapshot) || (zxid <= lastZxid && !replayedZxids.contains(zxid)))) {
+                throw new IOException(snapshot + " is corrupt");
+            }
+        }
+        return lastZxid;
+    }
+
+    private long readEpoch(String fileName) throws IOException {
+        Path file = getDatabaseDirectory().resolve(fileName);
+        return Files.exists(file) ? Long.parseLong(Files.readString(file)) : 0;
+    }
+
+    /** Returns the logs or the snapshots in ascending order of zxid. */
+    private List<File> listFiles(String prefix) throws IOException {
+        try (Stream<Path> paths = Files.list(getDatabaseDirectory())) {
+            return Util.sortDataDir(
+                    paths.map(Path::toFile)
+                            .filter(file -> file.getName().startsWith(prefix + "."))
+                            .toArray(File[]::new),
+                    prefix,
+                    true);
+        }
+    }
+
+    private Path getDatabaseDirectory() {
+        return directory.resolve(FileTxnSnapLog.version + FileTxnSnapLog.VERSION);
+    }
+}
