@@ -18,6 +18,7 @@ final class Cancellation {
     private final Thread thread = Thread.currentThread();
     private final ScheduledExecutorService timer;
     private long operationId;
+    private long lastCheckedOperationId;
     private boolean running;
     private boolean inSocketCall;
     private @Nullable String reason;
@@ -56,6 +57,13 @@ final class Cancellation {
                 thread.interrupt();
             }
         }
+    }
+
+    /** Returns whether the operation that was running at the previous call still is. */
+    synchronized boolean isRunningSinceLastCheck() {
+        boolean isSameOperation = lastCheckedOperationId == operationId;
+        lastCheckedOperationId = operationId;
+        return running && isSameOperation;
     }
 
     synchronized void throwIfCanceled() {

@@ -35,6 +35,7 @@ final class Connection implements Client {
     private final CancelKey key;
     private final Cancellation cancellation;
     private final int maxMessageBytes;
+    private final ReadAheadInputStream input;
     private final MessageReader reader;
     private final MessageWriter writer;
     private final PreparedStatements statements = new PreparedStatements();
@@ -47,7 +48,8 @@ final class Connection implements Client {
         this.key = key;
         this.cancellation = cancellation;
         this.maxMessageBytes = maxMessageBytes;
-        reader = new MessageReader(socket.getInputStream(), cancellation, () -> inputExhaustedListener.run());
+        input = new ReadAheadInputStream(socket.getInputStream());
+        reader = new MessageReader(input, cancellation, () -> inputExhaustedListener.run());
         writer = new MessageWriter(socket.getOutputStream(), cancellation);
     }
 
@@ -96,6 +98,20 @@ final class Connection implements Client {
             }
         } catch (SonmarException e) {
             sendFatalError(e);
+        }
+    }
+
+    /**
+     * Cancels a message that has been running since the previous call once its client disconnects. Otherwise clients that
+     * time out and retry would fill an overloaded gateway with work that nobody waits for.
+     */
+    void checkClient() {
+        if (cancellation.isRunningSinceLastCheck()) {
+            Thread.startVirtualThread(() -> {
+                if (input.waitForEnd()) {
+                    cancellation.cancelOperation("loss of the client's connection");
+                }
+            });
         }
     }
 

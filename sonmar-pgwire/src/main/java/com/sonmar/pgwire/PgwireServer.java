@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,6 +25,7 @@ public final class PgwireServer implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(PgwireServer.class);
     private static final int ACCEPT_BACKLOG = 4096;
     private static final Duration ACCEPT_RETRY_DELAY = Duration.ofMillis(100);
+    private static final long CLIENT_CHECK_INTERVAL_MILLIS = 1000;
 
     private final ServerSocket listener;
     private final SessionFactory sessionFactory;
@@ -32,6 +34,7 @@ public final class PgwireServer implements AutoCloseable {
     private final SecureRandom random = new SecureRandom();
     private final AtomicInteger lastProcessId = new AtomicInteger();
     private final Map<CancelKey, Cancellation> cancellations = new ConcurrentHashMap<>();
+    private final Set<Connection> sessionConnections = ConcurrentHashMap.newKeySet();
     private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
     private final ScheduledThreadPoolExecutor timer = new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().name("pgwire-timer").daemon().factory());
@@ -48,6 +51,11 @@ public final class PgwireServer implements AutoCloseable {
         this.limits = limits;
         sessionPermits = new Semaphore(limits.maxSessions());
         timer.setRemoveOnCancelPolicy(true);
+        var _ = timer.scheduleWithFixedDelay(
+                () -> sessionConnections.forEach(Connection::checkClient),
+                0,
+                CLIENT_CHECK_INTERVAL_MILLIS,
+                TimeUnit.MILLISECONDS);
     }
 
     public static PgwireServer start(InetSocketAddress address, SessionFactory sessionFactory, Limits limits) {
@@ -112,8 +120,10 @@ public final class PgwireServer implements AutoCloseable {
                 return;
             }
             try {
+                sessionConnections.add(connection);
                 connection.runSession(sessionFactory, startup);
             } finally {
+                sessionConnections.remove(connection);
                 sessionPermits.release();
             }
         } catch (IOException | ConnectionLostException e) {

@@ -52,6 +52,7 @@ final class FakeSession implements Session {
         final List<List<Long>> committedGroups = new CopyOnWriteArrayList<>();
         final AtomicInteger openStreamCount = new AtomicInteger();
         final Semaphore sleepingStatements = new Semaphore(0);
+        final Semaphore endedSleeps = new Semaphore(0);
         volatile String seriesLabel = "n";
     }
 
@@ -186,7 +187,11 @@ final class FakeSession implements Session {
                 }
                 case "sleep" -> {
                     store.sleepingStatements.release();
-                    Futures.sleep(Duration.ofMinutes(1));
+                    try {
+                        Futures.sleep(Duration.ofMinutes(1));
+                    } finally {
+                        store.endedSleeps.release();
+                    }
                 }
                 case "notice" -> client.sendNotice(Client.Severity.WARNING, SqlState.DATA_EXCEPTION, "zero \0 byte");
                 case "BEGIN" -> status = TransactionStatus.IN_TRANSACTION;

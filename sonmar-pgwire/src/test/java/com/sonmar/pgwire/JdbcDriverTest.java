@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.math.BigDecimal;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.SocketTimeoutException;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.PreparedStatement;
@@ -18,6 +19,7 @@ import java.util.UUID;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
@@ -124,6 +126,24 @@ class JdbcDriverTest {
             assertThatThrownBy(() -> statement.execute("sleep"))
                     .hasMessageContaining("canceling statement due to statement timeout");
             assertThat(connection.isValid(10)).isTrue();
+        }
+    }
+
+    @Test
+    void statementOfDisconnectedClientIsCanceled() throws Exception {
+        connection.setNetworkTimeout(Runnable::run, 200);
+        try (Statement statement = connection.createStatement()) {
+            assertThatThrownBy(() -> statement.execute("sleep")).hasCauseInstanceOf(SocketTimeoutException.class);
+        }
+        assertThat(store.endedSleeps.tryAcquire(30, TimeUnit.SECONDS)).isTrue();
+    }
+
+    @Test
+    void connectedClientOutlastsTheChecksOfItsConnection() throws SQLException {
+        try (Statement statement = connection.createStatement()) {
+            statement.execute("set statement_timeout 2500");
+            assertThatThrownBy(() -> statement.execute("sleep")).hasMessageContaining("statement timeout");
+            assertThat(readColumn(statement.executeQuery("series 1"))).containsExactly(0L);
         }
     }
 
