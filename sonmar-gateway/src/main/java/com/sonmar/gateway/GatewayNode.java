@@ -68,17 +68,15 @@ public final class GatewayNode implements RoleService {
         HttpApi.Limits httpLimits =
                 new HttpApi.Limits(maxMessageBytes, getBufferLimit(settings, GatewaySettings.MAX_HTTP_RESULT_SIZE));
         context.httpServer()
-                .createContext(
-                        "/",
-                        new HttpApi(
-                                services,
-                                httpLimits,
-                                context.httpServer().getAddress().getAddress()));
+                .setRoleHandler(new HttpApi(
+                        services,
+                        httpLimits,
+                        context.httpServer().getSocketAddress().getAddress()));
     }
 
     public static GatewayNode start(NodeContext context) {
         checkListenAddress(context.getSqlAddress(), context.settings());
-        checkListenAddress(context.httpServer().getAddress(), context.settings());
+        checkListenAddress(context.httpServer().getSocketAddress(), context.settings());
         return new GatewayNode(context);
     }
 

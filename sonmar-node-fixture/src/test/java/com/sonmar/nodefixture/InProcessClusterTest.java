@@ -1,6 +1,7 @@
 package com.sonmar.nodefixture;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
@@ -65,10 +66,25 @@ class InProcessClusterTest {
                 };
             });
 
-            assertThat(sendGet(node, "/health").statusCode()).isEqualTo(503);
+            assertThat(sendGet(node.getContext(), "/health").statusCode()).isEqualTo(503);
             ready.set(true);
-            assertThat(sendGet(node, "/health").statusCode()).isEqualTo(200);
-            assertThat(sendGet(node, "/metrics").body()).contains("sonmar_example_total 1.0", "jvm_memory_used_bytes");
+            assertThat(sendGet(node.getContext(), "/health").statusCode()).isEqualTo(200);
+            assertThat(sendGet(node.getContext(), "/metrics").body())
+                    .contains("sonmar_example_total 1.0", "jvm_memory_used_bytes");
+        }
+    }
+
+    @Test
+    void unknownPathIsUnavailableUntilTheRoleHasStarted() throws Exception {
+        try (InProcessCluster cluster = InProcessCluster.start(directory, Map.of())) {
+            Node node = cluster.startNode("store", Role.OBJECT_STORE, context -> {
+                assertThatCode(() -> assertThat(sendGet(context, "/bucket/key").statusCode())
+                                .isEqualTo(503))
+                        .doesNotThrowAnyException();
+                return Node.NO_SERVICE;
+            });
+
+            assertThat(sendGet(node.getContext(), "/bucket/key").statusCode()).isEqualTo(404);
         }
     }
 
@@ -91,8 +107,8 @@ class InProcessClusterTest {
         return node.getContext().self();
     }
 
-    private static HttpResponse<String> sendGet(Node node, String path) throws Exception {
-        URI uri = URI.create("http://" + node.getContext().self().httpAddress() + path);
+    private static HttpResponse<String> sendGet(NodeContext node, String path) throws Exception {
+        URI uri = URI.create("http://" + node.self().httpAddress() + path);
         try (HttpClient client = HttpClient.newHttpClient()) {
             return client.send(HttpRequest.newBuilder(uri).build(), HttpResponse.BodyHandlers.ofString());
         }

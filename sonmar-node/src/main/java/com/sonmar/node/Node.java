@@ -78,19 +78,12 @@ public final class Node implements AutoCloseable {
         resources.register(metadata::close);
 
         context = new NodeContext(
-                self,
-                dataDirectory,
-                settings,
-                transport,
-                transport,
-                metadata,
-                http.getMeterRegistry(),
-                http.getServer());
+                self, dataDirectory, settings, transport, transport, metadata, http.getMeterRegistry(), http);
         RoleService service = startRole.apply(context);
         resources.register(service::close);
         metadata.registerMember();
         readiness = combineChecks(isPeerServing, service::isReady);
-        http.setReadiness(readiness);
+        http.finishStart(readiness);
         LOG.info("{} has started", self.name());
     }
 

@@ -5,7 +5,6 @@ import com.sonmar.metadata.Member;
 import com.sonmar.metadata.MetadataClient;
 import com.sonmar.rpc.RpcClient;
 import com.sonmar.rpc.RpcServer;
-import com.sun.net.httpserver.HttpServer;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -15,7 +14,7 @@ import java.nio.file.Path;
  *
  * @param self this node's name, role, incarnation, zone and addresses
  * @param dataDirectory exists, and may be empty after a restart
- * @param httpServer runs handlers on virtual threads, and already serves {@code /health} and {@code /metrics}
+ * @param httpServer already serves {@code /health} and {@code /metrics}
  */
 public record NodeContext(
         Member self,
@@ -25,7 +24,7 @@ public record NodeContext(
         RpcClient rpcClient,
         MetadataClient metadata,
         MeterRegistry meterRegistry,
-        HttpServer httpServer) {
+        NodeHttpServer httpServer) {
     /** Returns the address that a gateway binds for the PostgreSQL protocol. */
     public InetSocketAddress getSqlAddress() {
         return new InetSocketAddress(settings.get(NodeSettings.HOST), settings.get(NodeSettings.SQL_PORT));

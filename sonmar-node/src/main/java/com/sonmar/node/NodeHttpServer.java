@@ -3,6 +3,7 @@ package com.sonmar.node;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.rpc.NodeAddress;
 import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
@@ -16,11 +17,16 @@ import java.net.HttpURLConnection;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 
-/** A node's HTTP server, with {@code /health} and {@code /metrics}. */
-final class NodeHttpServer implements AutoCloseable {
+/** A node's HTTP server, with {@code /health}, {@code /metrics} and the role's handler. */
+public final class NodeHttpServer implements AutoCloseable {
     private static final int ACCEPT_BACKLOG = 4096;
+
+    /** A starting node must not answer 404, which tells an S3 client that the object does not exist. */
+    private static final HttpHandler STARTING_HANDLER =
+            exchange -> sendText(exchange, HttpURLConnection.HTTP_UNAVAILABLE, "the node is starting\n");
 
     static {
         // The JDK takes these only as system properties. Nagle's algorithm would delay each reply's body by 40 ms, and
@@ -33,6 +39,7 @@ final class NodeHttpServer implements AutoCloseable {
     private final NodeAddress address;
     private final PrometheusMeterRegistry meterRegistry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     private volatile BooleanSupplier readiness = () -> false;
+    private final AtomicReference<HttpHandler> roleHandler = new AtomicReference<>(STARTING_HANDLER);
 
     NodeHttpServer(NodeAddress bindAddress) {
         try {
@@ -53,11 +60,17 @@ final class NodeHttpServer implements AutoCloseable {
         });
         server.createContext(
                 "/metrics", exchange -> sendText(exchange, HttpURLConnection.HTTP_OK, meterRegistry.scrape()));
+        server.createContext("/", exchange -> roleHandler.get().handle(exchange));
         server.start();
     }
 
-    HttpServer getServer() {
-        return server;
+    /** Serves all other paths with {@code handler}, on virtual threads, until the node stops. */
+    public void setRoleHandler(HttpHandler handler) {
+        roleHandler.set(handler);
+    }
+
+    public InetSocketAddress getSocketAddress() {
+        return server.getAddress();
     }
 
     NodeAddress getAddress() {
@@ -68,7 +81,9 @@ final class NodeHttpServer implements AutoCloseable {
         return meterRegistry;
     }
 
-    void setReadiness(BooleanSupplier readiness) {
+    void finishStart(BooleanSupplier readiness) {
+        roleHandler.compareAndSet(
+                STARTING_HANDLER, exchange -> sendText(exchange, HttpURLConnection.HTTP_NOT_FOUND, "not found\n"));
         this.readiness = readiness;
     }
 
