@@ -156,6 +156,13 @@ public final class TestCluster implements AutoCloseable {
         return httpClient.send(request.build(), HttpResponse.BodyHandlers.ofString());
     }
 
+    public HttpResponse<String> sendPut(String nodeName, String path) throws IOException, InterruptedException {
+        HttpRequest request = createRequest(nodeName, path)
+                .PUT(HttpRequest.BodyPublishers.noBody())
+                .build();
+        return httpClient.send(request, HttpResponse.BodyHandlers.ofString());
+    }
+
     /** Kills the nodes and deletes their data. */
     @Override
     public void close() {
