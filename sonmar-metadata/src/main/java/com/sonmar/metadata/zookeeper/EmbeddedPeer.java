@@ -20,19 +20,6 @@ final class EmbeddedPeer implements AutoCloseable {
     private static final int RETAINED_SNAPSHOTS = 3;
     private static final int PURGE_INTERVAL_HOURS = 1;
 
-    static {
-        // ZooKeeper takes these only as system properties. Without autocreate, an empty server does not vote.
-        Map.of(
-                        "zookeeper.db.autocreate", "false",
-                        "zookeeper.admin.enableServer", "false",
-                        "zookeeper.fastleader.maxNotificationInterval", "1000",
-                        "zookeeper.preAllocSize", "4096",
-                        "zookeeper.nio.numSelectorThreads", "1",
-                        "zookeeper.nio.numWorkerThreads", "4",
-                        "zookeeper.commitProcessor.numWorkerThreads", "2")
-                .forEach(System::setProperty);
-    }
-
     private final QuorumPeer peer;
     private final DatadirCleanupManager cleanup;
 
@@ -54,6 +41,23 @@ final class EmbeddedPeer implements AutoCloseable {
         peer.start();
         cleanup = new DatadirCleanupManager(files, files, RETAINED_SNAPSHOTS, PURGE_INTERVAL_HOURS);
         cleanup.start();
+    }
+
+    /** Sets what ZooKeeper takes only as system properties. It reads some of them when its classes load. */
+    static void setSystemProperties() {
+        // Without autocreate, an empty server does not vote.
+        Map.of(
+                        "zookeeper.db.autocreate", "false",
+                        "zookeeper.admin.enableServer", "false",
+                        "zookeeper.fastleader.maxNotificationInterval", "1000",
+                        "zookeeper.preAllocSize", "4096",
+                        "zookeeper.nio.numSelectorThreads", "1",
+                        "zookeeper.nio.numWorkerThreads", "4",
+                        "zookeeper.commitProcessor.numWorkerThreads", "2")
+                .forEach(System::setProperty);
+        // A leader that once caught up by snapshot has a gap in its log files, and would pass it on to a lagging
+        // follower unnoticed. This makes it send a snapshot instead. See journal/fault-testing.md.
+        System.setProperty("zookeeper.snapshotSizeFactor", "-1");
     }
 
     /** Lets the next start create an empty database that votes. ZooKeeper deletes the marker. */

@@ -59,6 +59,7 @@ public final class MetadataServer implements AutoCloseable {
         }
         this.directory = dataDirectory;
         this.rpcClient = rpcClient;
+        EmbeddedPeer.setSystemProperties();
         this.disk = new PeerDisk(dataDirectory);
         this.diskStatus = disk.recoverStatus();
         rpcServer.register(GET_STATUS, _ -> CompletableFuture.completedFuture(getStatus()));

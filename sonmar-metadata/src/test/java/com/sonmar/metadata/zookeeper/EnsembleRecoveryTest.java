@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.persistence.Util;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -107,6 +108,30 @@ class EnsembleRecoveryTest {
                     _ -> {})) {
                 assertThat(repaired.getChildren("/sonmar/catalog", false)).hasSize(2);
             }
+        }
+    }
+
+    /** A leader's log files may have a gap, so it must not use them for what it no longer has in memory. */
+    @Test
+    void serverThatLagsFarCatchesUpBySnapshot() throws Exception {
+        try (TestEnsemble ensemble = new TestEnsemble(directory, 3)) {
+            ensemble.startAllServers();
+            ensemble.connect("first").getCatalogStore().addContentVersion();
+            ensemble.stopServer(0);
+            Session session = ensemble.connect("second").getSession();
+            for (int count = 0; count <= ZKDatabase.DEFAULT_COMMIT_LOG_COUNT; count++) {
+                session.run("write", Session::synchronize);
+            }
+            long missedZxid = session.run(
+                    "read", zooKeeper -> zooKeeper.exists(Znodes.SYNC, false).getMzxid());
+
+            ensemble.startAllServers();
+
+            assertThat(ensemble.getDataDirectory(0)
+                            .resolve("version-2")
+                            .toFile()
+                            .list())
+                    .anyMatch(name -> Util.getZxidFromName(name, "snapshot") >= missedZxid);
         }
     }
 
