@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sonmar.metadata.Role;
+import com.sonmar.testing.SqlClient;
 import com.sonmar.testing.TestCluster;
 import java.io.StringReader;
 import java.io.StringWriter;

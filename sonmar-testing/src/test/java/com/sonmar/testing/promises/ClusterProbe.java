@@ -17,12 +17,14 @@ import com.sonmar.log.client.RemoteLogClient;
 import com.sonmar.metadata.Catalog;
 import com.sonmar.metadata.Member;
 import com.sonmar.metadata.MetadataSettings;
+import com.sonmar.metadata.Pin;
 import com.sonmar.metadata.Role;
 import com.sonmar.metadata.TableEntry;
 import com.sonmar.metadata.zookeeper.ZooKeeperMetadataClient;
 import com.sonmar.rpc.NettyTransport;
 import com.sonmar.rpc.NodeAddress;
 import com.sonmar.testing.TestCluster;
+import com.sonmar.tiering.LatestPins;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -52,6 +54,11 @@ final class ClusterProbe implements AutoCloseable {
 
     Catalog readCatalog() {
         return metadata.getCatalogStore().readLatest();
+    }
+
+    /** Keeps the current and all later versions readable. Without it, expiry may delete a head that was just read. */
+    Pin pinLatestVersion() {
+        return LatestPins.pinLatestVersion(metadata);
     }
 
     TableEntry readHead(String table) {

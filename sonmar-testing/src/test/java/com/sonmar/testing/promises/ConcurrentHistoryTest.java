@@ -2,10 +2,11 @@ package com.sonmar.testing.promises;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sonmar.metadata.Pin;
 import com.sonmar.metadata.Role;
 import com.sonmar.metadata.TableEntry;
+import com.sonmar.testing.SqlClient;
 import com.sonmar.testing.TestCluster;
-import com.sonmar.testing.gateway.SqlClient;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -54,10 +55,15 @@ class ConcurrentHistoryTest {
     void everyReadIsAFreshPrefixOfEveryBucket() throws Exception {
         try (HistoryWorkload workload = new HistoryWorkload(cluster, RETENTION)) {
             workload.waitForSnapshots(2);
-            TableEntry events = probe.readHead("events");
-            List<String> eventFiles = probe.listFilePaths(events);
-            List<String> orderFiles = probe.listFilePaths(probe.readHead("orders"));
-            long position = probe.getCoveredPosition(events);
+            List<String> eventFiles;
+            List<String> orderFiles;
+            long position;
+            try (Pin _ = probe.pinLatestVersion()) {
+                TableEntry events = probe.readHead("events");
+                eventFiles = probe.listFilePaths(events);
+                orderFiles = probe.listFilePaths(probe.readHead("orders"));
+                position = probe.getCoveredPosition(events);
+            }
 
             workload.waitForSnapshots(10);
             workload.tasks.waitUntil("compacted files are deleted and the log is trimmed", () -> {

@@ -2,8 +2,8 @@ package com.sonmar.testing.promises;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sonmar.testing.SqlClient;
 import com.sonmar.testing.TestCluster;
-import com.sonmar.testing.gateway.SqlClient;
 import com.sonmar.union.Cut;
 import java.sql.SQLException;
 import java.time.Duration;

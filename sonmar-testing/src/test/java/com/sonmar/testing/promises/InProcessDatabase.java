@@ -17,7 +17,7 @@ import com.sonmar.node.RoleService;
 import com.sonmar.nodefixture.InProcessCluster;
 import com.sonmar.objectstore.FaultInjector;
 import com.sonmar.objectstore.ObjectStoreHandler;
-import com.sonmar.testing.gateway.SqlClient;
+import com.sonmar.testing.SqlClient;
 import com.sonmar.tiering.TieringNode;
 import com.sonmar.worker.WorkerNode;
 import java.nio.file.Path;

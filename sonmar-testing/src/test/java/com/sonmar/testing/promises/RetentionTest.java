@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.sonmar.metadata.Role;
+import com.sonmar.testing.SqlClient;
 import com.sonmar.testing.TestCluster;
-import com.sonmar.testing.gateway.SqlClient;
 import com.sonmar.union.Cut;
 import java.net.http.HttpResponse;
 import java.sql.SQLException;

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sonmar.localcluster.NodeStatus;
 import com.sonmar.metadata.Role;
+import com.sonmar.testing.SqlClient;
 import com.sonmar.testing.TestCluster;
-import com.sonmar.testing.gateway.SqlClient;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;

@@ -2,7 +2,7 @@ package com.sonmar.testing.promises;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.sonmar.testing.gateway.SqlClient;
+import com.sonmar.testing.SqlClient;
 import java.sql.SQLException;
 import java.time.Instant;
 import java.util.ArrayList;

@@ -1,9 +1,8 @@
-package com.sonmar.testing.gateway;
+package com.sonmar.testing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
-import com.sonmar.testing.TestCluster;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
