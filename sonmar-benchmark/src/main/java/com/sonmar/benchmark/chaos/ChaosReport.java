@@ -29,7 +29,9 @@ final class ChaosReport {
     private static final int MAX_PRINTED_VIOLATIONS = 5;
     private static final int MAX_PRINTED_ERRORS = 20;
     private static final int MAX_ERROR_LENGTH = 160;
-    private static final Pattern VARIABLE_TEXT = Pattern.compile("(?<=.{6})\\b[0-9a-f-]*\\d[0-9a-f-]*\\b");
+
+    /** A word with a digit, after the SQLSTATE and the HTTP status. */
+    private static final Pattern VARIABLE_TEXT = Pattern.compile("(?<=.{6})(?<!HTTP )(?<!\\S)\\S*\\d\\S*");
 
     private final History history;
     private final List<Round> rounds;
