@@ -27,6 +27,7 @@
     <module>sonmar-object-store</module>
     <module>sonmar-log-server</module>
     <module>sonmar-tiering</module>
+    <module>sonmar-incremental</module>
     <module>sonmar-worker</module>
     <module>sonmar-coordinator</module>
     <module>sonmar-ingest</module>

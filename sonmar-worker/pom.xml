@@ -22,5 +22,10 @@
       <artifactId>sonmar-coordinator</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>com.sonmar</groupId>
+      <artifactId>sonmar-incremental</artifactId>
+      <version>${project.version}</version>
+    </dependency>
   </dependencies>
 </project>

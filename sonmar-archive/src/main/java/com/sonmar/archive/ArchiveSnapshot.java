@@ -18,6 +18,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.SnapshotSummary;
 import org.apache.iceberg.TableMetadata;
 import org.jspecify.annotations.Nullable;
 
@@ -66,6 +67,14 @@ public final class ArchiveSnapshot {
             });
         }
         return files;
+    }
+
+    /** Returns the number of rows in the data files, deleted ones included. */
+    public long getRowCount() {
+        return metadata == null
+                ? 0
+                : Long.parseLong(
+                        requireNonNull(metadata.currentSnapshot().summary().get(SnapshotSummary.TOTAL_RECORDS_PROP)));
     }
 
     /** Indexes the deletion vectors and the manifests that this snapshot added, ahead of the queries that need them. */

@@ -7,6 +7,7 @@ import com.sonmar.coordinator.CoordinatorSettings;
 import com.sonmar.execution.ExecutionSettings;
 import com.sonmar.gateway.GatewayNode;
 import com.sonmar.gateway.GatewaySettings;
+import com.sonmar.incremental.IncrementalSettings;
 import com.sonmar.ingest.IngestSettings;
 import com.sonmar.log.LogSettings;
 import com.sonmar.logserver.LogNode;
@@ -34,6 +35,7 @@ final class NodeAssembly {
         settings.addAll(ExecutionSettings.ALL);
         settings.addAll(GatewaySettings.ALL);
         settings.addAll(IngestSettings.ALL);
+        settings.addAll(IncrementalSettings.ALL);
         settings.addAll(LogServerSettings.ALL);
         settings.addAll(LogSettings.ALL);
         settings.addAll(MemorySettings.ALL);

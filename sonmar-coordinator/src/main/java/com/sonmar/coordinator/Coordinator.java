@@ -38,10 +38,9 @@ public final class Coordinator implements AutoCloseable {
     private final WorkerClient workers;
     private final TableFunctionResolver tableFunctions;
     private final long memoryLimitBytes;
-    private final AsyncCache<Long, Long> tailRowCounts = Caffeine.newBuilder()
-            .expireAfterWrite(ESTIMATE_LIFETIME)
-            .executor(Thread::startVirtualThread)
-            .buildAsync();
+    private final AsyncCache<Long, Long> tailRowCounts =
+            Caffeine.newBuilder().expireAfterWrite(ESTIMATE_LIFETIME).buildAsync();
+
     private final Semaphore catalogChanges = new Semaphore(1);
     private final Thread adoptionThread =
             Thread.ofVirtual().name("catalog-adoption").unstarted(this::adoptCatalogVersions);
@@ -82,7 +81,7 @@ public final class Coordinator implements AutoCloseable {
         EvaluationContext context = new EvaluationContext(
                 cut.getCut().timestampMicros(), options.timeZone(), cut.getCut().toToken());
         return new PlanExecutor(
-                        new CutFragmentRunner(cut, archive, workers, tailRowCounts),
+                        new CutFragmentRunner(cut, options, archive, workers, tailRowCounts),
                         tableFunctions,
                         context,
                         memoryLimitBytes)

@@ -15,7 +15,14 @@ public final class CoordinatorSettings {
             "30s",
             "How long a scan is retried after its first worker failure before the query fails.");
 
-    public static final List<Setting<?>> ALL = List.of(WORKER_TIMEOUT, RETRY_TIMEOUT);
+    public static final Setting<Integer> CACHE_WORKERS = Setting.ofInteger(
+            "cache.worker-count",
+            2,
+            1,
+            16,
+            "The number of workers that hold shared partial aggregates. Each of them reads the whole log.");
+
+    public static final List<Setting<?>> ALL = List.of(CACHE_WORKERS, WORKER_TIMEOUT, RETRY_TIMEOUT);
 
     private CoordinatorSettings() {}
 }

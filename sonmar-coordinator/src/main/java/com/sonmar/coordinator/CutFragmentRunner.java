@@ -3,51 +3,95 @@ package com.sonmar.coordinator;
 import com.github.benmanes.caffeine.cache.AsyncCache;
 import com.sonmar.archive.Archive;
 import com.sonmar.archive.ArchiveFile;
+import com.sonmar.archive.ArchiveSnapshot;
+import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BatchStream;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.coordinator.protocol.WorkerProtocol;
+import com.sonmar.coordinator.protocol.WorkerProtocol.CacheRequest;
 import com.sonmar.execution.fragment.Fragment;
+import com.sonmar.execution.fragment.FragmentOutput;
 import com.sonmar.execution.fragment.FragmentRunner;
 import com.sonmar.metadata.TableEntry;
-import com.sonmar.union.Split;
+import com.sonmar.union.LogRange;
 import com.sonmar.union.SplitPlanner;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the fragments of one query. Every table's snapshot and tail come from the one cut that it is given.
  *
  * @param tailRowCounts recent estimates by table ID, shared by all queries
  */
-record CutFragmentRunner(PinnedCut cut, Archive archive, WorkerClient workers, AsyncCache<Long, Long> tailRowCounts)
+record CutFragmentRunner(
+        PinnedCut cut,
+        QueryOptions options,
+        Archive archive,
+        WorkerClient workers,
+        AsyncCache<Long, Long> tailRowCounts)
         implements FragmentRunner {
+    /** A worker keeps a whole copy of a table with at most this many rows. */
+    private static final long SMALL_TABLE_ROW_COUNT = 20_000;
+    /** With this many archived rows a table is too large to broadcast, whatever its tail. */
+    private static final long LARGE_TABLE_ROW_COUNT = 10_000_000;
+
     @Override
     public BatchStream run(Fragment fragment) {
         TableEntry table = cut.getCatalog().getTable(fragment.table().id());
-        List<Split> splits = SplitPlanner.planSplits(
-                table.definition(),
-                archive.loadSnapshot(table),
-                archive.loadCoverage(table),
-                cut.getCut(),
-                fragment.bounds());
-        return BatchStream.of(workers.scan(table, fragment, splits));
+        List<Batch> batches = options.cacheEnabled() ? runOnCache(table, fragment) : null;
+        return BatchStream.of(
+                batches != null
+                        ? batches
+                        : new TableScanner(archive, workers)
+                                .runFragment(table, cut.getCut().positions(), fragment));
     }
 
     @Override
     public long estimateRowCount(TableDefinition definition, ScanBounds bounds) {
         TableEntry table = cut.getCatalog().getTable(definition.id());
-        long archivedRowCount = archive.loadSnapshot(table).planFiles(bounds).stream()
-                .mapToLong(ArchiveFile::getLiveRowCount)
-                .sum();
-        return archivedRowCount
-                + Futures.getResult(tailRowCounts.get(definition.id(), _ -> estimateTailRowCount(table)));
+        ArchiveSnapshot snapshot = archive.loadSnapshot(table);
+        long archivedRowCount = bounds.ranges().isEmpty()
+                ? snapshot.getRowCount()
+                : snapshot.planFiles(bounds).stream()
+                        .mapToLong(ArchiveFile::getLiveRowCount)
+                        .sum();
+        return archivedRowCount + (archivedRowCount > LARGE_TABLE_ROW_COUNT ? 0 : estimateTailRowCount(table));
+    }
+
+    private @Nullable List<Batch> runOnCache(TableEntry table, Fragment fragment) {
+        ArchiveSnapshot snapshot = archive.loadSnapshot(table);
+        boolean isAggregate = fragment.output() instanceof FragmentOutput.PartialAggregate;
+        if (!isAggregate
+                && (snapshot.getRowCount() > SMALL_TABLE_ROW_COUNT
+                        || estimateTailRowCount(table) > SMALL_TABLE_ROW_COUNT)) {
+            return null;
+        }
+        return workers.readCache(new CacheRequest(
+                ThreadLocalRandom.current().nextLong(),
+                table,
+                snapshot.findLedgerLocation().orElse(""),
+                archive.loadCoverage(table).positions(),
+                snapshot.getRowCount(),
+                cut.getCut().positions(),
+                fragment));
     }
 
     private long estimateTailRowCount(TableEntry table) {
-        return SplitPlanner.getTailRanges(table.definition(), archive.loadCoverage(table), cut.getCut()).stream()
-                .filter(range -> !range.isEmpty())
-                .mapToLong(range -> workers.callShardOwner(WorkerProtocol.ESTIMATE_ROWS, table, range))
-                .sum();
+        return Futures.getResult(tailRowCounts.get(table.definition().id(), (_, _) -> {
+            List<LogRange> ranges = SplitPlanner.getTailRanges(
+                    table.definition(),
+                    archive.loadCoverage(table),
+                    cut.getCut().positions());
+            return ranges.stream()
+                    .filter(range -> !range.isEmpty())
+                    .map(range -> CompletableFuture.supplyAsync(
+                            () -> workers.callShardOwner(WorkerProtocol.ESTIMATE_ROWS, table, range),
+                            Thread::startVirtualThread))
+                    .reduce(CompletableFuture.completedFuture(0L), (sum, count) -> sum.thenCombine(count, Long::sum));
+        }));
     }
 }

@@ -51,7 +51,7 @@ final class CutOffsetsFunction implements TableFunctionResolver {
     private Batch listOffsets(TableEntry table, Cut cut) {
         LogCoverage coverage = archive.loadCoverage(table);
         long[] endOffsets = coverage.offsets().clone();
-        for (LogRange range : SplitPlanner.getTailRanges(table.definition(), coverage, cut)) {
+        for (LogRange range : SplitPlanner.getTailRanges(table.definition(), coverage, cut.positions())) {
             long[] counts = workers.callShardOwner(WorkerProtocol.COUNT_CHANGES, table, range);
             Arrays.setAll(endOffsets, bucket -> endOffsets[bucket] + counts[bucket]);
         }

@@ -1,5 +1,7 @@
 package com.sonmar.coordinator;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Lists;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.concurrent.Futures;
@@ -9,6 +11,7 @@ import com.sonmar.common.error.SqlState;
 import com.sonmar.common.settings.Settings;
 import com.sonmar.coordinator.protocol.WorkerAssignment;
 import com.sonmar.coordinator.protocol.WorkerProtocol;
+import com.sonmar.coordinator.protocol.WorkerProtocol.CacheRequest;
 import com.sonmar.coordinator.protocol.WorkerProtocol.CountRequest;
 import com.sonmar.coordinator.protocol.WorkerProtocol.ScanPage;
 import com.sonmar.coordinator.protocol.WorkerProtocol.ScanRequest;
@@ -21,6 +24,7 @@ import com.sonmar.rpc.RpcClient;
 import com.sonmar.rpc.RpcMethod;
 import com.sonmar.union.LogRange;
 import com.sonmar.union.Split;
+import com.sonmar.union.SplitReceipt;
 import com.sonmar.union.TilingCheck;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -29,7 +33,10 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Runs a fragment on the workers that own its splits. A failed worker's splits move to others, at the same cut. */
 final class WorkerClient {
@@ -43,12 +50,14 @@ final class WorkerClient {
     private final Duration workerTimeout;
     private final Duration retryTimeout;
     private final long memoryLimitBytes;
+    private final int cacheWorkerCount;
 
     WorkerClient(RpcClient rpc, Membership membership, Settings settings) {
         this.rpc = rpc;
         workerTimeout = settings.get(CoordinatorSettings.WORKER_TIMEOUT);
         retryTimeout = settings.get(CoordinatorSettings.RETRY_TIMEOUT);
         memoryLimitBytes = settings.get(ExecutionSettings.QUERY_MEMORY_LIMIT);
+        cacheWorkerCount = settings.get(CoordinatorSettings.CACHE_WORKERS);
         directory = new WorkerDirectory(membership, retryTimeout);
     }
 
@@ -75,15 +84,66 @@ final class WorkerClient {
         }
     }
 
+    /** Returns a fragment's output from a worker's cache, or null if it has to be scanned. */
+    @Nullable
+    List<Batch> readCache(CacheRequest request) {
+        ScanPage result = retryOnWorkers(
+                assignment -> assignment.findCacheOwner(request.fragment(), cacheWorkerCount, directory::isAvailable),
+                (worker, attempt) -> readPages(
+                        worker, WorkerProtocol.READ_CACHE, request, request.scanId(), attempt, new AtomicLong()));
+        return List.of(new SplitReceipt.WholeTable(request.positions())).equals(result.receipts())
+                ? result.batches()
+                : null;
+    }
+
     /** Asks the owner of a shard about a range of its tail. */
     <R> R callShardOwner(RpcMethod<CountRequest, R> method, TableEntry table, LogRange range) {
+        return retryOnWorkers(
+                assignment -> assignment.findShardOwner(range.shard(), directory::isAvailable),
+                (worker, attempt) -> call(worker, method, new CountRequest(table, range), attempt));
+    }
+
+    private <R> R retryOnWorkers(
+            Function<WorkerAssignment, Member> workerChoice, BiFunction<Member, Attempt, R> operation) {
         for (Attempt attempt = Attempt.FIRST; ; ) {
-            Member worker = directory.getAssignment().findShardOwner(range.shard(), directory::isAvailable);
+            Member worker = workerChoice.apply(directory.getAssignment());
             try {
-                return call(worker, method, new CountRequest(table, range), attempt);
+                return operation.apply(worker, attempt);
             } catch (SonmarException e) {
                 attempt = prepareRetry(worker, attempt, e);
             }
+        }
+    }
+
+    /** Returns all pages as one. A worker's output is used only once it is complete, so a retry cannot count a row twice. */
+    private <Q> ScanPage readPages(
+            Member worker,
+            RpcMethod<Q, ScanPage> method,
+            Q request,
+            long scanId,
+            Attempt attempt,
+            AtomicLong receivedBytes) {
+        List<Batch> batches = new ArrayList<>();
+        try {
+            for (ScanPage page = call(worker, method, request, attempt);
+                    ;
+                    page = call(worker, WorkerProtocol.POLL, scanId, attempt)) {
+                for (Batch batch : page.batches()) {
+                    batches.add(batch);
+                    if (receivedBytes.addAndGet(batch.getSizeInBytes()) > memoryLimitBytes) {
+                        throw SqlState.OUT_OF_MEMORY.toException(
+                                "a scan returned more than %s (%d bytes)",
+                                ExecutionSettings.QUERY_MEMORY_LIMIT.key(), memoryLimitBytes);
+                    }
+                }
+                if (page.receipts() != null) {
+                    return new ScanPage(batches, page.receipts());
+                }
+            }
+        } catch (SonmarException e) {
+            rpc.call(worker.rpcAddress(), WorkerProtocol.CANCEL, scanId, workerTimeout);
+            batches.forEach(batch -> receivedBytes.addAndGet(-batch.getSizeInBytes()));
+            throw e;
         }
     }
 
@@ -133,33 +193,20 @@ final class WorkerClient {
                     });
         }
 
-        /** Publishes a worker's output only once it is complete, so that a retry cannot count a row twice. */
         private void runOnWorker(Member worker, List<Split> splits, Attempt attempt) {
             long scanId = ThreadLocalRandom.current().nextLong();
-            List<Batch> batches = new ArrayList<>();
             try {
-                ScanPage page =
-                        call(worker, WorkerProtocol.START, new ScanRequest(scanId, table, fragment, splits), attempt);
-                for (addBatches(page, batches); page.receipts() == null; addBatches(page, batches)) {
-                    page = call(worker, WorkerProtocol.POLL, scanId, attempt);
-                }
-                tiling.addReceipts(page.receipts());
-                outputs.addAll(batches);
+                ScanPage result = readPages(
+                        worker,
+                        WorkerProtocol.START,
+                        new ScanRequest(scanId, table, fragment, splits),
+                        scanId,
+                        attempt,
+                        receivedBytes);
+                tiling.addReceipts(requireNonNull(result.receipts()));
+                outputs.addAll(result.batches());
             } catch (SonmarException e) {
-                rpc.call(worker.rpcAddress(), WorkerProtocol.CANCEL, scanId, workerTimeout);
-                batches.forEach(batch -> receivedBytes.addAndGet(-batch.getSizeInBytes()));
                 dispatch(splits, prepareRetry(worker, attempt, e));
-            }
-        }
-
-        private void addBatches(ScanPage page, List<Batch> batches) {
-            for (Batch batch : page.batches()) {
-                batches.add(batch);
-                if (receivedBytes.addAndGet(batch.getSizeInBytes()) > memoryLimitBytes) {
-                    throw SqlState.OUT_OF_MEMORY.toException(
-                            "the scan of table %s returned more than %s (%d bytes)",
-                            table.definition().name(), ExecutionSettings.QUERY_MEMORY_LIMIT.key(), memoryLimitBytes);
-                }
             }
         }
     }

@@ -23,7 +23,7 @@ class ArchitectureTest {
             Set.of("node", "log", "archive", "sql"),
             Set.of("keyed"),
             Set.of("union"),
-            Set.of("coordinator"),
+            Set.of("coordinator", "incremental"),
             Set.of("ingest"),
             Set.of("gateway", "worker", "tiering", "logserver", "objectstore", "localcluster"),
             Set.of("benchmark"),

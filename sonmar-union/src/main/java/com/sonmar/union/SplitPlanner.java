@@ -25,9 +25,13 @@ public final class SplitPlanner {
 
     /** Returns the splits that may have rows within {@code bounds}. The snapshot and its coverage are those of the cut's catalog version. */
     public static List<Split> planSplits(
-            TableDefinition table, ArchiveSnapshot snapshot, LogCoverage coverage, Cut cut, ScanBounds bounds) {
-        List<LogRange> tails = getTailRanges(table, coverage, cut);
-        BitSet shards = findShards(table, bounds, cut.positions().size());
+            TableDefinition table,
+            ArchiveSnapshot snapshot,
+            LogCoverage coverage,
+            List<Long> positions,
+            ScanBounds bounds) {
+        List<LogRange> tails = getTailRanges(table, coverage, positions);
+        BitSet shards = findShards(table, bounds, positions.size());
         List<Split> splits = new ArrayList<>();
         for (LogRange tail : tails) {
             if (!tail.isEmpty() && shards.get(tail.shard())) {
@@ -45,13 +49,11 @@ public final class SplitPlanner {
     }
 
     /** Returns, for each shard that holds a bucket of the table, the log from the coverage to the cut. */
-    public static List<LogRange> getTailRanges(TableDefinition table, LogCoverage coverage, Cut cut) {
+    public static List<LogRange> getTailRanges(TableDefinition table, LogCoverage coverage, List<Long> positions) {
         List<LogRange> ranges = new ArrayList<>();
-        for (int shard = 0;
-                shard < BucketRouter.getUsedShardCount(table, cut.positions().size());
-                shard++) {
+        for (int shard = 0; shard < BucketRouter.getUsedShardCount(table, positions.size()); shard++) {
             long start = coverage.positions().get(shard);
-            long end = cut.positions().get(shard);
+            long end = positions.get(shard);
             if (end < start) {
                 throw SqlState.INVALID_PARAMETER_VALUE.toException(
                         "the cut ends at position %d of shard %d, before its snapshot of table %s at %d",

@@ -5,7 +5,6 @@ import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.coordinator.protocol.WorkerProtocol;
 import com.sonmar.coordinator.protocol.WorkerProtocol.ScanPage;
-import com.sonmar.coordinator.protocol.WorkerProtocol.ScanRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -13,7 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,12 +23,7 @@ final class ScanRegistry implements AutoCloseable {
     private static final Duration ABANDONMENT_TIMEOUT = Duration.ofSeconds(20);
     private static final ScanPage PENDING = new ScanPage(List.of(), null);
 
-    private final Function<ScanRequest, ScanResult> scanner;
     private final ConcurrentMap<Long, Scan> scans = new ConcurrentHashMap<>();
-
-    ScanRegistry(Function<ScanRequest, ScanResult> scanner) {
-        this.scanner = scanner;
-    }
 
     private final class Scan {
         private final long id;
@@ -38,21 +32,18 @@ final class ScanRegistry implements AutoCloseable {
         private volatile long lastPollNanos = System.nanoTime();
         private int nextBatch;
 
-        Scan(ScanRequest request) {
-            id = request.scanId();
-            thread = Thread.ofVirtual().unstarted(() -> run(request));
+        Scan(long id, Supplier<ScanResult> work) {
+            this.id = id;
+            thread = Thread.ofVirtual().unstarted(() -> run(work));
         }
 
-        private void run(ScanRequest request) {
+        private void run(Supplier<ScanResult> work) {
             try {
-                result.complete(scanner.apply(request));
+                result.complete(work.get());
             } catch (RuntimeException | Error e) {
                 SonmarException failure = SonmarException.from(e);
                 if (failure.getState() == SqlState.INTERNAL_ERROR) {
-                    LOGGER.error(
-                            "The scan of table {} failed",
-                            request.table().definition().name(),
-                            e);
+                    LOGGER.error("A scan failed", e);
                 }
                 result.completeExceptionally(failure);
             }
@@ -65,7 +56,7 @@ final class ScanRegistry implements AutoCloseable {
                     .thenApply(finished -> finished.map(this::takePage).orElse(PENDING))
                     .whenComplete((page, failure) -> {
                         if (failure != null || page.receipts() != null) {
-                            scans.remove(id);
+                            scans.remove(id, this);
                         }
                     });
         }
@@ -81,8 +72,8 @@ final class ScanRegistry implements AutoCloseable {
         }
     }
 
-    CompletableFuture<ScanPage> start(ScanRequest request) {
-        Scan scan = new Scan(request);
+    CompletableFuture<ScanPage> start(long scanId, Supplier<ScanResult> work) {
+        Scan scan = new Scan(scanId, work);
         scans.put(scan.id, scan);
         CompletableFuture<ScanPage> page = scan.poll();
         scan.thread.start();

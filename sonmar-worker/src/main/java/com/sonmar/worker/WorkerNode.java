@@ -6,10 +6,12 @@ import com.sonmar.archive.ObjectStore;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.memory.SpillableMemory;
 import com.sonmar.common.settings.Settings;
+import com.sonmar.coordinator.TableScanner;
 import com.sonmar.coordinator.protocol.WorkerAssignment;
 import com.sonmar.coordinator.protocol.WorkerProtocol;
 import com.sonmar.coordinator.protocol.WorkerProtocol.CountRequest;
 import com.sonmar.execution.ExecutionSettings;
+import com.sonmar.incremental.FragmentCache;
 import com.sonmar.keyed.KeyLocator;
 import com.sonmar.log.client.RemoteLogClient;
 import com.sonmar.log.entry.BucketRouter;
@@ -50,7 +52,9 @@ public final class WorkerNode implements RoleService {
     private final ObjectStore store;
     private final Archive archive;
     private final TailStore tails;
-    private final ScanRegistry scans;
+    private final SplitReader reader;
+    private final FragmentCache cache;
+    private final ScanRegistry scans = new ScanRegistry();
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
     private final Map<TableShard, Future<?>> followers = new HashMap<>();
     private volatile boolean isReady;
@@ -66,20 +70,30 @@ public final class WorkerNode implements RoleService {
         SpillableMemory memory = SpillableMemory.create(settings, context.dataDirectory());
         tails = new TailStore(log, archive, memory);
         ArchiveReader archiveReader = new ArchiveReader(store, settings);
-        SplitReader reader = new SplitReader(tails, archiveReader, new KeyLocator(archiveReader, memory));
-        long memoryLimitBytes = settings.get(ExecutionSettings.QUERY_MEMORY_LIMIT);
-        scans = new ScanRegistry(request -> new FragmentScan(request, reader, memoryLimitBytes).run());
+        reader = new SplitReader(tails, archiveReader, new KeyLocator(archiveReader, memory));
+        cache = new FragmentCache(log, memory, settings);
 
         MeterRegistry meters = context.meterRegistry();
         meters.gauge("sonmar.worker.native.bytes", memory, SpillableMemory::getNativeBytes);
         meters.gauge("sonmar.worker.spilled.bytes", memory, SpillableMemory::getSpilledBytes);
+        meters.gauge("sonmar.worker.cache.bytes", cache, FragmentCache::getSizeInBytes);
         meters.gauge("sonmar.worker.scans", scans, ScanRegistry::getScanCount);
     }
 
     public static WorkerNode start(NodeContext context) {
         WorkerNode node = new WorkerNode(context);
         RpcServer server = context.rpcServer();
-        server.register(WorkerProtocol.START, node.scans::start);
+        long memoryLimitBytes = context.settings().get(ExecutionSettings.QUERY_MEMORY_LIMIT);
+        TableScanner scanner = new TableScanner(
+                node.archive, context.rpcClient(), context.metadata().getMembership(), context.settings());
+        server.register(
+                WorkerProtocol.START,
+                request -> node.scans.start(
+                        request.scanId(), () -> new FragmentScan(request, node.reader, memoryLimitBytes).run()));
+        server.register(
+                WorkerProtocol.READ_CACHE,
+                request -> node.scans.start(
+                        request.scanId(), () -> new CacheScan(request, scanner, node.reader).run(node.cache)));
         server.register(WorkerProtocol.POLL, node.scans::poll);
         server.register(WorkerProtocol.CANCEL, scanId -> CompletableFuture.completedFuture(node.scans.cancel(scanId)));
         server.register(
@@ -103,6 +117,7 @@ public final class WorkerNode implements RoleService {
     public void close() {
         threads.shutdownNow();
         scans.close();
+        cache.close();
         log.close();
         store.close();
     }

@@ -2,10 +2,13 @@ package com.sonmar.coordinator.protocol;
 
 import com.sonmar.archive.ArchiveFile;
 import com.sonmar.common.batch.VectorHashes;
+import com.sonmar.execution.fragment.Fragment;
 import com.sonmar.metadata.Member;
 import com.sonmar.union.LogRange;
 import com.sonmar.union.Split;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /**
@@ -41,6 +44,12 @@ public final class WorkerAssignment {
                         ? findShardOwner(range.shard(), isAvailable)
                         : findByHash(file.path().hashCode(), scanPool, isAvailable);
         };
+    }
+
+    /** Returns the worker whose cache serves a fragment. Fragments that can share a cube read the same columns. */
+    public Member findCacheOwner(Fragment fragment, int ownerCount, Predicate<Member> isAvailable) {
+        List<Member> owners = servingGroup.subList(0, Math.min(ownerCount, servingGroup.size()));
+        return findByHash(Objects.hash(fragment.table().id(), Set.copyOf(fragment.columns())), owners, isAvailable);
     }
 
     private static Member findByHash(int key, List<Member> candidates, Predicate<Member> isAvailable) {

@@ -23,6 +23,10 @@ public final class WorkerProtocol {
 
     public static final RpcMethod<ScanRequest, ScanPage> START =
             new RpcMethod<>("worker.start", ScanRequest.class, ScanPage.class);
+    /** Like START, for the whole table from the worker's cache. The last page has no receipt if the gateway has to scan. */
+    public static final RpcMethod<CacheRequest, ScanPage> READ_CACHE =
+            new RpcMethod<>("worker.read-cache", CacheRequest.class, ScanPage.class);
+
     public static final RpcMethod<Long, ScanPage> POLL = new RpcMethod<>("worker.poll", Long.class, ScanPage.class);
     public static final RpcMethod<Long, Boolean> CANCEL = new RpcMethod<>("worker.cancel", Long.class, Boolean.class);
     /** Returns the number of changes of each bucket in a log range. */
@@ -40,6 +44,21 @@ public final class WorkerProtocol {
      * @param table the table in the cut's catalog version
      */
     public record ScanRequest(long scanId, TableEntry table, Fragment fragment, List<Split> splits) {}
+
+    /**
+     * Carries what the cache needs of the snapshot, so that a hit never waits for the object store.
+     *
+     * @param contentId changes whenever the table's rows change other than through the log
+     * @param fragment an aggregation, or any fragment of a small table
+     */
+    public record CacheRequest(
+            long scanId,
+            TableEntry table,
+            String contentId,
+            List<Long> coveredPositions,
+            long archivedRowCount,
+            List<Long> positions,
+            Fragment fragment) {}
 
     /** @param receipts null unless this is the last page */
     public record ScanPage(List<Batch> batches, @Nullable List<SplitReceipt> receipts) {}

@@ -1,0 +1,155 @@
+package com.sonmar.incremental.cube;
+
+import com.sonmar.common.concurrent.Futures;
+import com.sonmar.incremental.feed.TableFeed;
+import com.sonmar.incremental.feed.Version;
+import com.sonmar.incremental.rows.RowSelection;
+import com.sonmar.incremental.time.Slice;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The content of one time slice at a few versions. A reader takes the newest state at or before its version and applies
+ * the changes since; a refresh stores that sum as a new state. Changes collect in a small layer, so that a late row does
+ * not rewrite a large base, and so that the node stays current while its base is still being computed. Thread-safe.
+ */
+final class SliceNode<L> {
+    /** The recent layer is merged into the base once it has this fraction of its size. */
+    private static final int BASE_TO_RECENT_RATIO = 4;
+
+    private static final long OLD_STATE_SPACING_NANOS = Duration.ofSeconds(1).toNanos();
+
+    private final Slice slice;
+    private final Layers<L> layers;
+    private final AtomicBoolean isRefreshing = new AtomicBoolean();
+    /** Oldest first. */
+    private volatile List<State<L>> states;
+
+    private volatile long lastUseNanos = System.nanoTime();
+    private volatile long expiryNanos = lastUseNanos;
+
+    /** @param recent empty, or one layer */
+    record State<L>(Version version, CompletableFuture<L> base, List<L> recent) {
+        /** Waits for the base. */
+        List<L> getLayers() {
+            L baseLayer = Futures.getResult(base);
+            return recent.isEmpty() ? List.of(baseLayer) : List.of(baseLayer, recent.getFirst());
+        }
+    }
+
+    SliceNode(Slice slice, Layers<L> layers, Version version, CompletableFuture<L> base) {
+        this.slice = slice;
+        this.layers = layers;
+        states = List.of(new State<>(version, base, List.of()));
+    }
+
+    Slice getSlice() {
+        return slice;
+    }
+
+    /** Returns null if every state is after {@code version}. */
+    @Nullable
+    State<L> findState(Version version) {
+        List<State<L>> current = states;
+        for (int index = current.size() - 1; index >= 0; index--) {
+            if (current.get(index).version().getNumber() <= version.getNumber()) {
+                return current.get(index);
+            }
+        }
+        return null;
+    }
+
+    Version getNewestVersion() {
+        return states.getLast().version();
+    }
+
+    /** Records a use, and keeps the node for at least {@code lifetimeMicros} more. */
+    void retainFor(long lifetimeMicros) {
+        lastUseNanos = System.nanoTime();
+        expiryNanos = Math.max(expiryNanos, lastUseNanos + TimeUnit.MICROSECONDS.toNanos(lifetimeMicros));
+    }
+
+    long getLastUseNanos() {
+        return lastUseNanos;
+    }
+
+    boolean hasFailed() {
+        return states.getLast().base().isCompletedExceptionally();
+    }
+
+    boolean isExpired() {
+        return hasFailed()
+                || (System.nanoTime() > expiryNanos && states.getLast().base().isDone());
+    }
+
+    long getSizeInBytes() {
+        State<L> state = states.getLast();
+        return state.base().state() == Future.State.SUCCESS
+                ? state.getLayers().stream().mapToLong(layers::getSizeInBytes).sum()
+                : 0;
+    }
+
+    /** Adds a state at {@code version}, unless another thread is adding one. A failure fails the node. */
+    void refresh(Version version) {
+        if (isRefreshing.compareAndSet(false, true)) {
+            try {
+                State<L> newest = states.getLast();
+                addState(newest.version().getNumber() < version.getNumber() ? advanceState(newest, version) : null);
+            } catch (RuntimeException e) {
+                addState(new State<>(version, CompletableFuture.failedFuture(e), List.of()));
+            } finally {
+                isRefreshing.set(false);
+            }
+        }
+    }
+
+    void startRefresh(Version version) {
+        if (!isRefreshing.get() && getNewestVersion().getNumber() < version.getNumber()) {
+            Thread.startVirtualThread(() -> refresh(version));
+        }
+    }
+
+    private State<L> advanceState(State<L> state, Version version) {
+        List<RowSelection> changes = new ArrayList<>();
+        state.version().selectChangesUpTo(version, slice, null, changes);
+        if (changes.isEmpty()) {
+            return new State<>(version, state.base(), state.recent());
+        }
+        L recent = layers.mergeLayers(state.recent(), changes);
+        if (state.base().state() == Future.State.SUCCESS
+                && layers.getSizeInBytes(recent) * BASE_TO_RECENT_RATIO
+                        > layers.getSizeInBytes(state.base().resultNow())) {
+            return new State<>(
+                    version,
+                    CompletableFuture.completedFuture(
+                            layers.mergeLayers(List.of(state.base().resultNow(), recent), List.of())),
+                    List.of());
+        }
+        return new State<>(version, state.base(), List.of(recent));
+    }
+
+    /** Keeps the last two states, and a few older ones for queries that were delayed. */
+    private void addState(@Nullable State<L> state) {
+        List<State<L>> retained = new ArrayList<>(states);
+        if (state != null) {
+            retained.add(state);
+        }
+        int size = retained.size();
+        if (size >= 4
+                && retained.get(size - 4).version().getAgeNanos()
+                                - retained.get(size - 2).version().getAgeNanos()
+                        < OLD_STATE_SPACING_NANOS) {
+            retained.remove(size - 3);
+        }
+        while (retained.size() > 1 && retained.get(1).version().getAgeNanos() > TableFeed.HISTORY_NANOS) {
+            retained.removeFirst();
+        }
+        states = retained;
+    }
+}

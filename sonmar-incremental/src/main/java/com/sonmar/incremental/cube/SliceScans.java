@@ -1,0 +1,116 @@
+package com.sonmar.incremental.cube;
+
+import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.LongVector;
+import com.sonmar.common.schema.ScanBounds;
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.common.schema.ValueRange;
+import com.sonmar.common.type.DataType;
+import com.sonmar.common.type.Value;
+import com.sonmar.execution.fragment.Fragment;
+import com.sonmar.execution.fragment.FragmentOutput;
+import com.sonmar.execution.fragment.Stage;
+import com.sonmar.execution.plan.JoinType;
+import com.sonmar.functions.expression.EvaluationContext;
+import com.sonmar.functions.expression.Expression;
+import com.sonmar.functions.expression.Expression.ColumnReference;
+import com.sonmar.functions.expression.Expressions;
+import com.sonmar.incremental.plan.CubeDefinition;
+import com.sonmar.incremental.time.Slice;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Builds the fragments that compute the bases of nodes from both tiers. */
+final class SliceScans {
+    private SliceScans() {}
+
+    /** Returns a fragment that outputs the start of a row's slice and then the cube's states. The slices are disjoint and in order. */
+    static Fragment createCubeFragment(TableDefinition table, CubeDefinition cube, List<Slice> slices) {
+        List<Integer> columns = new ArrayList<>(cube.columns());
+        Expression time = addTime(table, columns, slices.getFirst());
+        List<Stage> stages = new ArrayList<>();
+        if (!cube.filter().equals(Expressions.TRUE)) {
+            stages.add(new Stage.Filter(cube.filter(), listIndexes(columns.size())));
+        }
+        Expression start = new ColumnReference(columns.size(), time.type());
+        Expression end = new ColumnReference(columns.size() + 1, time.type());
+        Batch build = Batch.of(
+                LongVector.of(slices.stream().mapToLong(Slice::start).toArray()),
+                LongVector.of(slices.stream().mapToLong(Slice::end).toArray()));
+        stages.add(new Stage.Join(
+                JoinType.INNER, columns.size(), build, isWithin(time, start, end), listIndexes(columns.size() + 1)));
+        List<Expression> keys =
+                Stream.concat(Stream.of(start), cube.dimensions().stream()).toList();
+        return new Fragment(
+                table,
+                columns,
+                createBounds(table, slices),
+                cube.createContext(),
+                stages,
+                new FragmentOutput.PartialAggregate(keys, cube.aggregates()));
+    }
+
+    /** Returns a fragment that outputs {@code columns}, which include the time, of the rows in a bounded slice. */
+    static Fragment createRowFragment(TableDefinition table, List<Integer> columns, Slice slice) {
+        Expression time = addTime(table, new ArrayList<>(columns), slice);
+        Expression predicate = isWithin(
+                time,
+                new Expression.Constant(new Value(time.type(), slice.start())),
+                new Expression.Constant(new Value(time.type(), slice.end())));
+        return new Fragment(
+                table,
+                columns,
+                createBounds(table, List.of(slice)),
+                new EvaluationContext(0, "UTC", ""),
+                List.of(new Stage.Filter(predicate, listIndexes(columns.size()))),
+                createRowOutput(table, columns));
+    }
+
+    static FragmentOutput createRowOutput(TableDefinition table, List<Integer> columns) {
+        return new FragmentOutput.Rows(IntStream.range(0, columns.size())
+                .<Expression>mapToObj(index -> new ColumnReference(index, table.getColumnType(columns.get(index))))
+                .toList());
+    }
+
+    /** Returns a row's time as slices see it, and adds the time column to {@code columns} if it is missing. */
+    private static Expression addTime(TableDefinition table, List<Integer> columns, Slice firstSlice) {
+        OptionalInt timeColumn = Slice.findTimeColumn(table);
+        if (timeColumn.isEmpty()) {
+            return new Expression.Constant(Value.ofBigint(0));
+        }
+        if (!columns.contains(timeColumn.getAsInt())) {
+            columns.add(timeColumn.getAsInt());
+        }
+        Expression time =
+                new ColumnReference(columns.indexOf(timeColumn.getAsInt()), table.getColumnType(timeColumn.getAsInt()));
+        return firstSlice.start() != Slice.NULL_TIME
+                ? time
+                : new Expression.Coalesce(
+                        List.of(time, new Expression.Constant(new Value(time.type(), Slice.NULL_TIME))));
+    }
+
+    private static Expression isWithin(Expression time, Expression start, Expression end) {
+        return Expressions.and(List.of(Expressions.compare(">=", time, start), Expressions.compare("<", time, end)));
+    }
+
+    private static ScanBounds createBounds(TableDefinition table, List<Slice> slices) {
+        if (slices.getFirst().start() == Slice.NULL_TIME) {
+            return ScanBounds.ALL;
+        }
+        int column = Slice.findTimeColumn(table).orElseThrow();
+        DataType type = table.getColumnType(column);
+        return new ScanBounds(Map.of(
+                column,
+                slices.stream()
+                        .map(slice -> new ValueRange(new Value(type, slice.start()), new Value(type, slice.end() - 1)))
+                        .toList()));
+    }
+
+    private static List<Integer> listIndexes(int count) {
+        return IntStream.range(0, count).boxed().toList();
+    }
+}

@@ -1,0 +1,88 @@
+package com.sonmar.incremental.feed;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.sonmar.common.batch.Batch;
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.incremental.rows.TimeRows;
+import com.sonmar.log.DataEntry;
+import com.sonmar.log.entry.RowChanges;
+import com.sonmar.union.LogRange;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Turns one shard's entries of one table into added and removed rows. Thread-safe. */
+final class ShardFeed {
+    private final TableDefinition table;
+    private final int shard;
+    private final RecentLog log;
+    private final @Nullable KeyedMirror mirror;
+    private final ReentrantLock lock = new ReentrantLock();
+    private EntryDelta lastEntry;
+    private volatile long position;
+    /** Stays set if applying an entry fails, because the mirror is then between two positions. */
+    private boolean isApplying;
+
+    /** @param mirror for a keyed table, its rows at {@code position} */
+    ShardFeed(TableDefinition table, int shard, long position, RecentLog log, @Nullable KeyedMirror mirror) {
+        this.table = table;
+        this.shard = shard;
+        this.position = position;
+        this.log = log;
+        this.mirror = mirror;
+        lastEntry = new EntryDelta(position - 1, List.of());
+    }
+
+    EntryDelta getLastEntry() {
+        return lastEntry;
+    }
+
+    long getPosition() {
+        return position;
+    }
+
+    void readUpTo(long endPosition) {
+        if (position >= endPosition) {
+            return;
+        }
+        lock.lock();
+        try {
+            checkState(!isApplying, "the feed of table %s failed in shard %s", table.name(), shard);
+            if (position < endPosition) {
+                List<DataEntry> entries = log.readEntries(table.id(), new LogRange(shard, position, endPosition));
+                isApplying = true;
+                entries.forEach(this::applyEntry);
+                isApplying = false;
+                position = endPosition;
+            }
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    private void applyEntry(DataEntry entry) {
+        RowChanges changes = RowChanges.decode(entry.payload());
+        List<TimeRows> rows = new ArrayList<>();
+        Batch added = changes.rows();
+        if (mirror != null) {
+            addRows(mirror.applyChanges(added, changes::isDelete), TimeRows.Sign.REMOVED, rows);
+            int[] writes = IntStream.range(0, added.rowCount())
+                    .filter(row -> !changes.isDelete(row))
+                    .toArray();
+            added = writes.length == added.rowCount() ? added : added.select(writes, writes.length);
+        }
+        addRows(added, TimeRows.Sign.ADDED, rows);
+        EntryDelta delta = new EntryDelta(entry.position(), rows);
+        lastEntry.setNext(delta);
+        lastEntry = delta;
+    }
+
+    private void addRows(Batch batch, TimeRows.Sign sign, List<TimeRows> rows) {
+        if (batch.rowCount() > 0) {
+            rows.add(TimeRows.sortRows(table, batch.rowCount(), batch::getColumn, sign));
+        }
+    }
+}

@@ -1,0 +1,118 @@
+package com.sonmar.incremental.feed;
+
+import com.sonmar.common.concurrent.TaskGroup;
+import com.sonmar.common.memory.SpillableMemory;
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.incremental.TableSource;
+import com.sonmar.incremental.rows.TimeRows;
+import com.sonmar.incremental.time.Slice;
+import com.sonmar.log.entry.BucketRouter;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntConsumer;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The changes of one table from some cut on, over all shards, as a chain of versions. It follows the log only, so
+ * tiering and compaction do not affect what is computed from it. Thread-safe.
+ */
+public final class TableFeed {
+    /** A query reads the entries since the last version one by one, so this bounds their number. */
+    private static final long VERSION_INTERVAL_NANOS = Duration.ofMillis(50).toNanos();
+    /** A query whose cut is older runs without the cache. */
+    public static final long HISTORY_NANOS = Duration.ofSeconds(4).toNanos();
+
+    private final TableDefinition table;
+    private final RecentLog log;
+    private final List<ShardFeed> shards;
+    /** Oldest first. */
+    private volatile List<Version> versions;
+
+    private volatile long headTime = Slice.NULL_TIME;
+
+    /** Starts a feed at {@code positions}. For a keyed table it first reads every row. */
+    public TableFeed(TableSource source, List<Long> positions, RecentLog log, SpillableMemory memory) {
+        this.log = log;
+        table = source.getDefinition();
+        ShardFeed[] feeds = new ShardFeed[BucketRouter.getUsedShardCount(table, positions.size())];
+        forEachShard(feeds.length, shard -> {
+            KeyedMirror mirror = table.isKeyed() ? new KeyedMirror(table, memory) : null;
+            if (mirror != null) {
+                source.readShard(shard, positions, rows -> mirror.applyChanges(rows, _ -> false));
+            }
+            feeds[shard] = new ShardFeed(table, shard, positions.get(shard), log, mirror);
+        });
+        shards = List.of(feeds);
+        versions = List.of(Version.createFirst(
+                positions, shards.stream().map(ShardFeed::getLastEntry).toList()));
+    }
+
+    /** Reads the log up to {@code positions}, and returns the newest version at or before them; null if all are after them. */
+    public @Nullable Version advanceTo(List<Long> positions) {
+        for (int shard = 0; shard < shards.size(); shard++) {
+            shards.get(shard).readUpTo(positions.get(shard));
+        }
+        if (isVersionDue(positions)) {
+            addVersion(positions);
+        }
+        return findVersion(version -> Version.isAtOrBefore(version.getPositions(), positions));
+    }
+
+    /** Advances to what has been committed, if no query has done so lately, and returns the newest version. */
+    public Version followLog() {
+        Version newest = versions.getLast();
+        if (newest.getAgeNanos() > 4 * VERSION_INTERVAL_NANOS) {
+            List<Long> positions = log.getRecentPositions(newest.getPositions());
+            forEachShard(shards.size(), shard -> shards.get(shard).readUpTo(positions.get(shard)));
+            advanceTo(positions);
+        }
+        newest.getDelta().stream()
+                .filter(rows -> rows.getSign() == TimeRows.Sign.ADDED)
+                .forEach(rows -> headTime = rows.getMedianTime());
+        return versions.getLast();
+    }
+
+    /** Returns the newest retained version that satisfies {@code predicate}. */
+    public @Nullable Version findVersion(Predicate<Version> predicate) {
+        for (Version version : versions.reversed()) {
+            if (predicate.test(version)) {
+                return version;
+            }
+        }
+        return null;
+    }
+
+    /** Returns the typical time of the rows that arrived last. */
+    public long getHeadTime() {
+        return headTime;
+    }
+
+    private boolean isVersionDue(List<Long> positions) {
+        Version newest = versions.getLast();
+        return newest.getAgeNanos() > VERSION_INTERVAL_NANOS
+                && !newest.getPositions().equals(positions)
+                && Version.isAtOrBefore(newest.getPositions(), positions);
+    }
+
+    /** Retains each version until its successor is {@link #HISTORY_NANOS} old. */
+    private synchronized void addVersion(List<Long> positions) {
+        if (isVersionDue(positions)) {
+            List<Version> retained = new ArrayList<>(versions);
+            retained.add(retained.getLast().createNext(table, positions));
+            while (retained.get(1).getAgeNanos() > HISTORY_NANOS) {
+                retained.removeFirst();
+            }
+            versions = retained;
+        }
+    }
+
+    private static void forEachShard(int shardCount, IntConsumer action) {
+        try (TaskGroup tasks = new TaskGroup(shardCount)) {
+            IntStream.range(0, shardCount).forEach(shard -> tasks.submit(() -> action.accept(shard)));
+            tasks.awaitCompletion();
+        }
+    }
+}

@@ -1,0 +1,102 @@
+package com.sonmar.incremental.feed;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Suppliers;
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.incremental.rows.Lookup;
+import com.sonmar.incremental.rows.RowSelection;
+import com.sonmar.incremental.rows.TimeRows;
+import com.sonmar.incremental.time.Slice;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A table's content at some log positions. A feed's versions are totally ordered and linked forwards, so whatever was
+ * computed at one version can be brought to any later one, and versions that nobody holds are collected.
+ */
+public final class Version {
+    private final long number;
+    private final List<Long> positions;
+    private final List<EntryDelta> lastEntries;
+    private final Supplier<List<TimeRows>> delta;
+    private final long createdNanos = System.nanoTime();
+    private volatile @Nullable Version next;
+
+    private Version(long number, List<Long> positions, List<EntryDelta> lastEntries, Supplier<List<TimeRows>> delta) {
+        this.number = number;
+        this.positions = positions;
+        this.lastEntries = lastEntries;
+        this.delta = delta;
+    }
+
+    /** @param lastEntries for each shard that the table uses, the entry after which those from {@code positions} are linked */
+    static Version createFirst(List<Long> positions, List<EntryDelta> lastEntries) {
+        return new Version(0, positions, lastEntries, List::of);
+    }
+
+    /** Appends the version at {@code newPositions}, up to which the entries are linked. */
+    Version createNext(TableDefinition table, List<Long> newPositions) {
+        List<TimeRows> rows = new ArrayList<>();
+        List<EntryDelta> newLastEntries = new ArrayList<>();
+        for (int shard = 0; shard < lastEntries.size(); shard++) {
+            newLastEntries.add(lastEntries.get(shard).collectFollowingRows(newPositions.get(shard), rows));
+        }
+        Version version = new Version(
+                number + 1,
+                newPositions,
+                newLastEntries,
+                Suppliers.memoize(() -> TimeRows.combine(
+                        table, rows.stream().map(TimeRows::selectAll).toList())));
+        next = version;
+        return version;
+    }
+
+    /** Returns whether no position of {@code left} is after that of {@code right}. */
+    public static boolean isAtOrBefore(List<Long> left, List<Long> right) {
+        for (int shard = 0; shard < left.size(); shard++) {
+            if (left.get(shard) > right.get(shard)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    public long getNumber() {
+        return number;
+    }
+
+    public List<Long> getPositions() {
+        return positions;
+    }
+
+    public long getAgeNanos() {
+        return System.nanoTime() - createdNanos;
+    }
+
+    /** Adds the rows within {@code slice} that changed between this version and {@code later}. */
+    public void selectChangesUpTo(Version later, Slice slice, @Nullable Lookup lookup, List<RowSelection> selections) {
+        for (Version version = this; version.number < later.number; ) {
+            version = requireNonNull(version.next);
+            for (TimeRows rows : version.getDelta()) {
+                rows.selectRows(slice, lookup, selections);
+            }
+        }
+    }
+
+    /** Returns the rows that changed between this version and {@code endPositions}, up to which the feed has read. */
+    public List<TimeRows> getChangesUpTo(List<Long> endPositions) {
+        List<TimeRows> rows = new ArrayList<>();
+        for (int shard = 0; shard < lastEntries.size(); shard++) {
+            lastEntries.get(shard).collectFollowingRows(endPositions.get(shard), rows);
+        }
+        return rows;
+    }
+
+    /** Returns the rows that changed since the previous version. */
+    List<TimeRows> getDelta() {
+        return delta.get();
+    }
+}

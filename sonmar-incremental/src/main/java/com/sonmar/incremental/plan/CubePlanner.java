@@ -1,0 +1,355 @@
+package com.sonmar.incremental.plan;
+
+import static java.util.Objects.requireNonNull;
+
+import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.LongVector;
+import com.sonmar.common.batch.VectorBuilder;
+import com.sonmar.common.batch.VectorHashes;
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.common.type.DataType;
+import com.sonmar.common.type.Representation;
+import com.sonmar.common.type.Value;
+import com.sonmar.execution.aggregate.GroupTable;
+import com.sonmar.execution.fragment.Stage;
+import com.sonmar.execution.plan.AggregateCall;
+import com.sonmar.execution.plan.JoinType;
+import com.sonmar.execution.plan.Plans;
+import com.sonmar.functions.evaluate.ExpressionCompiler;
+import com.sonmar.functions.expression.Expression;
+import com.sonmar.functions.expression.Expression.ColumnReference;
+import com.sonmar.functions.expression.Expressions;
+import com.sonmar.incremental.rows.Lookup;
+import com.sonmar.incremental.time.Slice;
+import com.sonmar.incremental.time.TimeSegments;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Splits a fragment into a cube and a remainder (eager aggregation). The largest subexpressions that depend only on a
+ * table row become dimensions. Joins, lifted equalities and time comparisons stay in the remainder, which runs on the
+ * cube's groups; there the time is the start of a segment within which no time comparison changes.
+ */
+public final class CubePlanner {
+    private static final AggregateCall COUNT_ROWS = new AggregateCall("count", List.of(), false, null, DataType.BIGINT);
+
+    /** While planning, the remainder numbers its columns from these bases; the counts are known only at the end. */
+    private static final int TIME_COLUMN = 1 << 20;
+
+    private static final int DIMENSION_BASE = 2 << 20;
+    private static final int STATE_BASE = 3 << 20;
+
+    private final FlatFragment flat;
+    private final TableDefinition table;
+    private final Set<Expression> liftedOperands;
+    private final List<Expression> dimensions = new ArrayList<>();
+    private final Map<AggregateCall, List<Expression>> stateColumns = new LinkedHashMap<>();
+    private final NavigableSet<Long> breakpoints = new TreeSet<>();
+    private int stateCount;
+    private boolean isSupported = true;
+
+    private CubePlanner(FlatFragment flat, Set<Expression> liftedOperands) {
+        this.flat = flat;
+        this.liftedOperands = liftedOperands;
+        table = flat.fragment().table();
+    }
+
+    /** Returns null if no cube can answer the fragment exactly. */
+    public static @Nullable CubePlan planCube(FlatFragment flat, Set<Expression> liftedOperands) {
+        return new CubePlanner(flat, liftedOperands).createPlan();
+    }
+
+    private @Nullable CubePlan createPlan() {
+        Map<Boolean, List<Expression>> conjuncts =
+                flat.conjuncts().stream().collect(Collectors.partitioningBy(this::isPrecomputable));
+        List<Expression> remainingConjuncts = requireNonNull(conjuncts.get(false));
+        List<Expression> predicates = Plans.rewriteAll(remainingConjuncts, conjunct -> lowerExpression(conjunct, null));
+        List<Expression> conditions = flat.joins().stream()
+                .map(join -> lowerExpression(join.condition(), join))
+                .toList();
+        List<Expression> outputs = new ArrayList<>(Plans.rewriteAll(flat.groupKeys(), this::lowerGroupKey));
+        List<AggregateCall> aggregates = new ArrayList<>(flat.aggregates());
+        if (table.isKeyed()) {
+            aggregates.add(COUNT_ROWS);
+        }
+        aggregates.forEach(call -> outputs.addAll(lowerAggregate(call)));
+        if (!isSupported || (table.isKeyed() && !new GroupTable(List.of(), aggregates).isSubtractable())) {
+            return null;
+        }
+
+        OptionalInt timeColumn = Slice.findTimeColumn(table);
+        List<Slice> segments = timeColumn.isEmpty()
+                ? List.of(Slice.ALL)
+                : TimeSegments.findSegments(
+                        flat.fragment().bounds().ranges().get(timeColumn.getAsInt()),
+                        breakpoints,
+                        table.columns().get(timeColumn.getAsInt()).nullable());
+        return new CubePlan(
+                defineCube(Expressions.and(requireNonNull(conjuncts.get(true)))),
+                segments,
+                findLookup(remainingConjuncts),
+                createStages(predicates, conditions),
+                Plans.rewriteAll(outputs, this::numberColumns),
+                flat.groupKeys().stream().map(Expression::type).toList(),
+                aggregates);
+    }
+
+    private boolean isPrecomputable(Expression expression) {
+        return !flat.readsJoin(expression)
+                && !Expressions.anyMatch(
+                        expression, node -> flat.findTimeComparison(node) != null || findLiftedEquality(node) != null);
+    }
+
+    private FlatFragment.@Nullable Equality findLiftedEquality(Expression expression) {
+        FlatFragment.Equality equality = liftedOperands.isEmpty() ? null : flat.findEquality(expression);
+        return equality != null && liftedOperands.contains(equality.operand()) && hasIdenticalEquals(equality.operand())
+                ? equality
+                : null;
+    }
+
+    /** Returns whether equal values cannot be told apart, as 1.0 and 1.00 or 0 and -0 can. */
+    private static boolean hasIdenticalEquals(Expression expression) {
+        Representation representation = expression.type().getRepresentation();
+        return representation == Representation.LONG || representation == Representation.BYTES;
+    }
+
+    /** A key is only grouped, so its equal values may merge; but the one that represents them must not be a removed row's. */
+    private Expression lowerGroupKey(Expression key) {
+        boolean isConversion = key instanceof Expression.Cast cast && hasIdenticalEquals(cast.operand());
+        return !table.isKeyed() && !isConversion && flat.readsTable(key) && isPrecomputable(key)
+                ? addDimension(key)
+                : lowerExpression(key, null);
+    }
+
+    /** Rewrites an expression over the cube's columns. {@code enclosingJoin} is the join whose condition it is, if any. */
+    private Expression lowerExpression(Expression expression, FlatFragment.@Nullable Join enclosingJoin) {
+        if (!flat.readsTable(expression)) {
+            return expression;
+        }
+        FlatFragment.TimeComparison comparison = flat.findTimeComparison(expression);
+        if (comparison != null) {
+            addBreakpoints(comparison, enclosingJoin);
+            return Expressions.rewrite(
+                    expression, node -> flat.isTime(node) ? new ColumnReference(TIME_COLUMN, node.type()) : node);
+        }
+        if (isPrecomputable(expression) && hasIdenticalEquals(expression)) {
+            return addDimension(expression);
+        }
+        isSupported &= !(expression instanceof ColumnReference);
+        return Expressions.withChildren(
+                expression,
+                Plans.rewriteAll(Expressions.getChildren(expression), child -> lowerExpression(child, enclosingJoin)));
+    }
+
+    private Expression addDimension(Expression expression) {
+        // Grouping by the exact time would keep nearly every row.
+        isSupported &= !flat.isTime(expression);
+        if (!dimensions.contains(expression)) {
+            dimensions.add(expression);
+        }
+        return new ColumnReference(DIMENSION_BASE + dimensions.indexOf(expression), expression.type());
+    }
+
+    private void addBreakpoints(FlatFragment.TimeComparison comparison, FlatFragment.@Nullable Join enclosingJoin) {
+        Expression bound = comparison.bound();
+        Batch input = new Batch(List.of(), 1);
+        BitSet columns = Expressions.getReferencedColumns(bound);
+        if (!columns.isEmpty()) {
+            // The bound's values are known only if it reads the rows of one build side, and never their NULL extension.
+            FlatFragment.Join join = flat.joins().stream()
+                    .filter(candidate -> columns.length() <= candidate.getEndColumn())
+                    .findFirst()
+                    .orElseThrow();
+            if (columns.nextSetBit(0) < join.firstColumn()
+                    || (join != enclosingJoin && join.type() != JoinType.INNER)) {
+                isSupported = false;
+                return;
+            }
+            bound = Expressions.remapColumns(bound, column -> column - join.firstColumn());
+            input = join.build();
+        }
+        LongVector values = (LongVector)
+                ExpressionCompiler.compile(bound, flat.fragment().context()).evaluate(input);
+        for (int row = 0; row < input.rowCount(); row++) {
+            if (!values.isNull(row)) {
+                comparison.addBreakpoints(values.values()[row], breakpoints);
+            }
+        }
+    }
+
+    /** Returns the aggregate's state columns. A FILTER or CASE that the cube cannot evaluate chooses among states instead. */
+    private List<Expression> lowerAggregate(AggregateCall call) {
+        Expression filter = call.filter();
+        if (filter != null && !isPrecomputable(filter)) {
+            Map<Boolean, List<Expression>> conjuncts = Expressions.splitConjuncts(filter).stream()
+                    .collect(Collectors.partitioningBy(this::isPrecomputable));
+            List<Expression> precomputable = requireNonNull(conjuncts.get(true));
+            AggregateCall unfiltered = new AggregateCall(
+                    call.function(),
+                    call.arguments(),
+                    false,
+                    precomputable.isEmpty() ? null : Expressions.and(precomputable),
+                    call.type());
+            return chooseStates(
+                    List.of(Expressions.and(requireNonNull(conjuncts.get(false)))),
+                    List.of(lowerAggregate(unfiltered)),
+                    createEmptyStates(call));
+        }
+        if (call.arguments().stream().allMatch(this::isPrecomputable)) {
+            boolean isNull = !call.arguments().isEmpty()
+                    && call.arguments().getFirst() instanceof Expression.Constant(Value value)
+                    && value.object() == null;
+            return isNull ? createEmptyStates(call) : stateColumns.computeIfAbsent(call, this::createStateColumns);
+        }
+        if (call.arguments().getFirst() instanceof Expression.Case branches) {
+            Function<Expression, List<Expression>> lowerResult = result -> lowerAggregate(new AggregateCall(
+                    call.function(),
+                    Stream.concat(Stream.of(result), call.arguments().stream().skip(1))
+                            .toList(),
+                    false,
+                    filter,
+                    call.type()));
+            return chooseStates(
+                    branches.conditions(),
+                    branches.results().stream().map(lowerResult).toList(),
+                    lowerResult.apply(branches.otherwise()));
+        }
+        isSupported = false;
+        return createEmptyStates(call);
+    }
+
+    private List<Expression> chooseStates(
+            List<Expression> conditions, List<List<Expression>> states, List<Expression> otherwise) {
+        List<Expression> lowered = Plans.rewriteAll(conditions, condition -> lowerExpression(condition, null));
+        return IntStream.range(0, otherwise.size())
+                .<Expression>mapToObj(column -> new Expression.Case(
+                        lowered, states.stream().map(state -> state.get(column)).toList(), otherwise.get(column)))
+                .toList();
+    }
+
+    private List<Expression> createStateColumns(AggregateCall call) {
+        return new GroupTable(List.of(), List.of(call))
+                .getStateTypes().stream()
+                        .<Expression>map(type -> new ColumnReference(STATE_BASE + stateCount++, type))
+                        .toList();
+    }
+
+    private static List<Expression> createEmptyStates(AggregateCall call) {
+        GroupTable empty = new GroupTable(List.of(), List.of(call));
+        Batch states = empty.getStates();
+        List<DataType> types = empty.getStateTypes();
+        return IntStream.range(0, types.size())
+                .<Expression>mapToObj(column -> new Expression.Constant(
+                        new Value(types.get(column), states.getColumn(column).getObject(0))))
+                .toList();
+    }
+
+    /** Prefers an integer dimension, which is usually the more selective. */
+    private @Nullable Lookup findLookup(List<Expression> conjuncts) {
+        Lookup lookup = null;
+        for (Expression conjunct : conjuncts) {
+            FlatFragment.Equality equality = findLiftedEquality(conjunct);
+            DataType type =
+                    equality == null ? DataType.UNKNOWN : equality.operand().type();
+            if (equality != null
+                    && dimensions.contains(equality.operand())
+                    && (lookup == null || type.getRepresentation() == Representation.LONG)
+                    && equality.values().stream()
+                            .allMatch(value -> value.type().scale() == type.scale()
+                                    && value.type().getRepresentation() == type.getRepresentation())) {
+                VectorBuilder values = new VectorBuilder(type, equality.values().size());
+                equality.values().forEach(value -> values.appendObject(value.object()));
+                lookup = new Lookup(
+                        dimensions.indexOf(equality.operand()),
+                        VectorHashes.hashRows(List.of(values.build()), values.size()));
+            }
+        }
+        return lookup;
+    }
+
+    private CubeDefinition defineCube(Expression filter) {
+        List<AggregateCall> aggregates = List.copyOf(stateColumns.keySet());
+        BitSet used = new BitSet();
+        new FlatFragment(flat.fragment(), List.of(filter), List.of(), dimensions, aggregates)
+                .listExpressions()
+                .forEach(expression -> used.or(Expressions.getReferencedColumns(expression)));
+        List<Integer> columns = used.stream().boxed().toList();
+        UnaryOperator<Expression> remap = expression -> Expressions.remapColumns(expression, columns::indexOf);
+        return new CubeDefinition(
+                columns,
+                remap.apply(filter),
+                Plans.rewriteAll(dimensions, remap),
+                Plans.rewriteCalls(aggregates, remap),
+                flat.fragment().context().timeZone());
+    }
+
+    /** Every stage keeps all of its columns, and each predicate runs as soon as the joins that it reads have. */
+    private List<Stage> createStages(List<Expression> predicates, List<Expression> conditions) {
+        List<Stage> stages = new ArrayList<>();
+        List<Expression> remaining = new ArrayList<>(Plans.rewriteAll(predicates, this::numberColumns));
+        int columnCount = 1 + dimensions.size() + stateCount;
+        addFilter(remaining, columnCount, stages);
+        for (int index = 0; index < conditions.size(); index++) {
+            FlatFragment.Join join = flat.joins().get(index);
+            int probeColumnCount = columnCount;
+            columnCount += outputsBuildColumns(join) ? join.build().columns().size() : 0;
+            stages.add(new Stage.Join(
+                    join.type(),
+                    probeColumnCount,
+                    join.build(),
+                    numberColumns(conditions.get(index)),
+                    IntStream.range(0, columnCount).boxed().toList()));
+            addFilter(remaining, columnCount, stages);
+        }
+        return stages;
+    }
+
+    private static void addFilter(List<Expression> predicates, int columnCount, List<Stage> stages) {
+        List<Expression> ready = predicates.stream()
+                .filter(predicate -> Expressions.getReferencedColumns(predicate).length() <= columnCount)
+                .toList();
+        if (!ready.isEmpty()) {
+            stages.add(new Stage.Filter(
+                    Expressions.and(ready),
+                    IntStream.range(0, columnCount).boxed().toList()));
+            predicates.removeAll(ready);
+        }
+    }
+
+    private static boolean outputsBuildColumns(FlatFragment.Join join) {
+        return join.type() != JoinType.SEMI && join.type() != JoinType.ANTI;
+    }
+
+    /** Numbers the time, the dimensions, the states and then the build columns consecutively. */
+    private Expression numberColumns(Expression expression) {
+        return Expressions.remapColumns(expression, column -> {
+            if (column >= STATE_BASE) {
+                return 1 + dimensions.size() + column - STATE_BASE;
+            }
+            if (column >= DIMENSION_BASE) {
+                return 1 + column - DIMENSION_BASE;
+            }
+            if (column == TIME_COLUMN) {
+                return 0;
+            }
+            int droppedCount = flat.joins().stream()
+                    .filter(join -> join.getEndColumn() <= column && !outputsBuildColumns(join))
+                    .mapToInt(join -> join.build().columns().size())
+                    .sum();
+            return 1 + dimensions.size() + stateCount + column - table.columns().size() - droppedCount;
+        });
+    }
+}

@@ -1,0 +1,87 @@
+package com.sonmar.worker;
+
+import static java.util.Objects.requireNonNull;
+
+import com.sonmar.common.batch.Batch;
+import com.sonmar.common.concurrent.TaskGroup;
+import com.sonmar.common.schema.ScanBounds;
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.coordinator.TableScanner;
+import com.sonmar.coordinator.protocol.WorkerProtocol.CacheRequest;
+import com.sonmar.execution.fragment.Fragment;
+import com.sonmar.execution.fragment.FragmentOutput;
+import com.sonmar.incremental.FragmentCache;
+import com.sonmar.incremental.TableSource;
+import com.sonmar.union.LogRange;
+import com.sonmar.union.Split;
+import com.sonmar.union.SplitReader;
+import com.sonmar.union.SplitReceipt;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** Answers one request from the worker's cache, which reads the table through the request's snapshot. */
+record CacheScan(CacheRequest request, TableScanner scanner, SplitReader reader) implements TableSource {
+    private static final int MAX_CONCURRENT_SPLITS = 4;
+
+    /** The result has no receipt if the cache does not answer. */
+    ScanResult run(FragmentCache cache) {
+        Fragment fragment = request.fragment();
+        List<Batch> batches = fragment.output() instanceof FragmentOutput.PartialAggregate
+                ? cache.runAggregate(fragment, this, request.positions())
+                : cache.runOnSmallTable(fragment, this, request.positions());
+        return batches == null
+                ? new ScanResult(List.of(), List.of())
+                : ScanResult.of(batches, List.of(new SplitReceipt.WholeTable(request.positions())));
+    }
+
+    @Override
+    public TableDefinition getDefinition() {
+        return request.table().definition();
+    }
+
+    @Override
+    public String getContentId() {
+        return request.contentId();
+    }
+
+    @Override
+    public List<Long> getCoveredPositions() {
+        return request.coveredPositions();
+    }
+
+    @Override
+    public long getArchivedRowCount() {
+        return request.archivedRowCount();
+    }
+
+    @Override
+    public List<Batch> runFragment(Fragment fragment, List<Long> positions) {
+        return scanner.runFragment(request.table(), positions, fragment);
+    }
+
+    @Override
+    public void readShard(int shard, List<Long> positions, Consumer<Batch> consumer) {
+        List<Integer> columns =
+                IntStream.range(0, getDefinition().columns().size()).boxed().toList();
+        Object lock = new Object();
+        try (TaskGroup tasks = new TaskGroup(MAX_CONCURRENT_SPLITS)) {
+            for (Split split : scanner.planSplits(request.table(), positions, ScanBounds.ALL)) {
+                LogRange range = switch (split) {
+                    case Split.Tail tail -> tail.range();
+                    case Split.File file -> requireNonNull(file.supersedingRange());
+                };
+                if (range.shard() == shard) {
+                    tasks.submit(() -> reader.open(request.table(), split, ScanBounds.ALL)
+                            .runs()
+                            .forEach(run -> run.readRows(columns, rows -> {
+                                synchronized (lock) {
+                                    consumer.accept(rows);
+                                }
+                            })));
+                }
+            }
+            tasks.awaitCompletion();
+        }
+    }
+}
