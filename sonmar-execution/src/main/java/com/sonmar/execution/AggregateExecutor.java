@@ -82,6 +82,11 @@ final class AggregateExecutor {
     }
 
     private Batch mergePartials(Relation input, List<Expression> keys, List<AggregateCall> calls) {
+        ConditionalSums sums = new ConditionalSums(input, calls, context);
+        return sums.combineResults(mergeParts(sums.getInput(), keys, sums.getParts()));
+    }
+
+    private Batch mergeParts(Relation input, List<Expression> keys, List<AggregateCall> calls) {
         List<AggregateCall> narrowedCalls =
                 calls.stream().map(call -> narrowArgument(input, call)).toList();
         GroupTable table = new GroupTable(ColumnMapping.getTypes(keys), narrowedCalls);

@@ -1,0 +1,128 @@
+package com.sonmar.execution;
+
+import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.Vector;
+import com.sonmar.common.batch.VectorBuilder;
+import com.sonmar.common.type.DataType;
+import com.sonmar.common.type.Representation;
+import com.sonmar.common.type.Value;
+import com.sonmar.execution.aggregate.AggregateFunction;
+import com.sonmar.execution.plan.AggregateCall;
+import com.sonmar.functions.expression.EvaluationContext;
+import com.sonmar.functions.expression.Expression;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/**
+ * Splits {@code sum(CASE WHEN c THEN amount ELSE 0 END)} into one sum for each result. The results differ in display
+ * scale, so the CASE is boxed, whereas each part sums 64-bit integers; adding the parts gives PostgreSQL's scale too.
+ */
+final class ConditionalSums {
+    private final Relation input;
+    private final List<AggregateCall> parts = new ArrayList<>();
+    private final List<Integer> partCounts = new ArrayList<>();
+
+    ConditionalSums(Relation relation, List<AggregateCall> calls, EvaluationContext context) {
+        Pipeline branch = relation.branches().getFirst();
+        List<Expression> outputs = new ArrayList<>(branch.outputs());
+        for (AggregateCall call : calls) {
+            boolean isCandidate = relation.branches().size() == 1
+                    && AggregateFunction.forCall(call) == AggregateFunction.SUM
+                    && call.arguments().getFirst().type().equals(DataType.NUMERIC);
+            List<Expression> arguments = isCandidate
+                            && branch.bindExpression(call.arguments().getFirst(), context)
+                                    instanceof Expression.Case choice
+                    ? splitCase(choice)
+                    : List.of();
+            for (Expression argument : arguments) {
+                parts.add(new AggregateCall(
+                        call.function(),
+                        List.of(new Expression.ColumnReference(outputs.size(), argument.type())),
+                        false,
+                        call.filter(),
+                        call.type()));
+                outputs.add(argument);
+            }
+            if (arguments.isEmpty()) {
+                parts.add(call);
+            }
+            partCounts.add(Math.max(1, arguments.size()));
+        }
+        input = outputs.size() == branch.outputs().size() ? relation : Relation.of(branch.withOutputs(outputs));
+    }
+
+    /** Returns the relation with the arguments of the parts as further columns. */
+    Relation getInput() {
+        return input;
+    }
+
+    List<AggregateCall> getParts() {
+        return parts;
+    }
+
+    /** Turns the keys and the results of the parts into the keys and the results of the calls. */
+    Batch combineResults(Batch results) {
+        int column = results.columns().size() - parts.size();
+        List<Vector> columns = new ArrayList<>(results.columns().subList(0, column));
+        for (int partCount : partCounts) {
+            columns.add(
+                    partCount == 1
+                            ? results.getColumn(column)
+                            : addSums(results.columns().subList(column, column + partCount)));
+            column += partCount;
+        }
+        return new Batch(columns, results.rowCount());
+    }
+
+    private static Vector addSums(List<Vector> sums) {
+        VectorBuilder totals =
+                new VectorBuilder(DataType.NUMERIC, sums.getFirst().size());
+        for (int row = 0; row < sums.getFirst().size(); row++) {
+            BigDecimal total = null;
+            for (Vector sum : sums) {
+                if (sum.getObject(row) instanceof BigDecimal value) {
+                    total = total == null ? value : total.add(value);
+                }
+            }
+            totals.appendObject(total);
+        }
+        return totals.build();
+    }
+
+    /** Returns, for each result that is not NULL, the CASE with only that result; nothing if one of them is boxed. */
+    private static List<Expression> splitCase(Expression.Case choice) {
+        List<Expression> results = Lists.concatenate(choice.results(), List.of(choice.otherwise()));
+        List<Expression> arguments = new ArrayList<>();
+        for (int index = 0; index < results.size(); index++) {
+            Expression result = narrowResult(results.get(index));
+            if (result.type().getRepresentation() == Representation.LONG) {
+                List<Expression> single = new ArrayList<>(
+                        Collections.nCopies(results.size(), new Expression.Constant(Value.ofNull(result.type()))));
+                single.set(index, result);
+                arguments.add(new Expression.Case(
+                        choice.conditions(), List.copyOf(single.subList(0, single.size() - 1)), single.getLast()));
+            } else if (!result.equals(new Expression.Constant(Value.ofNull(DataType.NUMERIC)))) {
+                return List.of();
+            }
+        }
+        return arguments;
+    }
+
+    private static Expression narrowResult(Expression result) {
+        if (result instanceof Expression.Constant(Value value)
+                && value.object() instanceof BigDecimal number
+                && number.scale() >= 0
+                && Math.max(number.precision(), number.scale()) <= DataType.MAX_LONG_PRECISION) {
+            return new Expression.Constant(new Value(
+                    DataType.ofNumeric(DataType.MAX_LONG_PRECISION, number.scale()),
+                    number.unscaledValue().longValueExact()));
+        }
+        return result instanceof Expression.Cast cast
+                        && cast.type().equals(DataType.NUMERIC)
+                        && cast.operand().type().scale() >= 0
+                ? cast.operand()
+                : result;
+    }
+}
