@@ -2,10 +2,12 @@ package com.sonmar.union;
 
 import com.sonmar.archive.ArchiveFile;
 import com.sonmar.archive.ArchiveReader;
+import com.sonmar.archive.FileBatch;
 import com.sonmar.archive.RowGroup;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.keyed.SupersessionMarks;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -33,9 +35,10 @@ record FileRun(
     }
 
     @Override
-    public void readRows(List<Integer> columns, Consumer<Batch> consumer) {
-        reader.readRowGroup(table, file, rowGroup, columns)
-                .forEachRemaining(rows -> consumer.accept(selectVisibleRows(rows.batch(), rows.firstRow())));
+    public Runnable fetchRows(List<Integer> columns, Consumer<Batch> consumer) {
+        Iterator<FileBatch> batches = reader.readRowGroup(table, file, rowGroup, columns);
+        return () ->
+                batches.forEachRemaining(rows -> consumer.accept(selectVisibleRows(rows.batch(), rows.firstRow())));
     }
 
     private Batch selectVisibleRows(Batch batch, int firstRow) {

@@ -9,6 +9,13 @@ public interface RowRun {
     /** Returns a value that no row's time exceeds; {@code Long.MAX_VALUE} if none is known. */
     long getMaxTime();
 
-    /** Passes the rows that are visible at the cut to {@code consumer}. {@code columns} may name hidden columns. */
-    void readRows(List<Integer> columns, Consumer<Batch> consumer);
+    /**
+     * Waits for the data, and returns the step that decodes it and passes the rows that are visible at the cut to {@code
+     * consumer}. {@code columns} may name hidden columns.
+     */
+    Runnable fetchRows(List<Integer> columns, Consumer<Batch> consumer);
+
+    default void readRows(List<Integer> columns, Consumer<Batch> consumer) {
+        fetchRows(columns, consumer).run();
+    }
 }

@@ -7,7 +7,6 @@ import com.google.common.math.LongMath;
 import com.sonmar.archive.ArchiveFile;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.concurrent.TaskGroup;
-import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.Interval;
 import com.sonmar.common.type.TypeKind;
@@ -34,11 +33,13 @@ final class FragmentScan {
 
     private final ScanRequest request;
     private final SplitReader reader;
+    private final ScanScheduler.Account account;
     private final FragmentExecutor executor;
     private final Queue<Consumer<Batch>> idleSinks = new ConcurrentLinkedQueue<>();
     private final Queue<SplitReceipt> receipts = new ConcurrentLinkedQueue<>();
 
-    FragmentScan(ScanRequest request, SplitReader reader, long memoryLimitBytes) {
+    FragmentScan(ScanRequest request, SplitReader reader, ScanScheduler scheduler, long memoryLimitBytes) {
+        account = scheduler.new Account();
         this.request = request;
         this.reader = reader;
         executor = new FragmentExecutor(request.fragment(), memoryLimitBytes);
@@ -77,23 +78,20 @@ final class FragmentScan {
     }
 
     private void scanRuns(List<? extends RowRun> runs) {
-        for (RowRun run : runs.reversed()) {
-            if (run.getMaxTime() >= executor.getMinRequiredTime()) {
-                run.readRows(request.fragment().columns(), this::processBatch);
-            }
+        List<Runnable> steps = runs.reversed().stream()
+                .filter(run -> run.getMaxTime() >= executor.getMinRequiredTime())
+                .map(run -> run.fetchRows(request.fragment().columns(), this::processBatch))
+                .toList();
+        if (!steps.isEmpty()) {
+            account.runStep(() -> steps.forEach(Runnable::run));
         }
     }
 
     /** Borrows a sink only while it computes, so that there are no more sinks than cores. */
     private void processBatch(Batch batch) {
-        if (Thread.currentThread().isInterrupted()) {
-            throw SqlState.QUERY_CANCELED.toException("the scan was canceled");
-        }
         Consumer<Batch> sink = Objects.requireNonNullElseGet(idleSinks.poll(), executor::createSink);
         sink.accept(batch);
         idleSinks.add(sink);
-        // Virtual threads are not preempted, so a long scan would otherwise delay short ones.
-        Thread.yield();
     }
 
     private long getMaxTime(Split split) {

@@ -54,6 +54,8 @@ public final class WorkerNode implements RoleService {
     private final TailStore tails;
     private final SplitReader reader;
     private final FragmentCache cache;
+    private final ScanScheduler scheduler =
+            new ScanScheduler(Runtime.getRuntime().availableProcessors());
     private final ScanRegistry scans = new ScanRegistry();
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
     private final Map<TableShard, Future<?>> followers = new HashMap<>();
@@ -89,7 +91,8 @@ public final class WorkerNode implements RoleService {
         server.register(
                 WorkerProtocol.START,
                 request -> node.scans.start(
-                        request.scanId(), () -> new FragmentScan(request, node.reader, memoryLimitBytes).run()));
+                        request.scanId(),
+                        () -> new FragmentScan(request, node.reader, node.scheduler, memoryLimitBytes).run()));
         server.register(
                 WorkerProtocol.READ_CACHE,
                 request -> node.scans.start(
@@ -118,6 +121,7 @@ public final class WorkerNode implements RoleService {
         threads.shutdownNow();
         scans.close();
         cache.close();
+        scheduler.close();
         log.close();
         store.close();
     }

@@ -32,8 +32,8 @@ final class TailPiece implements RowRun {
     }
 
     @Override
-    public void readRows(List<Integer> columns, Consumer<Batch> consumer) {
-        consumer.accept(readVisibleRows(columns));
+    public Runnable fetchRows(List<Integer> columns, Consumer<Batch> consumer) {
+        return () -> consumer.accept(readVisibleRows(columns));
     }
 
     private Batch readVisibleRows(List<Integer> columns) {

@@ -1,0 +1,88 @@
+package com.sonmar.worker;
+
+import com.sonmar.common.concurrent.Futures;
+import java.time.Duration;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.PriorityBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Shares the cores among scans so that short ones preempt long ones. A scan's first milliseconds run on its own virtual
+ * threads. The rest runs on a pool of low-priority threads, which serves the scan that has had the least time so far,
+ * and which the operating system preempts for cached queries, appends and the other roles.
+ */
+final class ScanScheduler implements AutoCloseable {
+    private static final long INLINE_NANOS = Duration.ofMillis(3).toNanos();
+    /** Beyond this, scans take turns, so that a long one is not starved by a stream of medium ones. */
+    private static final long MAX_RANKED_NANOS = Duration.ofSeconds(1).toNanos();
+
+    private final AtomicLong nextSequence = new AtomicLong();
+    private final ThreadPoolExecutor pool;
+
+    ScanScheduler(int threadCount) {
+        pool = new ThreadPoolExecutor(
+                threadCount,
+                threadCount,
+                1,
+                TimeUnit.MINUTES,
+                new PriorityBlockingQueue<>(),
+                Thread.ofPlatform()
+                        .name("scan-", 0)
+                        .daemon()
+                        .priority(Thread.MIN_PRIORITY)
+                        .factory());
+        pool.allowCoreThreadTimeOut(true);
+    }
+
+    /** The processor time of one scan. */
+    final class Account {
+        private final AtomicLong usedNanos = new AtomicLong();
+        private final AtomicBoolean isInlineRunning = new AtomicBoolean();
+
+        /** Runs a step of a few milliseconds that does not block, and waits for it. */
+        void runStep(Runnable step) {
+            Runnable timedStep = () -> {
+                long startNanos = System.nanoTime();
+                step.run();
+                usedNanos.addAndGet(System.nanoTime() - startNanos);
+            };
+            if (usedNanos.get() < INLINE_NANOS && isInlineRunning.compareAndSet(false, true)) {
+                timedStep.run();
+                isInlineRunning.set(false);
+                return;
+            }
+            RankedStep task = new RankedStep(
+                    timedStep, Math.min(usedNanos.get(), MAX_RANKED_NANOS), nextSequence.getAndIncrement());
+            pool.execute(task);
+            try {
+                Futures.getResult(task);
+            } finally {
+                task.cancel(true);
+            }
+        }
+    }
+
+    private static final class RankedStep extends FutureTask<Boolean> implements Comparable<RankedStep> {
+        private final long rank;
+        private final long sequence;
+
+        RankedStep(Runnable step, long rank, long sequence) {
+            super(step, true);
+            this.rank = rank;
+            this.sequence = sequence;
+        }
+
+        @Override
+        public int compareTo(RankedStep other) {
+            return rank != other.rank ? Long.compare(rank, other.rank) : Long.compare(sequence, other.sequence);
+        }
+    }
+
+    @Override
+    public void close() {
+        pool.shutdownNow();
+    }
+}
