@@ -1,8 +1,11 @@
 package com.sonmar.incremental;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.error.SqlState;
 import com.sonmar.common.memory.SpillableMemory;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.settings.Settings;
@@ -23,6 +26,7 @@ import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,6 +39,7 @@ public final class FragmentCache implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(FragmentCache.class);
     private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(200);
     private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(10);
+    private static final Duration FAILURE_TIMEOUT = Duration.ofSeconds(5);
     /** One cube may take this part of the budget. */
     private static final int BUDGET_TO_CUBE_RATIO = 3;
 
@@ -44,6 +49,8 @@ public final class FragmentCache implements AutoCloseable {
     private final long maxKeyedRowCount;
     private final long queryMemoryLimitBytes;
     private final ConcurrentMap<TableKey, TableState> tables = new ConcurrentHashMap<>();
+    private final Cache<TableKey, Boolean> failedTables =
+            Caffeine.newBuilder().expireAfterWrite(FAILURE_TIMEOUT).build();
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
     private volatile long sizeInBytes;
 
@@ -75,23 +82,24 @@ public final class FragmentCache implements AutoCloseable {
         if (flat == null || (fragment.table().isKeyed() && source.getArchivedRowCount() > maxKeyedRowCount)) {
             return null;
         }
-        TableCubes cubes = obtainTable(source).cubes;
-        CubePlan plan = cubes.admitFragment(flat);
-        Batch states = plan == null
-                ? null
-                : cubes.runPlan(
-                        plan,
-                        fragment,
-                        source,
-                        positions,
-                        () -> new TableFeed(source, positions, log, memory),
-                        queryMemoryLimitBytes);
-        return states == null ? null : List.of(states);
+        return runOnTable(source, state -> {
+            CubePlan plan = state.cubes.admitFragment(flat);
+            Batch states = plan == null
+                    ? null
+                    : state.cubes.runPlan(
+                            plan,
+                            fragment,
+                            source,
+                            positions,
+                            () -> new TableFeed(source, positions, log, memory, budgetBytes),
+                            queryMemoryLimitBytes);
+            return states == null ? null : List.of(states);
+        });
     }
 
     /** Returns the output of any fragment of a small table at {@code positions}, or null if the caller has to scan. */
     public @Nullable List<Batch> runOnSmallTable(Fragment fragment, TableSource source, List<Long> positions) {
-        return obtainTable(source).copy.runFragment(fragment, source, positions, queryMemoryLimitBytes);
+        return runOnTable(source, state -> state.copy.runFragment(fragment, source, positions, queryMemoryLimitBytes));
     }
 
     public long getSizeInBytes() {
@@ -104,32 +112,52 @@ public final class FragmentCache implements AutoCloseable {
         log.close();
     }
 
-    private TableState obtainTable(TableSource source) {
-        TableState state = tables.computeIfAbsent(new TableKey(source.getDefinition(), source.getContentId()), key -> {
+    /** A failure of the cache is a miss: the scan then gives the answer, or the query's own error. */
+    private @Nullable List<Batch> runOnTable(TableSource source, Function<TableState, @Nullable List<Batch>> query) {
+        TableKey key = new TableKey(source.getDefinition(), source.getContentId());
+        if (failedTables.getIfPresent(key) != null) {
+            return null;
+        }
+        TableState state = tables.computeIfAbsent(key, _ -> {
             TableState created = new TableState(key.definition());
             threads.execute(() -> maintainTable(key, created));
             return created;
         });
         state.lastUseNanos = System.nanoTime();
-        return state;
+        try {
+            return query.apply(state);
+        } catch (SonmarException e) {
+            if (Thread.currentThread().isInterrupted() || e.getState() == SqlState.INTERNAL_ERROR) {
+                throw e;
+            }
+            LOGGER.debug(
+                    "The cache of table {} did not answer: {}", key.definition().name(), e.getMessage());
+            return null;
+        }
     }
 
-    /** Drops the table's state when it falls idle or cannot follow the log; the next query starts over. */
+    /** Drops the table's state when it falls idle or exceeds its memory, or after it has failed to follow the log for a while. */
     private void maintainTable(TableKey key, TableState state) {
-        try {
-            while (System.nanoTime() - state.lastUseNanos < IDLE_TIMEOUT.toNanos()) {
+        long lastSuccessNanos = System.nanoTime();
+        while (!threads.isShutdown() && System.nanoTime() - state.lastUseNanos < IDLE_TIMEOUT.toNanos()) {
+            try {
                 Futures.sleep(MAINTENANCE_INTERVAL);
                 state.cubes.maintain(budgetBytes / BUDGET_TO_CUBE_RATIO);
                 state.copy.followLog();
+                lastSuccessNanos = System.nanoTime();
+            } catch (SonmarException e) {
+                if (e.getState() == SqlState.OUT_OF_MEMORY
+                        || System.nanoTime() - lastSuccessNanos > FAILURE_TIMEOUT.toNanos()) {
+                    LOGGER.warn(
+                            "Dropped the cache of table {}: {}",
+                            key.definition().name(),
+                            e.getMessage());
+                    failedTables.put(key, true);
+                    break;
+                }
             }
-        } catch (SonmarException e) {
-            if (!threads.isShutdown()) {
-                LOGGER.warn(
-                        "Dropped the cache of table {}: {}", key.definition().name(), e.getMessage());
-            }
-        } finally {
-            tables.remove(key, state);
         }
+        tables.remove(key, state);
     }
 
     private void repeatUntilClosed(Runnable action) {

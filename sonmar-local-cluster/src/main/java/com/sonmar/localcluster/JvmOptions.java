@@ -63,7 +63,11 @@ final class JvmOptions {
             case METADATA -> new Profile(1, 1024, List.of("-Xms32m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"));
             case LOG -> new Profile(4, 4096, shortPauses);
             // The policy maps the low priority of scan threads to the operating system's.
-case WORKER -> new Profile(16, 31_744, List.of("-XX:+UseZGC", "-XX:ThreadPriorityPolicy=1", "-XX:JavaPriority1_To_OSPriority=10"));
+            case WORKER ->
+                new Profile(
+                        16,
+                        31_744,
+                        List.of("-XX:+UseZGC", "-XX:ThreadPriorityPolicy=1", "-XX:JavaPriority1_To_OSPriority=10"));
             case GATEWAY -> new Profile(10, 16_384, shortPauses);
             case TIERING -> new Profile(10, 16_384, List.of("-XX:+UseG1GC"));
             case OBJECT_STORE -> new Profile(2, 2048, shortPauses);

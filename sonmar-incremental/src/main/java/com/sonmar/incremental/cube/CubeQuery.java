@@ -2,6 +2,7 @@ package com.sonmar.incremental.cube;
 
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.LongVector;
+import com.sonmar.common.error.SqlState;
 import com.sonmar.execution.aggregate.GroupTable;
 import com.sonmar.execution.fragment.Fragment;
 import com.sonmar.execution.fragment.FragmentExecutor;
@@ -106,15 +107,12 @@ final class CubeQuery {
                 return;
             }
         }
-        if (!factory.hasParts(slice)) {
-            throw new CacheMissException();
-        }
-        if (slice.getLength() > SliceLevels.SECOND) {
-            // A later query created the node.
+        // The slice is an edge, or a query with a later cut created its node.
+        if (factory.hasParts(slice) && slice.getLength() > SliceLevels.SECOND) {
             slice.divide(SliceLevels.getChildLength(slice.getLength()))
                     .forEach(child -> addSlice(child, false, windowStart, factory, content));
-        } else if (!factory.addParts(slice, windowStart, content)) {
-            throw new CacheMissException();
+        } else if (!factory.hasParts(slice) || !factory.addParts(slice, windowStart, content)) {
+            throw SqlState.SNAPSHOT_TOO_OLD.toException("the cache holds %s only at later cuts", slice);
         }
     }
 

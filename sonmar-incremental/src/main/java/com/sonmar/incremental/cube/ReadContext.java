@@ -1,5 +1,6 @@
 package com.sonmar.incremental.cube;
 
+import com.sonmar.common.error.SqlState;
 import com.sonmar.incremental.TableSource;
 import com.sonmar.incremental.feed.TableFeed;
 import com.sonmar.incremental.feed.Version;
@@ -33,7 +34,8 @@ record ReadContext(
 
     Version getScanVersion() {
         if (scanVersion == null) {
-            throw new CacheMissException();
+            throw SqlState.SNAPSHOT_TOO_OLD.toException(
+                    "the snapshot covers more than version %d of the feed", version.getNumber());
         }
         return scanVersion;
     }

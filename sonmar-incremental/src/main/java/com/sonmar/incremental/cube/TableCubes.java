@@ -74,7 +74,7 @@ public final class TableCubes {
                 : null;
     }
 
-    /** Returns the fragment's partial states at {@code positions}, or null if it has to run without the cache. */
+    /** Returns the fragment's partial states at {@code positions}, or null if they are before every version. */
     public @Nullable Batch runPlan(
             CubePlan plan,
             Fragment fragment,
@@ -99,16 +99,12 @@ public final class TableCubes {
                                     version,
                                     fragment.context().nowMicros()))
                     .run(fragment, positions, obtainBlocks(plan.cube()), memoryLimitBytes);
-        } catch (CacheMissException e) {
-            return null;
         } catch (SonmarException e) {
             // A cube evaluates rows that the query excludes, so only a run without it tells whether the query fails.
-            boolean isDataError = e.getState().getCode().startsWith("2");
-            if (!isDataError && e.getState() != SqlState.OUT_OF_MEMORY) {
-                throw e;
+            if (e.getState().getCode().startsWith("2") || e.getState() == SqlState.OUT_OF_MEMORY) {
+                rejectCube(plan.cube(), e.getMessage());
             }
-            rejectCube(plan.cube(), e.getMessage());
-            return null;
+            throw e;
         }
     }
 

@@ -26,7 +26,8 @@ import org.slf4j.LoggerFactory;
 public final class RecentLog implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(RecentLog.class);
     private static final int MAX_READ_BYTES = 4 << 20;
-    private static final long MAX_RETAINED_BYTES_PER_SHARD = 8 << 20;
+    private static final long MAX_RETAINED_BYTES =
+            Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 32);
     private static final int ENTRY_OVERHEAD_BYTES = 128;
     private static final Duration POLL_WAIT = Duration.ofSeconds(1);
     /** After this, a reader asks the log itself, whose errors then reach it. */
@@ -154,7 +155,7 @@ public final class RecentLog implements AutoCloseable {
                 retainedBytes += ENTRY_OVERHEAD_BYTES + entry.payload().length;
             }
             end = result.nextPosition();
-            while (retainedBytes > MAX_RETAINED_BYTES_PER_SHARD) {
+            while (retainedBytes > MAX_RETAINED_BYTES / log.getShardCount()) {
                 DataEntry oldest = entries.removeFirst();
                 retainedBytes -= ENTRY_OVERHEAD_BYTES + oldest.payload().length;
                 start = oldest.position() + 1;

@@ -1,8 +1,7 @@
 package com.sonmar.incremental.feed;
 
-import static com.google.common.base.Preconditions.checkState;
-
 import com.sonmar.common.batch.Batch;
+import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.incremental.rows.TimeRows;
 import com.sonmar.log.DataEntry;
@@ -11,6 +10,7 @@ import com.sonmar.union.LogRange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -20,14 +20,25 @@ final class ShardFeed {
     private final int shard;
     private final RecentLog log;
     private final @Nullable KeyedMirror mirror;
+    private final LongConsumer memoryAccount;
     private final ReentrantLock lock = new ReentrantLock();
     private EntryDelta lastEntry;
     private volatile long position;
     /** Stays set if applying an entry fails, because the mirror is then between two positions. */
     private boolean isApplying;
 
-    /** @param mirror for a keyed table, its rows at {@code position} */
-    ShardFeed(TableDefinition table, int shard, long position, RecentLog log, @Nullable KeyedMirror mirror) {
+    /**
+     * @param mirror for a keyed table, its rows at {@code position}
+     * @param memoryAccount receives the size of each decoded entry
+     */
+    ShardFeed(
+            TableDefinition table,
+            int shard,
+            long position,
+            RecentLog log,
+            @Nullable KeyedMirror mirror,
+            LongConsumer memoryAccount) {
+        this.memoryAccount = memoryAccount;
         this.table = table;
         this.shard = shard;
         this.position = position;
@@ -40,17 +51,15 @@ final class ShardFeed {
         return lastEntry;
     }
 
-    long getPosition() {
-        return position;
-    }
-
     void readUpTo(long endPosition) {
         if (position >= endPosition) {
             return;
         }
         lock.lock();
         try {
-            checkState(!isApplying, "the feed of table %s failed in shard %s", table.name(), shard);
+            if (isApplying) {
+                throw SqlState.SYSTEM_ERROR.toException("the feed of table %s failed in shard %d", table.name(), shard);
+            }
             if (position < endPosition) {
                 List<DataEntry> entries = log.readEntries(table.id(), new LogRange(shard, position, endPosition));
                 isApplying = true;
@@ -82,6 +91,7 @@ final class ShardFeed {
 
     private void addRows(Batch batch, TimeRows.Sign sign, List<TimeRows> rows) {
         if (batch.rowCount() > 0) {
+            memoryAccount.accept(batch.getSizeInBytes());
             rows.add(TimeRows.sortRows(table, batch.rowCount(), batch::getColumn, sign));
         }
     }

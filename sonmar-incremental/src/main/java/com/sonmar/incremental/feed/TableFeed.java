@@ -1,15 +1,21 @@
 package com.sonmar.incremental.feed;
 
 import com.sonmar.common.concurrent.TaskGroup;
+import com.sonmar.common.error.SqlState;
 import com.sonmar.common.memory.SpillableMemory;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.incremental.TableSource;
 import com.sonmar.incremental.rows.TimeRows;
 import com.sonmar.incremental.time.Slice;
 import com.sonmar.log.entry.BucketRouter;
+import java.lang.ref.WeakReference;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -25,7 +31,17 @@ public final class TableFeed {
     /** A query whose cut is older runs without the cache. */
     public static final long HISTORY_NANOS = Duration.ofSeconds(4).toNanos();
 
+    /** Nodes hold a version for about twice the history; only a stalled scan or query holds one for this long. */
+    private static final long RELEASE_NANOS = 3 * HISTORY_NANOS;
+    /** The heap that a feed needs, relative to its entries of the last {@link #HISTORY_NANOS}: older ones, and sorted copies. */
+    private static final int HEAP_TO_HISTORY_RATIO = 4;
+
     private final TableDefinition table;
+    private final long budgetBytes;
+    private final AtomicLong totalBytes = new AtomicLong();
+    /** The versions that have left the history, oldest first. */
+    private final Deque<RetiredVersion> retiredVersions = new ArrayDeque<>();
+
     private final RecentLog log;
     private final List<ShardFeed> shards;
     /** Oldest first. */
@@ -33,8 +49,12 @@ public final class TableFeed {
 
     private volatile long headTime = Slice.NULL_TIME;
 
+    private record RetiredVersion(WeakReference<Version> version, long retiredNanos) {}
+
     /** Starts a feed at {@code positions}. For a keyed table it first reads every row. */
-    public TableFeed(TableSource source, List<Long> positions, RecentLog log, SpillableMemory memory) {
+    public TableFeed(
+            TableSource source, List<Long> positions, RecentLog log, SpillableMemory memory, long budgetBytes) {
+        this.budgetBytes = budgetBytes;
         this.log = log;
         table = source.getDefinition();
         ShardFeed[] feeds = new ShardFeed[BucketRouter.getUsedShardCount(table, positions.size())];
@@ -43,7 +63,7 @@ public final class TableFeed {
             if (mirror != null) {
                 source.readShard(shard, positions, rows -> mirror.applyChanges(rows, _ -> false));
             }
-            feeds[shard] = new ShardFeed(table, shard, positions.get(shard), log, mirror);
+            feeds[shard] = new ShardFeed(table, shard, positions.get(shard), log, mirror, this::addBytes);
         });
         shards = List.of(feeds);
         versions = List.of(Version.createFirst(
@@ -101,11 +121,25 @@ public final class TableFeed {
     private synchronized void addVersion(List<Long> positions) {
         if (isVersionDue(positions)) {
             List<Version> retained = new ArrayList<>(versions);
-            retained.add(retained.getLast().createNext(table, positions));
+            retained.add(retained.getLast().createNext(table, positions, totalBytes.get()));
             while (retained.get(1).getAgeNanos() > HISTORY_NANOS) {
-                retained.removeFirst();
+                retiredVersions.addLast(
+                        new RetiredVersion(new WeakReference<>(retained.removeFirst()), System.nanoTime()));
             }
             versions = retained;
+            while (!retiredVersions.isEmpty()
+                    && System.nanoTime() - retiredVersions.getFirst().retiredNanos() > RELEASE_NANOS) {
+                Optional.ofNullable(retiredVersions.removeFirst().version().get())
+                        .ifPresent(Version::release);
+            }
+        }
+    }
+
+    private void addBytes(long byteCount) {
+        if ((totalBytes.addAndGet(byteCount) - versions.getFirst().getTotalBytes()) * HEAP_TO_HISTORY_RATIO
+                > budgetBytes) {
+            throw SqlState.OUT_OF_MEMORY.toException(
+                    "the recent changes of table %s exceed the cache's %d bytes", table.name(), budgetBytes);
         }
     }
 

@@ -3,6 +3,7 @@ package com.sonmar.incremental.feed;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
+import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.incremental.rows.Lookup;
 import com.sonmar.incremental.rows.RowSelection;
@@ -10,6 +11,7 @@ import com.sonmar.incremental.rows.TimeRows;
 import com.sonmar.incremental.time.Slice;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -20,25 +22,35 @@ import org.jspecify.annotations.Nullable;
 public final class Version {
     private final long number;
     private final List<Long> positions;
-    private final List<EntryDelta> lastEntries;
-    private final Supplier<List<TimeRows>> delta;
-    private final long createdNanos = System.nanoTime();
-    private volatile @Nullable Version next;
 
-    private Version(long number, List<Long> positions, List<EntryDelta> lastEntries, Supplier<List<TimeRows>> delta) {
+    private final long createdNanos = System.nanoTime();
+    private final long totalBytes;
+    private volatile @Nullable Links links;
+
+    /** @param delta the rows that changed since the previous version */
+    private record Links(
+            List<EntryDelta> lastEntries, Supplier<List<TimeRows>> delta, AtomicReference<@Nullable Version> next) {}
+
+    private Version(
+            long number,
+            List<Long> positions,
+            long totalBytes,
+            List<EntryDelta> lastEntries,
+            Supplier<List<TimeRows>> delta) {
         this.number = number;
         this.positions = positions;
-        this.lastEntries = lastEntries;
-        this.delta = delta;
+        this.totalBytes = totalBytes;
+        links = new Links(lastEntries, delta, new AtomicReference<>());
     }
 
     /** @param lastEntries for each shard that the table uses, the entry after which those from {@code positions} are linked */
     static Version createFirst(List<Long> positions, List<EntryDelta> lastEntries) {
-        return new Version(0, positions, lastEntries, List::of);
+        return new Version(0, positions, 0, lastEntries, List::of);
     }
 
     /** Appends the version at {@code newPositions}, up to which the entries are linked. */
-    Version createNext(TableDefinition table, List<Long> newPositions) {
+    Version createNext(TableDefinition table, List<Long> newPositions, long newTotalBytes) {
+        List<EntryDelta> lastEntries = getLinks().lastEntries();
         List<TimeRows> rows = new ArrayList<>();
         List<EntryDelta> newLastEntries = new ArrayList<>();
         for (int shard = 0; shard < lastEntries.size(); shard++) {
@@ -47,10 +59,11 @@ public final class Version {
         Version version = new Version(
                 number + 1,
                 newPositions,
+                newTotalBytes,
                 newLastEntries,
                 Suppliers.memoize(() -> TimeRows.combine(
                         table, rows.stream().map(TimeRows::selectAll).toList())));
-        next = version;
+        getLinks().next().set(version);
         return version;
     }
 
@@ -79,7 +92,7 @@ public final class Version {
     /** Adds the rows within {@code slice} that changed between this version and {@code later}. */
     public void selectChangesUpTo(Version later, Slice slice, @Nullable Lookup lookup, List<RowSelection> selections) {
         for (Version version = this; version.number < later.number; ) {
-            version = requireNonNull(version.next);
+            version = requireNonNull(version.getLinks().next().get());
             for (TimeRows rows : version.getDelta()) {
                 rows.selectRows(slice, lookup, selections);
             }
@@ -88,6 +101,7 @@ public final class Version {
 
     /** Returns the rows that changed between this version and {@code endPositions}, up to which the feed has read. */
     public List<TimeRows> getChangesUpTo(List<Long> endPositions) {
+        List<EntryDelta> lastEntries = getLinks().lastEntries();
         List<TimeRows> rows = new ArrayList<>();
         for (int shard = 0; shard < lastEntries.size(); shard++) {
             lastEntries.get(shard).collectFollowingRows(endPositions.get(shard), rows);
@@ -97,6 +111,24 @@ public final class Version {
 
     /** Returns the rows that changed since the previous version. */
     List<TimeRows> getDelta() {
-        return delta.get();
+        return getLinks().delta().get();
+    }
+
+    /** Returns the size of all entries that the feed had read when this version was created. */
+    long getTotalBytes() {
+        return totalBytes;
+    }
+
+    /** Unlinks the later versions, so that a slow scan that started at this one does not keep them in memory. */
+    void release() {
+        links = null;
+    }
+
+    private Links getLinks() {
+        Links current = links;
+        if (current == null) {
+            throw SqlState.SNAPSHOT_TOO_OLD.toException("version %d of the table's feed has been released", number);
+        }
+        return current;
     }
 }
