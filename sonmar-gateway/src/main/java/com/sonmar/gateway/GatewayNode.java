@@ -12,6 +12,7 @@ import com.sonmar.gateway.http.HttpApi;
 import com.sonmar.gateway.session.GatewaySession;
 import com.sonmar.gateway.session.SessionServices;
 import com.sonmar.gateway.session.StatementMetrics;
+import com.sonmar.gateway.system.SystemTables;
 import com.sonmar.ingest.LogWriteService;
 import com.sonmar.ingest.WriteService;
 import com.sonmar.log.client.RemoteLogClient;
@@ -46,6 +47,7 @@ public final class GatewayNode implements RoleService {
         coordinator = Coordinator.start(metadata, context.rpcClient(), log, new Archive(objectStore), settings);
         writeService = new LogWriteService(log, coordinator.getCutResolver(), coordinator.getQueryRunner(), settings);
         readinessProbe = new ReadinessProbe(coordinator.getCutResolver(), metadata.getMembership());
+        SystemTables systemTables = new SystemTables();
         SessionServices services = new SessionServices(
                 new Planner(),
                 coordinator.getCutResolver(),
@@ -54,6 +56,7 @@ public final class GatewayNode implements RoleService {
                 metadata.getCatalogStore(),
                 new MaintenanceClient(context.rpcClient(), metadata),
                 new StatementMetrics(context.meterRegistry()),
+                systemTables,
                 Map.of(
                         "sonmar.metadata_address", joinItems(settings.get(MetadataSettings.SERVERS)),
                         "sonmar.object_store_endpoints", joinItems(settings.get(ArchiveSettings.ENDPOINTS))));

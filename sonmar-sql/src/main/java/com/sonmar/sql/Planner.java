@@ -4,7 +4,6 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
-import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.DataType;
 import com.sonmar.sql.binder.LiteralSlots;
 import com.sonmar.sql.binder.StatementBinder;
@@ -15,9 +14,7 @@ import com.sonmar.sql.statement.DataStatement;
 import com.sonmar.sql.statement.Statement;
 import com.sonmar.sql.statement.TableLookup;
 import com.sonmar.sql.syntax.Shape;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
 
@@ -35,17 +32,7 @@ public final class Planner {
 
     private record CacheKey(String shape, List<DataType> parameterTypes) {}
 
-    /** {@code template} is valid for a catalog that has the same definitions of {@code tables}. */
-    private record CacheEntry(BoundStatement template, List<TableDefinition> tables) {
-        boolean isValid(TableLookup lookup) {
-            for (TableDefinition table : tables) {
-                if (!table.equals(lookup.findTable(table.name()).orElse(null))) {
-                    return false;
-                }
-            }
-            return true;
-        }
-    }
+    private record CacheEntry(BoundStatement template, RecordingLookup.UsedRelations relations) {}
 
     private final Cache<CacheKey, CacheEntry> cache = Caffeine.newBuilder()
             .maximumWeight(MAX_CACHE_WEIGHT)
@@ -88,7 +75,7 @@ public final class Planner {
         }
         CacheKey key = new CacheKey(shape.key(), List.copyOf(parameterTypes));
         CacheEntry entry = cache.getIfPresent(key);
-        if (entry == null || !entry.isValid(tables)) {
+        if (entry == null || !entry.relations().areUnchanged(tables)) {
             missCount.increment();
             entry = createEntry(statement, tables, parameterTypes);
             cache.put(key, entry);
@@ -111,10 +98,7 @@ public final class Planner {
     }
 
     private static CacheEntry createEntry(DataStatement statement, TableLookup tables, List<DataType> parameterTypes) {
-        Map<String, Optional<TableDefinition>> usedTables = new HashMap<>();
-        BoundStatement template = StatementBinder.bind(
-                statement, name -> usedTables.computeIfAbsent(name, tables::findTable), parameterTypes);
-        return new CacheEntry(
-                template, usedTables.values().stream().flatMap(Optional::stream).toList());
+        RecordingLookup lookup = new RecordingLookup(tables);
+        return new CacheEntry(StatementBinder.bind(statement, lookup, parameterTypes), lookup.getUsedRelations());
     }
 }

@@ -11,10 +11,10 @@ import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.execution.plan.Plans;
 import com.sonmar.gateway.session.SessionCuts.Lease;
 import com.sonmar.metadata.Catalog;
-import com.sonmar.metadata.TableEntry;
 import com.sonmar.pgwire.PositionedException;
 import com.sonmar.pgwire.ResultColumn;
 import com.sonmar.pgwire.SessionStatement;
+import com.sonmar.pgwire.SessionStatement.Description;
 import com.sonmar.pgwire.StatementResult;
 import com.sonmar.sql.statement.BoundStatement;
 import com.sonmar.sql.statement.DataStatement;
@@ -149,7 +149,7 @@ final class PlannedStatement implements SessionStatement {
     private BatchStream startQuery(BoundStatement.Query query, List<Value> parameters, PinnedCut cut) {
         session.getTransaction().startQuery(query.plan());
         List<Value> values = collectParameterValues(query.parameters(), parameters);
-        PlanNode plan = values.isEmpty() ? query.plan() : Plans.bindParameters(query.plan(), values);
+        PlanNode plan = new StatementContext(session, cut).bindPlan(query.plan(), values);
         SessionVariables variables = session.getVariables();
         variables.overwriteValue(SessionVariable.LAST_CUT, cut.getCut().toToken());
         QueryOptions options = new QueryOptions(session.getTimeZone(), variables.isOn(SessionVariable.CACHE));
@@ -175,7 +175,8 @@ final class PlannedStatement implements SessionStatement {
     private BoundStatement planStatement(PinnedCut cut) {
         Catalog catalog = cut.getCatalog();
         if (cachedPlan == null || cachedPlan.catalogVersion() != catalog.getVersion()) {
-            TableLookup tables = name -> catalog.findTable(name).map(TableEntry::definition);
+            TableLookup tables =
+                    new CatalogLookup(catalog, session.getServices().systemTables());
             try {
                 cachedPlan = new CachedPlan(
                         catalog.getVersion(), session.getServices().planner().plan(statement, tables, parameterTypes));

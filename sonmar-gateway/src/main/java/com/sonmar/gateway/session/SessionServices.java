@@ -3,6 +3,7 @@ package com.sonmar.gateway.session;
 import com.sonmar.archive.maintenance.MaintenanceClient;
 import com.sonmar.coordinator.CutResolver;
 import com.sonmar.coordinator.QueryRunner;
+import com.sonmar.gateway.system.SystemTables;
 import com.sonmar.ingest.WriteService;
 import com.sonmar.metadata.CatalogStore;
 import com.sonmar.sql.Planner;
@@ -21,4 +22,5 @@ public record SessionServices(
         CatalogStore catalogStore,
         MaintenanceClient maintenanceClient,
         StatementMetrics metrics,
+        SystemTables systemTables,
         Map<String, String> clusterSettings) {}

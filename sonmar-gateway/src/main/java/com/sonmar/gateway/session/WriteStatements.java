@@ -3,7 +3,6 @@ package com.sonmar.gateway.session;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.type.Value;
 import com.sonmar.execution.plan.PlanNode;
-import com.sonmar.execution.plan.Plans;
 import com.sonmar.functions.expression.Expressions;
 import com.sonmar.ingest.ConflictAction;
 import com.sonmar.ingest.WriteCommand;
@@ -93,7 +92,7 @@ record WriteStatements(GatewaySession session) {
         }
     }
 
-    private static PlanNode bindPlan(PlanNode plan, List<Value> values) {
-        return values.isEmpty() ? plan : Plans.bindParameters(plan, values);
+    private PlanNode bindPlan(PlanNode plan, List<Value> values) {
+        return new StatementContext(session, session.getCuts().getSharedCut()).bindPlan(plan, values);
     }
 }

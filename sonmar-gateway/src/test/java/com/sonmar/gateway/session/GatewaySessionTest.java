@@ -9,6 +9,7 @@ import com.sonmar.coordinator.CutResolver;
 import com.sonmar.coordinator.PinnedCut;
 import com.sonmar.coordinator.QueryOptions;
 import com.sonmar.execution.plan.PlanNode;
+import com.sonmar.gateway.system.SystemTables;
 import com.sonmar.metadata.Catalog;
 import com.sonmar.pgwire.SessionStatement;
 import com.sonmar.pgwire.StatementResult;
@@ -32,6 +33,7 @@ class GatewaySessionTest {
                     null,
                     null,
                     new StatementMetrics(new SimpleMeterRegistry()),
+                    new SystemTables(),
                     Map.of()),
             Map.of(),
             null);

@@ -41,6 +41,10 @@ final class BindContext {
         coercions = new Coercions(parameters);
     }
 
+    TableLookup getTables() {
+        return tables;
+    }
+
     ParameterTable getParameters() {
         return parameters;
     }

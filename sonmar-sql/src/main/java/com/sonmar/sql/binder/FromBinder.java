@@ -103,6 +103,9 @@ final class FromBinder {
             case TableReference table -> {
                 BoundQuery commonTable =
                         table.schema() == null ? environment.commonTables().get(table.name()) : null;
+                if (commonTable == null) {
+                    commonTable = NamedRelations.findRelation(context, table);
+                }
                 yield commonTable == null
                         ? bindScan(context.getTable(table), table.alias())
                         : toSource(commonTable, table.name(), table.alias());

@@ -1,10 +1,20 @@
 package com.sonmar.sql.statement;
 
+import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.TableDefinition;
+import java.util.List;
 import java.util.Optional;
 
-/** The tables of one catalog version. */
+/** The relations of one catalog version. */
 @FunctionalInterface
 public interface TableLookup {
     Optional<TableDefinition> findTable(String name);
+
+    /**
+     * Returns the columns of a table whose rows the gateway computes. The plan reads it with a table function that has
+     * no arguments and {@code qualifiedName}, such as {@code pg_catalog.pg_class}, as its name.
+     */
+    default Optional<List<Column>> findSystemTable(String qualifiedName) {
+        return Optional.empty();
+    }
 }

@@ -1,0 +1,24 @@
+package com.sonmar.gateway.session;
+
+import com.sonmar.common.schema.Column;
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.gateway.system.SystemTable;
+import com.sonmar.gateway.system.SystemTables;
+import com.sonmar.metadata.Catalog;
+import com.sonmar.metadata.TableEntry;
+import com.sonmar.sql.statement.TableLookup;
+import java.util.List;
+import java.util.Optional;
+
+/** The relations that a statement can name at one catalog version. */
+record CatalogLookup(Catalog catalog, SystemTables systemTables) implements TableLookup {
+    @Override
+    public Optional<TableDefinition> findTable(String name) {
+        return catalog.findTable(name).map(TableEntry::definition);
+    }
+
+    @Override
+    public Optional<List<Column>> findSystemTable(String qualifiedName) {
+        return systemTables.findTable(qualifiedName).map(SystemTable::getColumns);
+    }
+}

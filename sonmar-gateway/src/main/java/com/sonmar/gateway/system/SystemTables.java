@@ -1,0 +1,52 @@
+package com.sonmar.gateway.system;
+
+import com.sonmar.execution.plan.PlanNode;
+import com.sonmar.execution.plan.Plans;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** The system tables of one gateway. Register all of them before the gateway accepts connections. */
+public final class SystemTables {
+    private final Map<String, SystemTable<?>> tablesByName = new ConcurrentSkipListMap<>();
+
+    public void register(SystemTable<?> table) {
+        if (tablesByName.putIfAbsent(table.getQualifiedName(), table) != null) {
+            throw new IllegalArgumentException("system table " + table.getQualifiedName() + " is already registered");
+        }
+    }
+
+    public Optional<SystemTable<?>> findTable(String qualifiedName) {
+        return Optional.ofNullable(tablesByName.get(qualifiedName));
+    }
+
+    /** Returns the tables in order of name. */
+    public Collection<SystemTable<?>> getTables() {
+        return tablesByName.values();
+    }
+
+    /**
+     * Replaces each read of a system table by its rows, so that the result is again a function of the plan and the cut.
+     * A table that {@code plan} reads twice is computed once.
+     */
+    public PlanNode inlineRows(PlanNode plan, SystemContext context) {
+        return Plans.containsNode(plan, node -> findReadTable(node) != null)
+                ? inlineRows(plan, context, new HashMap<>())
+                : plan;
+    }
+
+    private PlanNode inlineRows(PlanNode plan, SystemContext context, Map<String, PlanNode> rowsByName) {
+        SystemTable<?> table = findReadTable(plan);
+        return table == null
+                ? Plans.rewriteNode(plan, input -> inlineRows(input, context, rowsByName), UnaryOperator.identity())
+                : rowsByName.computeIfAbsent(table.getQualifiedName(), _ -> table.readRows(context));
+    }
+
+    private @Nullable SystemTable<?> findReadTable(PlanNode node) {
+        return node instanceof PlanNode.TableFunction function ? tablesByName.get(function.function()) : null;
+    }
+}
