@@ -70,11 +70,7 @@ public final class GatewayNode implements RoleService {
                 .register(context.meterRegistry());
         HttpApi.Limits httpLimits =
                 new HttpApi.Limits(maxMessageBytes, getBufferLimit(settings, GatewaySettings.MAX_HTTP_RESULT_SIZE));
-        context.httpServer()
-                .setRoleHandler(new HttpApi(
-                        services,
-                        httpLimits,
-                        context.httpServer().getSocketAddress().getAddress()));
+        context.httpServer().setRoleHandler(new HttpApi(services, httpLimits));
     }
 
     public static GatewayNode start(NodeContext context) {

@@ -51,16 +51,15 @@ public final class NodeHttpServer implements AutoCloseable {
         List.of(new JvmMemoryMetrics(), new JvmThreadMetrics(), new ProcessorMetrics(), new UptimeMetrics())
                 .forEach(binder -> binder.bindTo(meterRegistry));
         server.setExecutor(Thread::startVirtualThread);
-        server.createContext("/health", exchange -> {
+        addContext("/health", exchange -> {
             if (readiness.getAsBoolean()) {
                 sendText(exchange, HttpURLConnection.HTTP_OK, "ready\n");
             } else {
                 sendText(exchange, HttpURLConnection.HTTP_UNAVAILABLE, "not ready\n");
             }
         });
-        server.createContext(
-                "/metrics", exchange -> sendText(exchange, HttpURLConnection.HTTP_OK, meterRegistry.scrape()));
-        server.createContext("/", exchange -> roleHandler.get().handle(exchange));
+        addContext("/metrics", exchange -> sendText(exchange, HttpURLConnection.HTTP_OK, meterRegistry.scrape()));
+        addContext("/", exchange -> roleHandler.get().handle(exchange));
         server.start();
     }
 
@@ -93,10 +92,20 @@ public final class NodeHttpServer implements AutoCloseable {
         meterRegistry.close();
     }
 
+    private void addContext(String path, HttpHandler handler) {
+        server.createContext(path, handler)
+                .getFilters()
+                .add(new OriginGuard(server.getAddress().getAddress().isLoopbackAddress()));
+    }
+
     private static void sendText(HttpExchange exchange, int status, String text) throws IOException {
+        sendResponse(exchange, status, "text/plain; version=0.0.4; charset=utf-8", text);
+    }
+
+    static void sendResponse(HttpExchange exchange, int status, String contentType, String text) throws IOException {
         try (exchange) {
             byte[] body = text.getBytes(StandardCharsets.UTF_8);
-            exchange.getResponseHeaders().set("Content-Type", "text/plain; version=0.0.4; charset=utf-8");
+            exchange.getResponseHeaders().set("Content-Type", contentType);
             if (exchange.getRequestMethod().equals("HEAD")) {
                 exchange.sendResponseHeaders(status, -1);
             } else {

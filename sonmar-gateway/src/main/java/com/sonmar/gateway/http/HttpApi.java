@@ -11,7 +11,6 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import java.io.IOException;
 import java.net.HttpURLConnection;
-import java.net.InetAddress;
 import java.nio.charset.StandardCharsets;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -34,16 +33,16 @@ public final class HttpApi implements HttpHandler {
             """;
 
     private final StatementMetrics metrics;
-    private final OriginGuard originGuard;
+
     private final QueryEndpoint queryEndpoint;
     private final EventsEndpoint eventsEndpoint;
 
     /** The largest request and the largest result of {@code /v1/query}. */
     public record Limits(int maxRequestBytes, int maxResultBytes) {}
 
-    public HttpApi(SessionServices services, Limits limits, InetAddress listenAddress) {
+    public HttpApi(SessionServices services, Limits limits) {
         metrics = services.metrics();
-        originGuard = new OriginGuard(listenAddress.isLoopbackAddress());
+
         queryEndpoint = new QueryEndpoint(services, limits);
         eventsEndpoint = new EventsEndpoint(services);
     }
@@ -60,7 +59,7 @@ public final class HttpApi implements HttpHandler {
     }
 
     private void routeRequest(HttpExchange exchange) throws IOException {
-        originGuard.checkRequest(exchange.getRequestHeaders());
+
         String path = exchange.getRequestURI().getPath();
         Matcher eventsPath = EVENTS_PATH.matcher(path);
         if (path.equals("/")) {

@@ -4,9 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.sonmar.localcluster.NodeStatus;
 import com.sonmar.testing.TestCluster;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
@@ -92,6 +98,29 @@ class HttpApiTest {
         assertError(cluster.sendGet(GATEWAY, "/v1/query"), 405, "08P01");
         assertError(cluster.sendGet(GATEWAY, "/v2"), 404, "42704");
         assertThat(cluster.sendGet(GATEWAY, "/").body()).contains("POST /v1/query");
+    }
+
+    @Test
+    void everyNodeRefusesOtherOriginsAndHosts() throws Exception {
+        for (NodeStatus node : cluster.getProcesses().getNodes()) {
+            for (String path : List.of("/", "/metrics", "/sonmar?list-type=2")) {
+                assertThat(readStatusLine(node, path, "Host: other.example")).contains(" 403 ");
+                assertThat(readStatusLine(node, path, "Host: localhost\r\nOrigin: http://other.example"))
+                        .contains(" 403 ");
+                assertThat(readStatusLine(node, path, "Host: localhost")).doesNotContain(" 403 ");
+            }
+        }
+    }
+
+    /** The JDK's HTTP client does not let a caller set the Host header. */
+    private static String readStatusLine(NodeStatus node, String path, String headers) throws IOException {
+        try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), node.httpPort())) {
+            socket.getOutputStream()
+                    .write(("GET " + path + " HTTP/1.1\r\n" + headers + "\r\n\r\n")
+                            .getBytes(StandardCharsets.US_ASCII));
+            return new BufferedReader(new InputStreamReader(socket.getInputStream(), StandardCharsets.US_ASCII))
+                    .readLine();
+        }
     }
 
     private static HttpResponse<String> sendQuery(Map<String, String> request) throws Exception {
