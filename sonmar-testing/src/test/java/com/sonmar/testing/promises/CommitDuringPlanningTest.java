@@ -276,7 +276,7 @@ class CommitDuringPlanningTest {
                 table.definition(),
                 database.archive.loadSnapshot(table),
                 database.archive.loadCoverage(table),
-                cut,
+                cut.positions(),
                 ScanBounds.ALL);
         List<Batch> batches = new ArrayList<>();
         for (Split split : splits) {
