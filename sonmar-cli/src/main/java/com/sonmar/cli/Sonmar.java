@@ -17,6 +17,7 @@ import picocli.CommandLine.ScopeType;
         subcommands = {
             BenchCommand.class,
             ClusterCommand.class,
+            ConfigureCommand.class,
             DemoCommand.class,
             ImportCommand.class,
             NodeCommand.class,

@@ -38,7 +38,7 @@ class SonmarTest {
     @CsvSource(delimiter = '|', textBlock = """
                     --set         | cut.retension=1h | unknown settings: cut.retension
                     --set         | cut.retention=1y | invalid value "1y" for setting cut.retention
-                    --set         | node.rpc-port=1  | chooses the setting node.rpc-port itself
+                    --set         | node.rpc-port=1  | node.rpc-port is generated for each node
                     --log-servers | 2                | the number of log nodes is 2
                     --base-port   | 65530            | the base port is 65530
                     --heap        | big              | invalid value "big"

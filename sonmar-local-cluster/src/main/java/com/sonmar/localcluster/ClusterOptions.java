@@ -45,7 +45,8 @@ public final class ClusterOptions {
     public ClusterOptions putSetting(String key, String value) {
         if (key.equals(MetadataSettings.SERVERS.key())
                 || NodeSettings.ALL.stream().anyMatch(setting -> setting.key().equals(key))) {
-            throw SqlState.CONFIG_FILE_ERROR.toException("a local cluster chooses the setting %s itself", key);
+            throw SqlState.CONFIG_FILE_ERROR.toException(
+                    "the setting %s is generated for each node, and cannot be set", key);
         }
         settings.put(key, value);
         return this;

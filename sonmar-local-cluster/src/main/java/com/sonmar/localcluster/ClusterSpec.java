@@ -1,16 +1,12 @@
 package com.sonmar.localcluster;
 
 import com.sonmar.common.error.SqlState;
-import com.sonmar.metadata.MetadataSettings;
 import com.sonmar.metadata.Role;
-import com.sonmar.node.NodeSettings;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Function;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,10 +28,9 @@ record ClusterSpec(
     private static final int DEFAULT_BASE_PORT = 5433;
     private static final int MAX_PORT = 65_535;
     private static final int ZONE_COUNT = 3;
-    private static final String OBJECT_STORE_ENDPOINTS_KEY = "object-store.endpoints";
 
     /** Gateways come first, so that the first one has the base port. */
-    private static final List<Role> PORT_ORDER =
+    static final List<Role> PORT_ORDER =
             List.of(Role.GATEWAY, Role.METADATA, Role.LOG, Role.WORKER, Role.TIERING, Role.OBJECT_STORE);
 
     static ClusterSpec create(ClusterOptions options) {
@@ -100,38 +95,16 @@ record ClusterSpec(
     }
 
     int getHttpPort(NodeSpec node) {
-        return basePort + node.portOffset() + (node.role() == Role.GATEWAY ? 1 : 0);
-    }
-
-    int getRpcPort(NodeSpec node) {
-        return getHttpPort(node) + 1;
+        return getLayout(node).getHttpPort();
     }
 
     /** Returns the content of a node's configuration file. */
     Map<String, String> createConfiguration(NodeSpec node, Path dataDirectory) {
-        Map<String, String> values = new TreeMap<>();
-        values.put(NodeSettings.NAME.key(), node.name());
-        values.put(NodeSettings.ROLE.key(), node.role().getLabel());
-        values.put(NodeSettings.ZONE.key(), node.zone());
-        values.put(NodeSettings.HOST.key(), HOST);
-        values.put(NodeSettings.HTTP_PORT.key(), Integer.toString(getHttpPort(node)));
-        values.put(NodeSettings.RPC_PORT.key(), Integer.toString(getRpcPort(node)));
-        if (node.role() == Role.GATEWAY) {
-            values.put(NodeSettings.SQL_PORT.key(), Integer.toString(getSqlPort(node)));
-        }
-        values.put(NodeSettings.DATA_DIRECTORY.key(), dataDirectory.toString());
-        values.put(
-                MetadataSettings.SERVERS.key(), joinAddresses(Role.METADATA, other -> HOST + ":" + getRpcPort(other)));
-        if (!getNodes(Role.OBJECT_STORE).isEmpty()) {
-            values.put(
-                    OBJECT_STORE_ENDPOINTS_KEY,
-                    joinAddresses(Role.OBJECT_STORE, other -> "http://" + HOST + ":" + getHttpPort(other)));
-        }
-        values.putAll(settings);
-        return values;
+        return getLayout(node)
+                .createConfiguration(nodes.stream().map(this::getLayout).toList(), dataDirectory, settings);
     }
 
-    private String joinAddresses(Role role, Function<NodeSpec, String> formatAddress) {
-        return getNodes(role).stream().map(formatAddress).collect(Collectors.joining(","));
+    private NodeLayout getLayout(NodeSpec node) {
+        return new NodeLayout(node.name(), node.role(), node.zone(), HOST, basePort + node.portOffset());
     }
 }

@@ -5,10 +5,11 @@ import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.regex.Pattern;
 
-/** The JVM options of each role in a local cluster. */
+/** The JVM options of each role. */
 final class JvmOptions {
     private static final long MIB = 1 << 20;
     private static final long MIN_HEAP_MIB = 128;
@@ -43,6 +44,20 @@ final class JvmOptions {
             options.removeIf(COLLECTOR_OPTION.asMatchPredicate());
         }
         options.addAll(overrides);
+        return options;
+    }
+
+    /** Returns the options for a node on a host of unknown size with {@code hostRoles}. */
+    static List<String> createHostOptions(List<Role> hostRoles, Role role) {
+        int totalWeight = hostRoles.stream()
+                .mapToInt(other -> getProfile(other).heapWeight())
+                .sum();
+        Profile profile = getProfile(role);
+        double heapPercent = 100 * HEAP_SHARE_OF_MEMORY * profile.heapWeight() / totalWeight;
+        List<String> options = new ArrayList<>(COMMON);
+        options.add(String.format(Locale.ROOT, "-XX:MaxRAMPercentage=%.3f", heapPercent));
+        options.add("-XX:ErgoHeapSizeLimit=" + profile.maxHeapMib() + "m");
+        options.addAll(profile.options());
         return options;
     }
 

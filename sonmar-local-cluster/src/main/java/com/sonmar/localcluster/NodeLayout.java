@@ -1,0 +1,67 @@
+package com.sonmar.localcluster;
+
+import com.google.common.net.HostAndPort;
+import com.sonmar.metadata.MetadataSettings;
+import com.sonmar.metadata.Role;
+import com.sonmar.node.NodeSettings;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/**
+ * A node's identity and addresses.
+ *
+ * @param firstPort a gateway's SQL port comes first, then the HTTP port, the RPC port, and a metadata node's ZooKeeper
+ *     ports
+ */
+public record NodeLayout(String name, Role role, String zone, String host, int firstPort) {
+    static final String OBJECT_STORE_ENDPOINTS_KEY = "object-store.endpoints";
+
+    public int getHttpPort() {
+        return firstPort + (role == Role.GATEWAY ? 1 : 0);
+    }
+
+    int getRpcPort() {
+        return getHttpPort() + 1;
+    }
+
+    /** Returns the content of this node's configuration file. {@code clusterNodes} is in the same order for every node. */
+    Map<String, String> createConfiguration(
+            List<NodeLayout> clusterNodes, Path dataDirectory, Map<String, String> settings) {
+        Map<String, String> values = new TreeMap<>();
+        values.put(NodeSettings.NAME.key(), name);
+        values.put(NodeSettings.ROLE.key(), role.getLabel());
+        values.put(NodeSettings.ZONE.key(), zone);
+        values.put(NodeSettings.HOST.key(), host);
+        values.put(NodeSettings.HTTP_PORT.key(), Integer.toString(getHttpPort()));
+        values.put(NodeSettings.RPC_PORT.key(), Integer.toString(getRpcPort()));
+        if (role == Role.GATEWAY) {
+            values.put(NodeSettings.SQL_PORT.key(), Integer.toString(firstPort));
+        }
+        values.put(NodeSettings.DATA_DIRECTORY.key(), dataDirectory.toString());
+        values.put(
+                MetadataSettings.SERVERS.key(),
+                joinAddresses(clusterNodes, Role.METADATA, node -> node.formatAddress(node.getRpcPort())));
+        String endpoints = joinAddresses(
+                clusterNodes, Role.OBJECT_STORE, node -> "http://" + node.formatAddress(node.getHttpPort()));
+        if (!endpoints.isEmpty()) {
+            values.put(OBJECT_STORE_ENDPOINTS_KEY, endpoints);
+        }
+        values.putAll(settings);
+        return values;
+    }
+
+    public String formatAddress(int port) {
+        return HostAndPort.fromParts(host, port).toString();
+    }
+
+    private static String joinAddresses(List<NodeLayout> nodes, Role role, Function<NodeLayout, String> formatAddress) {
+        return nodes.stream()
+                .filter(node -> node.role() == role)
+                .map(formatAddress)
+                .collect(Collectors.joining(","));
+    }
+}
