@@ -9,7 +9,9 @@ import com.sonmar.archive.parquet.ParquetFooter.ChunkMetadata;
 import com.sonmar.archive.parquet.ParquetFooter.RowGroupMetadata;
 import com.sonmar.archive.parquet.ParquetTypes;
 import com.sonmar.common.batch.Batch;
+import com.sonmar.common.codec.Checksums;
 import com.sonmar.common.concurrent.Futures;
+import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.HiddenColumn;
 import com.sonmar.common.schema.ScanBounds;
@@ -32,7 +34,7 @@ import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Reads data files and deletion vectors, with no Iceberg metadata. Footers, compressed column chunks and deletion
- * vectors are cached, and concurrent readers share each load. Methods block and are thread-safe.
+ * vectors are verified and then cached, and concurrent readers share each load. Methods block and are thread-safe.
  */
 public final class ArchiveReader {
     /** One request fetches this much of a file's end: its footer and, for a small file, every chunk. */
@@ -50,19 +52,21 @@ public final class ArchiveReader {
             Caches.create(SMALL_CACHE_FRACTION, bitmap -> CACHE_ENTRY_BYTES + bitmap.getLongSizeInBytes());
     private final AsyncCache<ChunkRange, byte[]> chunks;
 
-    private record ChunkRange(String path, long offset, int length) {
+    private record ChunkRange(String path, long offset, int length, int checksum) {
         ChunkRange(String path, ChunkMetadata chunk) {
-            this(path, chunk.offset(), chunk.length());
+            this(path, chunk.offset(), chunk.length(), chunk.checksum());
         }
 
         long getEnd() {
             return offset + length;
         }
 
+        boolean isIntact(byte[] source, long sourceOffset) {
+            return Checksums.computeCrc32c(source, (int) (offset - sourceOffset), length) == checksum;
+        }
+
         byte[] copyBytes(byte[] source, long sourceOffset) {
-            return source.length == length
-                    ? source
-                    : Arrays.copyOfRange(source, (int) (offset - sourceOffset), (int) (getEnd() - sourceOffset));
+            return copyRange(source, (int) (offset - sourceOffset), length);
         }
     }
 
@@ -196,16 +200,17 @@ public final class ArchiveReader {
     private ParquetFooter fetchFooter(String path, long fileSize) {
         long suffixOffset = Math.max(0, fileSize - FOOTER_READ_BYTES);
         byte[] suffix = store.readRange(path, suffixOffset, (int) (fileSize - suffixOffset));
-        ParquetFooter footer = ParquetFooter.read(
+        ParquetFooter footer = ParquetFooter.readVerified(
                 path,
                 fileSize,
                 (offset, length) -> offset >= suffixOffset
-                        ? new ChunkRange(path, offset, length).copyBytes(suffix, suffixOffset)
+                        ? copyRange(suffix, (int) (offset - suffixOffset), length)
                         : store.readRange(path, offset, length));
         if (suffixOffset == 0) {
             footer.rowGroups().stream()
                     .flatMap(rowGroup -> rowGroup.chunks().stream())
                     .map(chunk -> new ChunkRange(path, chunk))
+                    .filter(range -> range.isIntact(suffix, 0))
                     .forEach(range -> chunks.put(range, CompletableFuture.completedFuture(range.copyBytes(suffix, 0))));
         }
         return footer;
@@ -231,10 +236,21 @@ public final class ArchiveReader {
                         first.path(),
                         first.offset(),
                         Math.toIntExact(run.getLast().getEnd() - first.offset()));
-                run.forEach(range -> bytes.put(range, range.copyBytes(response, first.offset())));
+                for (ChunkRange range : run) {
+                    if (!range.isIntact(response, first.offset())) {
+                        throw SqlState.DATA_CORRUPTED.toException(
+                                "object %s is corrupt: the column chunk at offset %d has a wrong checksum",
+                                range.path(), range.offset());
+                    }
+                    bytes.put(range, range.copyBytes(response, first.offset()));
+                }
             }));
         }
         requests.forEach(Futures::getResult);
         return bytes;
+    }
+
+    private static byte[] copyRange(byte[] source, int start, int length) {
+        return source.length == length ? source : Arrays.copyOfRange(source, start, start + length);
     }
 }

@@ -32,7 +32,8 @@ final class DeletionVectorCodec {
     static RoaringBitmap decode(DeletionVector location, byte[] blob) {
         ByteBuffer buffer = ByteBuffer.wrap(blob);
         int bitmapStart = Integer.BYTES + HEADER.length;
-        if (!Arrays.equals(blob, Integer.BYTES, bitmapStart, HEADER, 0, HEADER.length)
+        if (buffer.getInt(0) != blob.length - 2 * Integer.BYTES
+                || !Arrays.equals(blob, Integer.BYTES, bitmapStart, HEADER, 0, HEADER.length)
                 || buffer.getInt(blob.length - Integer.BYTES) != computeChecksum(blob)) {
             throw SqlState.DATA_CORRUPTED.toException(
                     "the deletion vector at offset %d of %s has a wrong header or checksum",

@@ -24,7 +24,7 @@ final class IcebergFileIo implements FileIO {
 
     @Override
     public InputFile newInputFile(String location) {
-        return new InMemoryInputFile(location, Futures.getResult(contents.get(location, store::read)));
+        return new InMemoryInputFile(location, Futures.getResult(contents.get(location, this::readVerified)));
     }
 
     @Override
@@ -35,6 +35,10 @@ final class IcebergFileIo implements FileIO {
     @Override
     public void deleteFile(String location) {
         store.delete(location);
+    }
+
+    private byte[] readVerified(String location) {
+        return EmbeddedChecksum.forLocation(location).verifyChecksum(location, store.read(location));
     }
 
     private final class BufferedOutputFile implements OutputFile {
@@ -69,15 +73,17 @@ final class IcebergFileIo implements FileIO {
     private final class UploadStream extends PositionOutputStream {
         private final String location;
         private final ByteArrayOutputStream buffer = new ByteArrayOutputStream();
+        private final EmbeddedChecksum checksum;
         private boolean isUploaded;
 
         UploadStream(String location) {
             this.location = location;
+            checksum = EmbeddedChecksum.forLocation(location);
         }
 
         @Override
         public long getPos() {
-            return buffer.size();
+            return (long) checksum.getFieldLength() + buffer.size();
         }
 
         @Override
@@ -93,7 +99,7 @@ final class IcebergFileIo implements FileIO {
         @Override
         public void close() {
             if (!isUploaded) {
-                byte[] bytes = buffer.toByteArray();
+                byte[] bytes = checksum.addChecksum(buffer.toByteArray());
                 store.write(location, bytes);
                 contents.put(location, CompletableFuture.completedFuture(bytes));
                 isUploaded = true;

@@ -21,12 +21,12 @@ final class JsonFiles {
     static void write(ObjectStore store, String location, Record content) {
         ObjectNode json = MAPPER.createObjectNode().put(VERSION_FIELD, VERSION);
         json.setAll(MAPPER.<ObjectNode>valueToTree(content));
-        store.write(location, json.toString().getBytes(StandardCharsets.UTF_8));
+        store.write(location, EmbeddedChecksum.JSON.addChecksum(json.toString().getBytes(StandardCharsets.UTF_8)));
     }
 
     static <T extends Record> T read(ObjectStore store, String location, Class<T> type) {
         try {
-            JsonNode json = MAPPER.readTree(store.read(location));
+            JsonNode json = MAPPER.readTree(EmbeddedChecksum.JSON.verifyChecksum(location, store.read(location)));
             if (json.path(VERSION_FIELD).asInt() != VERSION) {
                 throw SqlState.DATA_CORRUPTED.toException(
                         "%s has format version %s, but %d was expected", location, json.get(VERSION_FIELD), VERSION);

@@ -37,7 +37,7 @@ import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 
 /**
  * Immutable objects in S3, named by locations of the form {@code s3://bucket/key}. Methods block and are thread-safe.
- * Every request is idempotent and is retried; a missing object gives SQLSTATE 58P01, and any other failure 58030.
+ * Every request is idempotent and is retried; a missing object gives SQLSTATE 58P01, a truncated one XX001, and any other failure 58030.
  */
 public final class ObjectStore implements AutoCloseable {
     private static final int MAX_ATTEMPT_COUNT = 20;
@@ -45,6 +45,7 @@ public final class ObjectStore implements AutoCloseable {
     private static final int MAX_CONNECTION_COUNT = 256;
     private static final Duration SOCKET_TIMEOUT = Duration.ofSeconds(10);
     private static final int NOT_FOUND = 404;
+    private static final int RANGE_NOT_SATISFIABLE = 416;
     private static final Set<Integer> TRANSIENT_CLIENT_STATUSES = Set.of(408, 409, 429);
 
     private final List<S3Client> clients;
@@ -173,7 +174,7 @@ public final class ObjectStore implements AutoCloseable {
                 boolean isPermanent = status >= 300 && status < 500 && !TRANSIENT_CLIENT_STATUSES.contains(status);
                 if (isPermanent || attempt == MAX_ATTEMPT_COUNT || System.nanoTime() - deadline > 0) {
                     throw new SonmarException(
-                            status == NOT_FOUND ? SqlState.UNDEFINED_FILE : SqlState.IO_ERROR,
+                            toSqlState(status),
                             "could not %s %s in the object store (attempts: %d): %s"
                                     .formatted(operation, location, attempt, e.getMessage()),
                             e);
@@ -182,6 +183,19 @@ public final class ObjectStore implements AutoCloseable {
                 Futures.sleep(Duration.ofMillis(ThreadLocalRandom.current().nextLong(1, maxBackoffMillis)));
             }
         }
+    }
+
+    /** Returns whether {@code failure} reports a corrupt or missing object, which a retry does not repair. */
+    public static boolean isDamage(SonmarException failure) {
+        return failure.getState() == SqlState.DATA_CORRUPTED || failure.getState() == SqlState.UNDEFINED_FILE;
+    }
+
+    private static SqlState toSqlState(int httpStatus) {
+        return switch (httpStatus) {
+            case NOT_FOUND -> SqlState.UNDEFINED_FILE;
+            case RANGE_NOT_SATISFIABLE -> SqlState.DATA_CORRUPTED;
+            default -> SqlState.IO_ERROR;
+        };
     }
 
     private String toKey(String location) {

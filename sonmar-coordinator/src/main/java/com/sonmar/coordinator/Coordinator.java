@@ -3,6 +3,7 @@ package com.sonmar.coordinator;
 import com.github.benmanes.caffeine.cache.AsyncCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.sonmar.archive.Archive;
+import com.sonmar.archive.ObjectStore;
 import com.sonmar.common.batch.BatchStream;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.settings.Settings;
@@ -103,10 +104,7 @@ public final class Coordinator implements AutoCloseable {
                 catalogChanges.drainPermits();
                 try {
                     Catalog catalog = catalogStore.getCached();
-                    for (TableEntry table : catalog.getTables()) {
-                        archive.loadCoverage(table);
-                        archive.loadSnapshot(table).loadNewManifests();
-                    }
+                    catalog.getTables().forEach(this::loadSnapshot);
                     cuts.adopt(catalog);
                 } catch (SonmarException e) {
                     LOGGER.warn("Cannot adopt the latest catalog version yet: {}", e.getMessage());
@@ -116,6 +114,20 @@ public final class Coordinator implements AutoCloseable {
             }
         } catch (InterruptedException e) {
             LOGGER.debug("Stopped following the catalog");
+        }
+    }
+
+    /** A damaged table fails its own queries. Waiting for it would keep this gateway's pin, and so stop all expiry. */
+    private void loadSnapshot(TableEntry table) {
+        try {
+            archive.loadCoverage(table);
+            archive.loadSnapshot(table).loadNewManifests();
+        } catch (SonmarException e) {
+            if (!ObjectStore.isDamage(e)) {
+                throw e;
+            }
+            LOGGER.error(
+                    "The archive of table {} is damaged: {}", table.definition().name(), e.getMessage());
         }
     }
 }

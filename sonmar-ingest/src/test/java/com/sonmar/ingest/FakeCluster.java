@@ -188,6 +188,11 @@ final class FakeCluster implements LogClient, CutResolver, QueryRunner {
     }
 
     @Override
+    public CompletableFuture<Long> readTrimPosition(int shard) {
+        return log.readTrimPosition(shard);
+    }
+
+    @Override
     public CompletableFuture<Void> trim(int shard, long position) {
         return log.trim(shard, position);
     }

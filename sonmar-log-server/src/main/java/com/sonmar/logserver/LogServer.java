@@ -79,6 +79,7 @@ public final class LogServer {
         context = new ReplicationContext(
                 self,
                 loop,
+                environment.readExecutor(),
                 environment.rpcClient(),
                 new ShardDirectory(loop, environment.epochStore(), shardCount),
                 wal,

@@ -43,4 +43,7 @@ public interface LogClient {
      * It may append control entries, which keep the deduplication state of the discarded ones.
      */
     CompletableFuture<Void> trim(int shard, long position);
+
+    /** Returns the first position of {@code shard} that is not trimmed. */
+    CompletableFuture<Long> readTrimPosition(int shard);
 }

@@ -155,4 +155,9 @@ public final class InMemoryLogClient implements LogClient {
         shard.trimPosition = Math.max(shard.trimPosition, position);
         return CompletableFuture.completedFuture(null);
     }
+
+    @Override
+    public synchronized CompletableFuture<Long> readTrimPosition(int shard) {
+        return CompletableFuture.completedFuture(shards.get(shard).trimPosition);
+    }
 }

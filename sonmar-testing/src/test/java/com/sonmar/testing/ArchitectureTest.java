@@ -21,7 +21,7 @@ class ArchitectureTest {
             Set.of("rpc", "functions"),
             Set.of("metadata", "execution", "pgwire"),
             Set.of("node", "log", "archive", "sql"),
-            Set.of("keyed"),
+            Set.of("keyed", "logoffload"),
             Set.of("union"),
             Set.of("coordinator", "incremental"),
             Set.of("ingest"),

@@ -6,7 +6,6 @@ import com.sonmar.archive.maintenance.TaskNames;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.concurrent.TaskGroup;
 import com.sonmar.metadata.CatalogStore;
-import com.sonmar.metadata.TableEntry;
 import com.sonmar.metadata.TableHistory;
 import java.util.HashSet;
 import java.util.List;
@@ -35,7 +34,7 @@ final class Expiry {
     void expireSharedState() {
         long horizon = context.metadata().getPinRegistry().advanceHorizon();
         List<TableHistory> histories = catalogStore.readHistory();
-        trimLog(horizon, histories);
+        trimLog(new LogRetention(horizon, histories, context.archive()));
         for (TableHistory history : histories) {
             if (history.retained().isEmpty() && !hasWriter(history.tableId())) {
                 deleteUnreferencedObjects(history.tableId(), Optional::empty);
@@ -91,31 +90,19 @@ final class Expiry {
                         context.metadata().getTaskLeases().findHolder(taskName).isPresent());
     }
 
-    /**
-     * Trims each shard to the lowest position that a retained entry covers, which is in a table's oldest entry.
-     *
-     * <p>A CREATE TABLE in progress pins a version and then takes its start positions, so they are not below the
-     * coverage of a table at or behind the horizon. Without such a table they could be below everything.
-     */
-    private void trimLog(long horizon, List<TableHistory> histories) {
-        List<TableEntry> oldestEntries = histories.stream()
-                .flatMap(history -> history.retained().stream().limit(1))
-                .toList();
-        if (oldestEntries.stream().noneMatch(entry -> entry.definition().id() <= horizon)) {
-            return;
+    private void trimLog(LogRetention retention) {
+        try (TaskGroup shards = new TaskGroup(LogOffloader.SHARD_PARALLELISM)) {
+            IntStream.range(0, context.log().getShardCount())
+                    .forEach(shard -> shards.submit(() -> {
+                        long position = retention.getFirstNeededPosition(shard);
+                        if (position > 0) {
+                            Futures.getResult(context.log().trim(shard, position));
+                        }
+                        context.offloadStore()
+                                .deleteSegments(
+                                        shard, position, tableId -> retention.getFirstNeededPosition(tableId, shard));
+                    }));
+            shards.awaitCompletion();
         }
-        List<List<Long>> coveredPositions = oldestEntries.stream()
-                .map(entry -> context.archive().loadCoverage(entry).positions())
-                .toList();
-        IntStream.range(0, context.log().getShardCount())
-                .mapToObj(shard -> context.log()
-                        .trim(
-                                shard,
-                                coveredPositions.stream()
-                                        .mapToLong(positions -> positions.get(shard))
-                                        .min()
-                                        .orElseThrow()))
-                .toList()
-                .forEach(Futures::getResult);
     }
 }

@@ -9,6 +9,7 @@ import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.settings.Settings;
 import com.sonmar.keyed.KeyLocator;
 import com.sonmar.log.LogClient;
+import com.sonmar.logoffload.OffloadStore;
 import com.sonmar.metadata.MetadataClient;
 import io.micrometer.core.instrument.MeterRegistry;
 
@@ -17,6 +18,7 @@ record TieringContext(
         Settings settings,
         MetadataClient metadata,
         LogClient log,
+        OffloadStore offloadStore,
         Archive archive,
         ArchiveReader reader,
         SpillableMemory memory,

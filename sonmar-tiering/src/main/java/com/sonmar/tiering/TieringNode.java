@@ -12,6 +12,8 @@ import com.sonmar.common.settings.Settings;
 import com.sonmar.keyed.KeyLocator;
 import com.sonmar.log.LogClient;
 import com.sonmar.log.client.RemoteLogClient;
+import com.sonmar.logoffload.OffloadStore;
+import com.sonmar.logoffload.OffloadingLogClient;
 import com.sonmar.metadata.Catalog;
 import com.sonmar.metadata.Member;
 import com.sonmar.metadata.MetadataSettings;
@@ -43,22 +45,26 @@ public final class TieringNode implements RoleService {
 
     private final Member self;
     private final TieringContext context;
+    private final LogClient walClient;
     private final Runnable closeLog;
     private final Map<Long, TableTask> tasks = new ConcurrentHashMap<>();
     private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
 
     private TieringNode(NodeContext node, LogClient log, Runnable closeLog) {
         this.closeLog = closeLog;
+        walClient = log;
         self = node.self();
         Settings settings = node.settings();
         ObjectStore store = new ObjectStore(settings);
         ArchiveReader reader = new ArchiveReader(store, CHUNK_CACHE_FRACTION);
         SpillableMemory memory =
                 SpillableMemory.create(settings, node.dataDirectory().resolve("spill"));
+        OffloadStore offloadStore = new OffloadStore(store, node.metadata().getClusterInfo());
         context = new TieringContext(
                 settings,
                 node.metadata(),
-                log,
+                new OffloadingLogClient(log, offloadStore),
+                offloadStore,
                 new Archive(store),
                 reader,
                 memory,
@@ -109,6 +115,10 @@ public final class TieringNode implements RoleService {
                 new Expiry(context).expireSharedState();
             }
         }));
+        // Table IDs are positive, so the shards are assigned under negative ones.
+        LogOffloader offloader = new LogOffloader(context, walClient, shard -> isAssignedHere(-1L - shard));
+        executor.execute(new PeriodicJob(
+                "Log offload", context.settings().get(TieringSettings.OFFLOAD_INTERVAL), offloader::offloadOldEntries));
         return this;
     }
 

@@ -28,8 +28,13 @@ public final class TieringSettings {
             "tiering.expiry-interval",
             "30s",
             "Time between runs of snapshot expiry and log retention, unless cut.retention is shorter.");
+    public static final Setting<Duration> OFFLOAD_INTERVAL = Setting.ofDuration(
+            "tiering.offload-interval",
+            "2m",
+            "Log entries move from the log nodes to the object store when they are between one and two intervals old, if a cut or an untiered table still needs them.");
+
     public static final List<Setting<?>> ALL =
-            List.of(INTERVAL, IDLE_INTERVAL, ROUND_ROWS_PER_SHARD, THREAD_COUNT, EXPIRY_INTERVAL);
+            List.of(INTERVAL, IDLE_INTERVAL, ROUND_ROWS_PER_SHARD, THREAD_COUNT, EXPIRY_INTERVAL, OFFLOAD_INTERVAL);
 
     private TieringSettings() {}
 }

@@ -13,8 +13,11 @@ import com.sonmar.coordinator.protocol.WorkerProtocol.CountRequest;
 import com.sonmar.execution.ExecutionSettings;
 import com.sonmar.incremental.FragmentCache;
 import com.sonmar.keyed.KeyLocator;
+import com.sonmar.log.LogClient;
 import com.sonmar.log.client.RemoteLogClient;
 import com.sonmar.log.entry.BucketRouter;
+import com.sonmar.logoffload.OffloadStore;
+import com.sonmar.logoffload.OffloadingLogClient;
 import com.sonmar.metadata.Member;
 import com.sonmar.metadata.Role;
 import com.sonmar.metadata.TableEntry;
@@ -48,7 +51,8 @@ public final class WorkerNode implements RoleService {
     private static final Duration IDLE_TAIL_TIMEOUT = Duration.ofSeconds(30);
 
     private final NodeContext context;
-    private final RemoteLogClient log;
+    private final RemoteLogClient walClient;
+    private final LogClient log;
     private final ObjectStore store;
     private final Archive archive;
     private final TailStore tails;
@@ -66,8 +70,10 @@ public final class WorkerNode implements RoleService {
     private WorkerNode(NodeContext context) {
         this.context = context;
         Settings settings = context.settings();
-        log = RemoteLogClient.start(context.rpcClient(), context.metadata(), settings);
+        walClient = RemoteLogClient.start(context.rpcClient(), context.metadata(), settings);
         store = new ObjectStore(settings);
+        log = new OffloadingLogClient(
+                walClient, new OffloadStore(store, context.metadata().getClusterInfo()));
         archive = new Archive(store);
         SpillableMemory memory = SpillableMemory.create(settings, context.dataDirectory());
         tails = new TailStore(log, archive, memory);
@@ -122,7 +128,7 @@ public final class WorkerNode implements RoleService {
         scans.close();
         cache.close();
         scheduler.close();
-        log.close();
+        walClient.close();
         store.close();
     }
 

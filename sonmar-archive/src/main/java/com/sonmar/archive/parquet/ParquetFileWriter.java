@@ -4,16 +4,20 @@ import static java.util.Objects.requireNonNull;
 
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.codec.ByteSink;
+import com.sonmar.common.codec.Checksums;
 import com.sonmar.common.schema.Column;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HexFormat;
 import java.util.List;
 import org.apache.parquet.format.ColumnChunk;
+import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.ColumnOrder;
 import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.KeyValue;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.TypeDefinedOrder;
@@ -25,10 +29,17 @@ public final class ParquetFileWriter {
     private static final String CREATED_BY = "sonmar version 1.0.0 (build 1)";
 
     private final List<Column> columns;
-    private final ByteArrayOutputStream file = new ByteArrayOutputStream();
+    private final FileBuffer file = new FileBuffer();
     private final List<RowGroup> rowGroups = new ArrayList<>();
     private final List<ColumnStatistics> statistics;
     private long rowCount;
+
+    private static final class FileBuffer extends ByteArrayOutputStream {
+        /** Returns the checksum of the bytes from {@code start} on. */
+        int computeChecksum(int start) {
+            return Checksums.computeCrc32c(buf, start, count - start);
+        }
+    }
 
     public ParquetFileWriter(List<Column> columns) {
         this.columns = columns;
@@ -44,7 +55,11 @@ public final class ParquetFileWriter {
         for (int index = 0; index < columns.size(); index++) {
             ColumnChunkWriter writer = new ColumnChunkWriter(columns.get(index), rows.getColumn(index));
             try {
-                chunks.add(new ColumnChunk(0).setMeta_data(writer.writePages(file)));
+                int chunkStart = file.size();
+                ColumnMetaData metadata = writer.writePages(file);
+                metadata.addToKey_value_metadata(new KeyValue(ParquetFooter.CHECKSUM_KEY)
+                        .setValue(HexFormat.of().toHexDigits(file.computeChecksum(chunkStart))));
+                chunks.add(new ColumnChunk(0).setMeta_data(metadata));
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
@@ -62,26 +77,30 @@ public final class ParquetFileWriter {
         return List.copyOf(statistics);
     }
 
-    /** Appends the footer and returns the file. */
+    /** Appends the footer, after its checksum, and returns the file. */
     public byte[] finishFile() {
         List<SchemaElement> schema = new ArrayList<>();
         schema.add(new SchemaElement("table").setNum_children(columns.size()));
         columns.forEach(column -> schema.add(ParquetTypes.toSchemaElement(column)));
-        int footerStart = file.size();
+        FileBuffer footer = new FileBuffer();
         try {
             Util.writeFileMetaData(
                     new FileMetaData(1, schema, rowCount, rowGroups)
                             .setCreated_by(CREATED_BY)
                             .setColumn_orders(Collections.nCopies(
                                     columns.size(), ColumnOrder.TYPE_ORDER(new TypeDefinedOrder()))),
-                    file);
+                    footer);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        file.writeBytes(ByteSink.wrap(new byte[Integer.BYTES])
-                .putInt(file.size() - footerStart)
-                .array());
+        writeInt(footer.computeChecksum(0));
+        file.writeBytes(footer.toByteArray());
+        writeInt(footer.size());
         file.writeBytes(ParquetFooter.MAGIC);
         return file.toByteArray();
+    }
+
+    private void writeInt(int value) {
+        file.writeBytes(ByteSink.wrap(new byte[Integer.BYTES]).putInt(value).array());
     }
 }

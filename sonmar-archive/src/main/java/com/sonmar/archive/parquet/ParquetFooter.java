@@ -3,6 +3,7 @@ package com.sonmar.archive.parquet;
 import static java.util.Objects.requireNonNull;
 
 import com.sonmar.common.codec.ByteSink;
+import com.sonmar.common.codec.Checksums;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import java.io.ByteArrayInputStream;
@@ -10,6 +11,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import org.apache.parquet.format.ColumnChunk;
@@ -17,6 +19,7 @@ import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.FieldRepetitionType;
 import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.KeyValue;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.Statistics;
 import org.apache.parquet.format.Util;
@@ -25,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 /** What a reader needs from the footer of a Parquet file whose columns are not nested. */
 public record ParquetFooter(List<SchemaElement> columns, List<RowGroupMetadata> rowGroups) {
     static final byte[] MAGIC = "PAR1".getBytes(StandardCharsets.US_ASCII);
+    /** The key, in a column chunk's metadata, of the CRC-32C of its pages and their headers. */
+    static final String CHECKSUM_KEY = "sonmar.crc32c";
+
     private static final int TRAILER_BYTES = Integer.BYTES + MAGIC.length;
     private static final int ESTIMATED_CHUNK_BYTES = 160;
 
@@ -35,6 +41,7 @@ public record ParquetFooter(List<SchemaElement> columns, List<RowGroupMetadata> 
      * A column chunk.
      *
      * @param nullCount -1 if unknown
+     * @param checksum the CRC-32C of the chunk; 0 in a file from another writer
      */
     public record ChunkMetadata(
             long offset,
@@ -42,14 +49,31 @@ public record ParquetFooter(List<SchemaElement> columns, List<RowGroupMetadata> 
             CompressionCodec codec,
             long nullCount,
             byte @Nullable [] min,
-            byte @Nullable [] max) {}
+            byte @Nullable [] max,
+            int checksum) {}
 
     /** Reads a byte range of a file. */
     public interface RangeReader {
         byte[] readRange(long offset, int length);
     }
 
+    /** Reads the footer of a file from any writer. */
     public static ParquetFooter read(String path, long fileSize, RangeReader reader) {
+        int footerBytes = readFooterLength(path, fileSize, reader);
+        return decodeFooter(path, reader.readRange(fileSize - TRAILER_BYTES - footerBytes, footerBytes), 0);
+    }
+
+    /** Reads the footer of a file from {@link ParquetFileWriter}, and verifies the checksum that precedes it. */
+    public static ParquetFooter readVerified(String path, long fileSize, RangeReader reader) {
+        int byteCount = Integer.BYTES + readFooterLength(path, fileSize, reader);
+        byte[] bytes = reader.readRange(fileSize - TRAILER_BYTES - byteCount, byteCount);
+        if (ByteSink.wrap(bytes).getInt() != Checksums.computeCrc32c(bytes, Integer.BYTES, byteCount - Integer.BYTES)) {
+            throw SqlState.DATA_CORRUPTED.toException("object %s is corrupt: its footer's checksum is wrong", path);
+        }
+        return decodeFooter(path, bytes, Integer.BYTES);
+    }
+
+    private static int readFooterLength(String path, long fileSize, RangeReader reader) {
         long maxFooterBytes = fileSize - TRAILER_BYTES - MAGIC.length;
         byte[] trailer = maxFooterBytes > 0
                 ? reader.readRange(fileSize - TRAILER_BYTES, TRAILER_BYTES)
@@ -60,9 +84,13 @@ public record ParquetFooter(List<SchemaElement> columns, List<RowGroupMetadata> 
                 || footerBytes > maxFooterBytes) {
             throw SqlState.DATA_CORRUPTED.toException("%s is not a Parquet file, or is truncated or encrypted", path);
         }
-        byte[] footer = reader.readRange(fileSize - TRAILER_BYTES - footerBytes, footerBytes);
+        return footerBytes;
+    }
+
+    private static ParquetFooter decodeFooter(String path, byte[] bytes, int start) {
         try {
-            return convertMetadata(path, Util.readFileMetaData(new ByteArrayInputStream(footer)));
+            return convertMetadata(
+                    path, Util.readFileMetaData(new ByteArrayInputStream(bytes, start, bytes.length - start)));
         } catch (IOException e) {
             throw new SonmarException(
                     SqlState.DATA_CORRUPTED, path + " has a malformed Parquet footer: " + e.getMessage(), e);
@@ -102,7 +130,16 @@ public record ParquetFooter(List<SchemaElement> columns, List<RowGroupMetadata> 
                 requireNonNull(metadata.getCodec()),
                 statistics.isSetNull_count() ? statistics.getNull_count() : -1,
                 statistics.getMin_value(),
-                statistics.getMax_value());
+                statistics.getMax_value(),
+                findChecksum(metadata));
+    }
+
+    private static int findChecksum(ColumnMetaData metadata) {
+        return Objects.requireNonNullElse(metadata.getKey_value_metadata(), List.<KeyValue>of()).stream()
+                .filter(entry -> CHECKSUM_KEY.equals(entry.getKey()))
+                .mapToInt(entry -> HexFormat.fromHexDigits(requireNonNull(entry.getValue())))
+                .findFirst()
+                .orElse(0);
     }
 
     public long getRowCount() {

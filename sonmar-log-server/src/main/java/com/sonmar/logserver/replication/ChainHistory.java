@@ -6,10 +6,9 @@ import com.sonmar.log.protocol.WriteId;
 import com.sonmar.logserver.storage.EntryStore;
 import com.sonmar.logserver.storage.WriteHistory;
 import com.sonmar.logserver.storage.WriteRecord;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,16 +30,14 @@ record ChainHistory(EntryStore store, ShardRecord record) {
         return id instanceof WriteId.Sequenced sequenced && getOpenHistory().isAbandoned(sequenced);
     }
 
-    /** Returns the records of the entries before {@code endPosition}, each once, in order of position. */
-    List<WriteRecord> listRecords(long endPosition) {
-        Map<Long, WriteRecord> recordsByPosition = new TreeMap<>();
-        Stream.concat(
-                        record.sealedEpochs().stream()
-                                .flatMap(past ->
-                                        getHistory(past).streamRecords(Math.min(endPosition, past.endPosition()))),
-                        getOpenHistory().streamRecords(endPosition))
-                .forEach(write -> recordsByPosition.put(write.position(), write));
-        return List.copyOf(recordsByPosition.values());
+    /** Returns the records of the entries before {@code endPosition}, some repeatedly. Any thread may consume them. */
+    Stream<WriteRecord> copyRecords(long endPosition) {
+        List<Stream<WriteRecord>> copies = new ArrayList<>();
+        for (SealedEpoch past : record.sealedEpochs()) {
+            copies.add(getHistory(past).copyRecords(Math.min(endPosition, past.endPosition())));
+        }
+        copies.add(getOpenHistory().copyRecords(endPosition));
+        return copies.stream().flatMap(copy -> copy);
     }
 
     /** Returns the highest barrier version before {@code endPosition}, a position in the open epoch. */

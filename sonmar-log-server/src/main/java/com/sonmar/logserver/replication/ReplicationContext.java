@@ -7,11 +7,13 @@ import com.sonmar.logserver.storage.EntryStore;
 import com.sonmar.logserver.wal.WriteAheadLog;
 import com.sonmar.rpc.RpcClient;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.util.concurrent.Executor;
 
-/** What all shards on one node share. Everything here is confined to {@code loop}. */
+/** What all shards on one node share. All but {@code backgroundExecutor} is confined to {@code loop}. */
 public record ReplicationContext(
         Replica self,
         EventLoop loop,
+        Executor backgroundExecutor,
         RpcClient rpc,
         ShardDirectory directory,
         WriteAheadLog wal,

@@ -57,8 +57,12 @@ final class KeyedRecordTable {
         registrationBytes += record.registration().length;
     }
 
+    /** Streams a copy of the arrays, so that another thread can create the objects. */
     Stream<WriteRecord> streamRecords() {
-        return IntStream.range(0, recordCount).mapToObj(this::getRecord);
+        KeyedRecordTable copy = new KeyedRecordTable();
+        copy.fields = Arrays.copyOf(fields, recordCount * FIELD_COUNT);
+        copy.registrations = Arrays.copyOf(registrations, recordCount);
+        return IntStream.range(0, recordCount).mapToObj(copy::getRecord);
     }
 
     long getRetainedBytes() {

@@ -4,6 +4,7 @@ import com.sonmar.log.protocol.EntryCodec;
 import com.sonmar.log.protocol.EntryHeader;
 import com.sonmar.log.protocol.WriteId;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -75,10 +76,12 @@ public final class WriteHistory {
         return producer != null && id.sequence() < producer.firstPendingSequence;
     }
 
-    public Stream<WriteRecord> streamRecords(long endPosition) {
-        Stream<WriteRecord> sequencedRecords =
-                producers.values().stream().flatMap(producer -> producer.recordsBySequence.values().stream());
-        return Stream.concat(keyedRecords.streamRecords(), sequencedRecords)
+    /** Returns the records before {@code endPosition} as of now, for any thread to consume. */
+    public Stream<WriteRecord> copyRecords(long endPosition) {
+        List<WriteRecord> sequencedRecords = producers.values().stream()
+                .flatMap(producer -> producer.recordsBySequence.values().stream())
+                .toList();
+        return Stream.concat(keyedRecords.streamRecords(), sequencedRecords.stream())
                 .filter(record -> record.position() < endPosition);
     }
 

@@ -203,9 +203,16 @@ public final class RemoteLogClient implements LogClient, AutoCloseable {
 
     @Override
     public CompletableFuture<Void> trim(int shard, long position) {
-        return new TrimCall(context, new ClientProtocol.Trim(shard, position))
-                .start(context.requestTimeout())
-                .thenAccept(_ -> {});
+        return sendTrim(shard, position).thenAccept(_ -> {});
+    }
+
+    @Override
+    public CompletableFuture<Long> readTrimPosition(int shard) {
+        return sendTrim(shard, 0).thenApply(ClientProtocol.TrimReply::trimPosition);
+    }
+
+    private CompletableFuture<ClientProtocol.TrimReply> sendTrim(int shard, long position) {
+        return new TrimCall(context, new ClientProtocol.Trim(shard, position)).start(context.requestTimeout());
     }
 
     /** Ends the unfinished calls. The client must not be used afterwards. */

@@ -52,5 +52,5 @@ public final class ClientProtocol {
 
     public record Trim(int shard, long position) {}
 
-    public record TrimReply() {}
+    public record TrimReply(long trimPosition) {}
 }

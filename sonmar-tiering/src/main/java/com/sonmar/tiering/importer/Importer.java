@@ -11,6 +11,8 @@ import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.log.LogClient;
+import com.sonmar.logoffload.OffloadStore;
+import com.sonmar.logoffload.OffloadingLogClient;
 import com.sonmar.metadata.Catalog;
 import com.sonmar.metadata.MetadataClient;
 import com.sonmar.metadata.Pin;
@@ -47,7 +49,7 @@ public final class Importer {
     /** Creates an importer that passes lines of text to {@code progress}. */
     public Importer(MetadataClient metadata, LogClient log, ObjectStore store, Consumer<String> progress) {
         this.metadata = metadata;
-        this.log = log;
+        this.log = new OffloadingLogClient(log, new OffloadStore(store, metadata.getClusterInfo()));
         this.progress = progress;
         archive = new Archive(store);
     }

@@ -1,0 +1,14 @@
+package com.sonmar.common.codec;
+
+import java.util.zip.CRC32C;
+
+/** The checksum of stored bytes. */
+public final class Checksums {
+    private Checksums() {}
+
+    public static int computeCrc32c(byte[] bytes, int offset, int length) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(bytes, offset, length);
+        return (int) checksum.getValue();
+    }
+}

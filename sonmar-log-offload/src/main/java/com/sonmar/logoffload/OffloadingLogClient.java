@@ -1,0 +1,66 @@
+package com.sonmar.logoffload;
+
+import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.error.SqlState;
+import com.sonmar.log.AppendRequest;
+import com.sonmar.log.AppendResult;
+import com.sonmar.log.CutRound;
+import com.sonmar.log.LogClient;
+import com.sonmar.log.ReadRequest;
+import com.sonmar.log.ReadResult;
+import com.sonmar.log.RequestRegistration;
+import java.util.concurrent.CompletableFuture;
+
+/** The whole log: what {@code walClient} reports as trimmed is read from {@code offloadStore}. */
+public record OffloadingLogClient(LogClient walClient, OffloadStore offloadStore) implements LogClient {
+    @Override
+    public CompletableFuture<ReadResult> read(ReadRequest request) {
+        return walClient
+                .read(request)
+                .exceptionallyAsync(
+                        failure -> {
+                            SonmarException error = SonmarException.from(failure);
+                            if (error.getState() != SqlState.SNAPSHOT_TOO_OLD) {
+                                throw error;
+                            }
+                            return offloadStore.readEntries(request);
+                        },
+                        Thread::startVirtualThread);
+    }
+
+    @Override
+    public int getShardCount() {
+        return walClient.getShardCount();
+    }
+
+    @Override
+    public CompletableFuture<AppendResult> append(AppendRequest request) {
+        return walClient.append(request);
+    }
+
+    @Override
+    public CompletableFuture<RequestRegistration> registerRequest(
+            String idempotencyKey, RequestRegistration registration) {
+        return walClient.registerRequest(idempotencyKey, registration);
+    }
+
+    @Override
+    public CompletableFuture<CutRound> runCutRound() {
+        return walClient.runCutRound();
+    }
+
+    @Override
+    public CompletableFuture<Void> writeBarrier(long catalogVersion) {
+        return walClient.writeBarrier(catalogVersion);
+    }
+
+    @Override
+    public CompletableFuture<Void> trim(int shard, long position) {
+        return walClient.trim(shard, position);
+    }
+
+    @Override
+    public CompletableFuture<Long> readTrimPosition(int shard) {
+        return walClient.readTrimPosition(shard);
+    }
+}

@@ -1,0 +1,34 @@
+package com.sonmar.logoffload;
+
+import com.sonmar.common.codec.Checksums;
+import com.sonmar.common.codec.MessageCodec;
+import com.sonmar.common.error.SqlState;
+import java.nio.ByteBuffer;
+
+/** The bytes of a segment's objects: a format version, a CBOR record and the CRC-32C of both. */
+final class SegmentCodec {
+    private static final byte FORMAT_VERSION = 1;
+
+    private SegmentCodec() {}
+
+    static byte[] encodeObject(Record content) {
+        byte[] message = MessageCodec.encode(content);
+        ByteBuffer buffer = ByteBuffer.allocate(1 + message.length + Integer.BYTES)
+                .put(FORMAT_VERSION)
+                .put(message);
+        return buffer.putInt(Checksums.computeCrc32c(buffer.array(), 0, buffer.position()))
+                .array();
+    }
+
+    static <T extends Record> T decodeObject(String location, byte[] bytes, Class<T> type) {
+        int length = bytes.length - Integer.BYTES;
+        if (length < 1 || ByteBuffer.wrap(bytes).getInt(length) != Checksums.computeCrc32c(bytes, 0, length)) {
+            throw SqlState.DATA_CORRUPTED.toException("object %s is corrupt: its checksum is wrong", location);
+        }
+        if (bytes[0] != FORMAT_VERSION) {
+            throw SqlState.DATA_CORRUPTED.toException(
+                    "%s has format version %d, expected %d", location, bytes[0], FORMAT_VERSION);
+        }
+        return MessageCodec.decode(bytes, 1, length - 1, type);
+    }
+}

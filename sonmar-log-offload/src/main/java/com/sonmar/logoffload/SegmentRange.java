@@ -1,0 +1,4 @@
+package com.sonmar.logoffload;
+
+/** The positions of one shard that an offloaded segment covers, from {@code start} to the exclusive {@code end}. */
+public record SegmentRange(int shard, long start, long end) {}
