@@ -11,11 +11,13 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
+import picocli.CommandLine.TypeConversionException;
 
 @Command(name = "cluster", description = "Run a cluster of separate processes on this machine.")
 final class ClusterCommand {
@@ -27,6 +29,17 @@ final class ClusterCommand {
     static final class DirectoryOption {
         @Option(names = "--data-dir", required = true, paramLabel = "DIR", description = "The cluster's directory.")
         Path path = Path.of("");
+    }
+
+    static final class RoleConverter implements ITypeConverter<Role> {
+        @Override
+        public Role convert(String label) {
+            try {
+                return Role.parseLabel(label);
+            } catch (IllegalArgumentException e) {
+                throw new TypeConversionException("'" + label + "' is not a role; " + e.getMessage());
+            }
+        }
     }
 
     @Command(name = "start", description = "Create a cluster, or restart one with its data, and wait until SQL works.")
@@ -70,6 +83,31 @@ final class ClusterCommand {
     void stopNode(@Mixin DirectoryOption directory, @Parameters(paramLabel = "NAME") String name) {
         LocalCluster.open(directory.path).stopNode(name);
         getOutput().println(name + " is stopped.");
+    }
+
+    @Command(name = "add-node", description = "Add a log node, a worker, a gateway or a tiering node, and start it.")
+    void addNode(
+            @Mixin DirectoryOption directory,
+            @Option(
+                            names = "--role",
+                            required = true,
+                            paramLabel = "ROLE",
+                            description = "log, worker, gateway or tiering.",
+                            converter = RoleConverter.class)
+                    Role role) {
+        NodeStatus node = LocalCluster.open(directory.path).addNode(role);
+        getOutput()
+                .println(node.name() + " is running"
+                        + (node.sqlPort() == null ? "." : ", with SQL on port " + node.sqlPort() + "."));
+    }
+
+    @Command(name = "drain-node", description = "Move a node's data and work to other nodes, and then remove it.")
+    void drainNode(
+            @Mixin DirectoryOption directory,
+            @Parameters(paramLabel = "NAME") String name,
+            @Mixin DrainOptions options) {
+        LocalCluster.open(directory.path).drainNode(name, options.timeout);
+        getOutput().println(name + " is drained and removed.");
     }
 
     @Command(name = "stop", description = "Stop all nodes and keep their data.")

@@ -82,7 +82,7 @@ final class ClusterStartOptions {
         if (count == null) {
             return;
         }
-        int minCount = role == Role.LOG ? 3 : 1;
+        int minCount = role.getMinNodeCount();
         if (count < minCount || count > MAX_NODE_COUNT) {
             throw SqlState.CONFIG_FILE_ERROR.toException(
                     "the number of %s nodes is %d; expected %d to %d",

@@ -8,12 +8,9 @@ import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.settings.Settings;
 import com.sonmar.log.client.RemoteLogClient;
-import com.sonmar.metadata.Member;
 import com.sonmar.metadata.MetadataSettings;
-import com.sonmar.metadata.Role;
 import com.sonmar.metadata.zookeeper.ZooKeeperMetadataClient;
 import com.sonmar.rpc.NettyTransport;
-import com.sonmar.rpc.NodeAddress;
 import com.sonmar.tiering.importer.ImportResult;
 import com.sonmar.tiering.importer.Importer;
 import java.io.PrintWriter;
@@ -29,7 +26,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Properties;
-import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -72,12 +68,9 @@ final class ImportCommand implements Runnable {
     public void run() {
         PrintWriter output = requireNonNull(spec).commandLine().getOut();
         Settings settings = readClusterSettings();
-        // The importer listens on no port and does not join the membership; this only labels its lease and its pin.
-        NodeAddress noAddress = new NodeAddress("localhost", 0);
-        Member self = new Member("import-" + UUID.randomUUID(), Role.TIERING, 1, "import", noAddress, noAddress);
         output.println("Connecting to the metadata nodes " + settings.get(MetadataSettings.SERVERS));
         try (NettyTransport transport = new NettyTransport(settings);
-                ZooKeeperMetadataClient metadata = ZooKeeperMetadataClient.connect(self, settings);
+                ZooKeeperMetadataClient metadata = ZooKeeperMetadataClient.connectTool("import", settings, transport);
                 RemoteLogClient log = RemoteLogClient.start(transport, metadata, settings);
                 ObjectStore store = new ObjectStore(settings)) {
             ImportResult result = new Importer(metadata, log, store, output::println).importFiles(table, paths);

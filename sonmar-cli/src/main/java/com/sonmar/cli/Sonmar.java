@@ -19,6 +19,7 @@ import picocli.CommandLine.ScopeType;
             ClusterCommand.class,
             ConfigureCommand.class,
             DemoCommand.class,
+            DrainCommand.class,
             ImportCommand.class,
             NodeCommand.class,
             SettingsCommand.class

@@ -21,7 +21,6 @@ import com.sonmar.metadata.Subscription;
 import com.sonmar.metadata.TableEntry;
 import com.sonmar.rpc.RpcClient;
 import java.time.Duration;
-import java.time.InstantSource;
 import java.util.concurrent.Semaphore;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -54,7 +53,7 @@ public final class Coordinator implements AutoCloseable {
                 catalogStore,
                 metadata.getPinRegistry(),
                 log,
-                InstantSource.system(),
+                metadata.getClock(),
                 settings.get(MetadataSettings.CUT_RETENTION));
         workers = new WorkerClient(rpc, metadata.getMembership(), settings);
         tableFunctions = new CutOffsetsFunction(cuts, archive, workers);

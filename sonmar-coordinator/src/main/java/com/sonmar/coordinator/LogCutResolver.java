@@ -9,6 +9,7 @@ import com.sonmar.log.CutRound;
 import com.sonmar.log.LogClient;
 import com.sonmar.metadata.Catalog;
 import com.sonmar.metadata.CatalogStore;
+import com.sonmar.metadata.LatestPins;
 import com.sonmar.metadata.Pin;
 import com.sonmar.metadata.PinRegistry;
 import com.sonmar.union.Cut;
@@ -139,7 +140,9 @@ final class LogCutResolver implements CutResolver, AutoCloseable {
     }
 
     private void adoptLatest() {
-        adopt(catalogStore.readLatest());
+        try (Pin pin = LatestPins.pinLatestVersion(catalogStore, pins)) {
+            adopt(catalogStore.getVersion(pin.getVersion()));
+        }
     }
 
     private PinnedCatalog pinAdoptedCatalog() {
@@ -154,9 +157,8 @@ final class LogCutResolver implements CutResolver, AutoCloseable {
                 throw e;
             }
             // This process lost its lease, and the adopted version expired meanwhile.
-            Catalog latest = catalogStore.readLatest();
-            adopt(latest);
-            return new PinnedCatalog(latest, pins.acquire(latest.getVersion()));
+            adoptLatest();
+            return pinAdoptedCatalog();
         }
     }
 

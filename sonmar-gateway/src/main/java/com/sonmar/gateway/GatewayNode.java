@@ -24,6 +24,7 @@ import com.sonmar.pgwire.PgwireServer;
 import com.sonmar.sql.Planner;
 import io.micrometer.core.instrument.Gauge;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -38,10 +39,13 @@ public final class GatewayNode implements RoleService {
     private final WriteService writeService;
     private final ReadinessProbe readinessProbe;
     private final PgwireServer sqlServer;
+    private final Duration drainTimeout;
+    private volatile long drainStartNanos;
 
     private GatewayNode(NodeContext context) {
         Settings settings = context.settings();
         MetadataClient metadata = context.metadata();
+        drainTimeout = settings.get(GatewaySettings.DRAIN_TIMEOUT);
         log = RemoteLogClient.start(context.rpcClient(), metadata, settings);
         objectStore = new ObjectStore(settings);
         coordinator = Coordinator.start(metadata, context.rpcClient(), log, new Archive(objectStore), settings);
@@ -97,6 +101,16 @@ public final class GatewayNode implements RoleService {
     @Override
     public boolean isReady() {
         return readinessProbe.isReady();
+    }
+
+    @Override
+    public void startDrain() {
+        drainStartNanos = System.nanoTime();
+    }
+
+    @Override
+    public boolean isDrained() {
+        return sqlServer.getSessionCount() == 0 || System.nanoTime() - drainStartNanos > drainTimeout.toNanos();
     }
 
     @Override

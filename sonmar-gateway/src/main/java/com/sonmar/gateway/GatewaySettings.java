@@ -3,6 +3,7 @@ package com.sonmar.gateway;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.sonmar.common.settings.Setting;
+import java.time.Duration;
 import java.util.List;
 
 /** Settings of the gateway role. */
@@ -24,8 +25,11 @@ public final class GatewaySettings {
                 return Boolean.valueOf(text);
             });
 
+    public static final Setting<Duration> DRAIN_TIMEOUT = Setting.ofDuration(
+            "gateway.drain-timeout", "15s", "How long a draining gateway waits for its SQL sessions to end.");
+
     public static final List<Setting<?>> ALL =
-            List.of(MAX_CONNECTIONS, MAX_MESSAGE_SIZE, MAX_HTTP_RESULT_SIZE, ALLOW_REMOTE_CLIENTS);
+            List.of(MAX_CONNECTIONS, MAX_MESSAGE_SIZE, MAX_HTTP_RESULT_SIZE, ALLOW_REMOTE_CLIENTS, DRAIN_TIMEOUT);
 
     private GatewaySettings() {}
 }

@@ -3,6 +3,8 @@ package com.sonmar.localcluster;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import java.io.IOException;
@@ -13,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
 import java.util.Optional;
 import java.util.Properties;
 import java.util.concurrent.locks.ReentrantLock;
@@ -84,6 +87,18 @@ record ClusterDirectory(Path root) {
         Writer text = new StringWriter();
         properties.store(text, "Generated from cluster.json at each start of the node.");
         replaceFile(getConfigFile(node), text.toString());
+    }
+
+    /** Deletes all of a stopped node's files except its log. */
+    void deleteNodeFiles(NodeSpec node) {
+        for (Path path : List.of(getDataDirectory(node), getConfigFile(node), getPidFile(node))) {
+            if (Files.exists(path)) {
+                accessFiles(path, () -> {
+                    MoreFiles.deleteRecursively(path, RecursiveDeleteOption.ALLOW_INSECURE);
+                    return path;
+                });
+            }
+        }
     }
 
     /** Runs {@code action} while no other thread or process starts nodes of this cluster. */

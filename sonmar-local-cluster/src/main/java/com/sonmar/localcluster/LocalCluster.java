@@ -1,11 +1,16 @@
 package com.sonmar.localcluster;
 
 import com.sonmar.common.concurrent.Futures;
+import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.net.PortRange;
+import com.sonmar.common.settings.Settings;
 import com.sonmar.localcluster.NodeProcess.Launch;
 import com.sonmar.localcluster.NodeProcess.Lifetime;
 import com.sonmar.metadata.Role;
+import com.sonmar.node.DrainClient;
+import com.sonmar.rpc.NettyTransport;
+import com.sonmar.rpc.NodeAddress;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -15,6 +20,7 @@ import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 
 /**
  * A cluster with one process per node on loopback, kept in one directory. Nodes run on this JVM's class path, which must
@@ -28,8 +34,8 @@ public final class LocalCluster implements AutoCloseable {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
     private final ClusterDirectory directory;
-    private final ClusterSpec spec;
     private final Lifetime lifetime;
+    private volatile ClusterSpec spec;
 
     private LocalCluster(ClusterDirectory directory, ClusterSpec spec, Lifetime lifetime) {
         this.directory = directory;
@@ -142,6 +148,53 @@ public final class LocalCluster implements AutoCloseable {
         requireCheck(node, Readiness::checkHttp, launches, computeDeadline(START_TIMEOUT));
         return pollCheck(node, Readiness::checkHealth, launches, computeDeadline(NODE_READY_TIMEOUT))
                 .isEmpty();
+    }
+
+    /** Adds a node and waits until it is healthy. If its process fails to start, the cluster is left as it was. */
+    public NodeStatus addNode(Role role) {
+        role.checkResizable();
+        if (spec.getNodes(Role.METADATA).stream().noneMatch(this::isRunning)) {
+            throw SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.toException(
+                    "the cluster in %s is not running", directory.root());
+        }
+        NodeSpec node = updateSpec(stored -> stored.withNewNode(role)).nodes().getLast();
+        try {
+            startNode(node.name());
+        } catch (SonmarException e) {
+            // A node that is running may already hold data.
+            if (!isRunning(node)) {
+                updateSpec(stored -> stored.withoutNode(node));
+            }
+            throw e;
+        }
+        requireCheck(node, Readiness::checkHealth, List.of(), computeDeadline(START_TIMEOUT));
+        return getStatus(node);
+    }
+
+    /** Moves a running node's data and work to the others, and then stops it and deletes its data directory. */
+    public void drainNode(String name, Duration timeout) {
+        NodeSpec node = spec.getNode(name);
+        node.role().checkResizable();
+        if (!isRunning(node)) {
+            throw SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.toException(
+                    "cannot drain %s: it is not running; start it first, if need be with an empty data directory",
+                    name);
+        }
+        try (NettyTransport transport = new NettyTransport(Settings.DEFAULTS)) {
+            DrainClient.drainNode(transport, name, new NodeAddress(ClusterSpec.HOST, spec.getRpcPort(node)), timeout);
+        }
+        stopNodes(List.of(node));
+        directory.deleteNodeFiles(node);
+        updateSpec(stored -> stored.withoutNode(node));
+    }
+
+    private ClusterSpec updateSpec(UnaryOperator<ClusterSpec> change) {
+        return directory.runExclusively(() -> {
+            ClusterSpec changed = change.apply(directory.readSpec().orElseThrow());
+            directory.writeSpec(changed);
+            spec = changed;
+            return changed;
+        });
     }
 
     /** Stops a node with SIGTERM, and with SIGKILL if it does not exit. */

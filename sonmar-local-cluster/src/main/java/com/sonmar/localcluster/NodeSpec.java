@@ -17,4 +17,8 @@ record NodeSpec(String name, Role role, String zone, int portOffset) {
             default -> 2;
         };
     }
+
+    int getEndPortOffset() {
+        return portOffset + countPorts(role);
+    }
 }

@@ -82,6 +82,16 @@ public final class LogNode implements RoleService {
     }
 
     @Override
+    public void startDrain() {
+        server.startDrain();
+    }
+
+    @Override
+    public boolean isDrained() {
+        return server.isDrained();
+    }
+
+    @Override
     public void close() {
         loop.execute(server::stop);
         loop.close();

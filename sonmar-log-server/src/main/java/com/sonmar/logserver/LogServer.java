@@ -54,6 +54,8 @@ public final class LogServer {
 
     private final Set<Integer> shardsBeingCreated = new HashSet<>();
     private volatile boolean isReady;
+    private volatile boolean isDraining;
+    private volatile boolean isDrained;
     private volatile long walBytes;
     private volatile long ledShardCount;
     private boolean isStopped;
@@ -118,6 +120,16 @@ public final class LogServer {
      */
     public boolean isReady() {
         return isReady;
+    }
+
+    /** Makes the other nodes place this node's shards elsewhere. It is thread-safe. */
+    public void startDrain() {
+        isDraining = true;
+    }
+
+    /** Returns whether every shard has three complete replicas on other nodes. It is thread-safe. */
+    public boolean isDrained() {
+        return isDrained;
     }
 
     /** Stops taking part in the protocol, so that the other nodes take over. It must be called on the loop. */
@@ -190,7 +202,8 @@ public final class LogServer {
                 .mapToObj(shards::get)
                 .map(shard -> shard == null ? new PeerProtocol.ShardStatus(0, 0) : shard.getStatus())
                 .toList();
-        return new PeerProtocol.NodeStatus(context.self(), context.wal().isWritable(), liveIncarnations, shardStatuses);
+        return new PeerProtocol.NodeStatus(
+                context.self(), context.wal().isWritable(), isDraining, liveIncarnations, shardStatuses);
     }
 
     private void runTick() {
@@ -215,6 +228,9 @@ public final class LogServer {
             LOGGER.info("log node {} is ready", context.self().name());
             isReady = true;
         }
+        isDrained = isDraining
+                && shards.size() == shardCount
+                && shards.values().stream().allMatch(Shard::isReplicatedElsewhere);
         walBytes = context.wal().getUsedBytes();
         ledShardCount = shards.values().stream().filter(Shard::isLeader).count();
     }

@@ -1,5 +1,7 @@
 package com.sonmar.metadata;
 
+import java.time.InstantSource;
+
 /** A process's access to the cluster's metadata. */
 public interface MetadataClient {
     ClusterInfo getClusterInfo();
@@ -13,4 +15,7 @@ public interface MetadataClient {
     TaskLeases getTaskLeases();
 
     EpochStore getEpochStore();
+
+    /** Returns the time on which the metadata servers agree. Only the first call blocks. */
+    InstantSource getClock();
 }

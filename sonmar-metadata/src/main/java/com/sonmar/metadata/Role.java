@@ -2,6 +2,7 @@ package com.sonmar.metadata;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.sonmar.common.error.SqlState;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -24,5 +25,22 @@ public enum Role {
         List<String> labels = Arrays.stream(values()).map(Role::getLabel).toList();
         checkArgument(labels.contains(label), "expected one of %s", labels);
         return values()[labels.indexOf(label)];
+    }
+
+    /** Returns the fewest nodes of this role with which a cluster keeps its guarantees. */
+    public int getMinNodeCount() {
+        return this == METADATA || this == LOG ? 3 : 1;
+    }
+
+    /** Throws SQLSTATE 0A000 if a cluster cannot gain or lose nodes of this role. */
+    public void checkResizable() {
+        if (this == METADATA) {
+            throw SqlState.FEATURE_NOT_SUPPORTED.toException(
+                    "metadata nodes cannot be added or drained: the quorum has three fixed addresses. To replace one, start an empty node at its address");
+        }
+        if (this == OBJECT_STORE) {
+            throw SqlState.FEATURE_NOT_SUPPORTED.toException(
+                    "object-store nodes cannot be added or drained: their number determines which one holds each object");
+        }
     }
 }

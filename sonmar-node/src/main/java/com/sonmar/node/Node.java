@@ -74,15 +74,19 @@ public final class Node implements AutoCloseable {
             isPeerServing = server::isServing;
         }
         LOG.info("{} is connecting to the metadata servers {}", self, settings.get(MetadataSettings.SERVERS));
-        ZooKeeperMetadataClient metadata = ZooKeeperMetadataClient.connect(self, settings);
+        ZooKeeperMetadataClient metadata = ZooKeeperMetadataClient.connect(self, settings, transport);
         resources.register(metadata::close);
 
         context = new NodeContext(
                 self, dataDirectory, settings, transport, transport, metadata, http.getMeterRegistry(), http);
         RoleService service = startRole.apply(context);
         resources.register(service::close);
+        // Callers retry after a lost connection, but would take the errors of a closing role as final.
+        resources.register(transport::stopListening);
         metadata.registerMember();
-        readiness = combineChecks(isPeerServing, service::isReady);
+        DrainHandler drainHandler = new DrainHandler(context, service, metadata::unregisterMember);
+        drainHandler.registerMethods();
+        readiness = combineChecks(isPeerServing, () -> !drainHandler.isDraining() && service.isReady());
         http.finishStart(readiness);
         LOG.info("{} has started", self.name());
     }

@@ -16,11 +16,14 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.flush.FlushConsolidationHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.ImmediateEventExecutor;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Map;
@@ -39,6 +42,8 @@ public final class NettyTransport implements RpcClient, RpcServer, AutoCloseable
     private final Map<String, ServerConnection.Handler<?, ?>> handlers = new ConcurrentHashMap<>();
     private final Map<NodeAddress, ClientConnection> connections = new ConcurrentHashMap<>();
 
+    private final ChannelGroup serverChannels = new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE, true);
+
     public NettyTransport(Settings settings) {
         int threadCount = settings.get(RpcSettings.IO_THREADS);
         if (threadCount == 0) {
@@ -54,14 +59,23 @@ public final class NettyTransport implements RpcClient, RpcServer, AutoCloseable
         ChannelFuture bind = new ServerBootstrap()
                 .group(eventLoops)
                 .channel(NioServerSocketChannel.class)
-                .childHandler(createInitializer(channel -> new ServerConnection(channel, handlers, maxInFlightBytes)))
+                .childHandler(createInitializer(channel -> {
+                    serverChannels.add(channel);
+                    return new ServerConnection(channel, handlers, maxInFlightBytes);
+                }))
                 .bind(address.host(), address.port())
                 .awaitUninterruptibly();
         if (!bind.isSuccess()) {
             throw SqlState.SYSTEM_ERROR.toException("cannot listen for RPC on %s: %s", address, bind.cause());
         }
+        serverChannels.add(bind.channel());
         return new NodeAddress(
                 address.host(), ((InetSocketAddress) bind.channel().localAddress()).getPort());
+    }
+
+    /** Closes the port and the connections to it, so that no more replies are sent. Outgoing calls still work. */
+    public void stopListening() {
+        serverChannels.close().awaitUninterruptibly(1, TimeUnit.SECONDS);
     }
 
     @Override

@@ -12,6 +12,7 @@ import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.metadata.LatestPins;
 import com.sonmar.metadata.MetadataSettings;
 import com.sonmar.metadata.Pin;
 import com.sonmar.metadata.TableEntry;

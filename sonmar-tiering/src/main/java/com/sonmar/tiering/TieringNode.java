@@ -32,8 +32,8 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 
 /**
- * The tiering role. Rendezvous hashing over the tiering nodes says which one applies for a table's lease; a holder keeps
- * its lease until its session ends or the table is dropped.
+ * The tiering role. Rendezvous hashing over the tiering nodes says which one applies for a table's lease; a holder releases
+ * its lease when the table is assigned to another node or dropped.
  */
 public final class TieringNode implements RoleService {
     private static final Duration ASSIGNMENT_INTERVAL = Duration.ofMillis(250);
@@ -95,6 +95,11 @@ public final class TieringNode implements RoleService {
     }
 
     @Override
+    public boolean isDrained() {
+        return tasks.isEmpty();
+    }
+
+    @Override
     public void close() {
         executor.shutdownNow();
         executor.close();
@@ -125,7 +130,7 @@ public final class TieringNode implements RoleService {
     private void updateTasks() {
         Catalog catalog = context.metadata().getCatalogStore().getCached();
         tasks.forEach((tableId, task) -> {
-            if (!task.isRunning() || catalog.findTable(tableId).isEmpty()) {
+            if (!task.isRunning() || catalog.findTable(tableId).isEmpty() || !isAssignedHere(tableId)) {
                 tasks.remove(tableId);
                 task.close();
             }

@@ -15,6 +15,7 @@ import com.sonmar.common.type.Interval;
 import com.sonmar.log.ReadRequest;
 import com.sonmar.log.ReadResult;
 import com.sonmar.metadata.ArchivePointer;
+import com.sonmar.metadata.LatestPins;
 import com.sonmar.metadata.Pin;
 import com.sonmar.metadata.TableEntry;
 import com.sonmar.metadata.TaskLease;

@@ -95,7 +95,7 @@ public final class PeerMonitor {
         }
         addLiveNode(ownStatus, previousNodes);
         List<Placement.Node> currentView = getLiveStatuses().stream()
-                .map(status -> new Placement.Node(status.replica(), status.isWritable()))
+                .map(status -> new Placement.Node(status.replica(), status.isWritable(), status.isDraining()))
                 .toList();
         if (!currentView.equals(view)) {
             view = currentView;

@@ -26,7 +26,11 @@ public final class PeerProtocol {
      * @param liveIncarnations the nodes that answer its own heartbeats
      */
     public record NodeStatus(
-            Replica replica, boolean isWritable, List<Long> liveIncarnations, List<ShardStatus> shards) {}
+            Replica replica,
+            boolean isWritable,
+            boolean isDraining,
+            List<Long> liveIncarnations,
+            List<ShardStatus> shards) {}
 
     /**
      * A node's state of one shard.

@@ -18,7 +18,7 @@ final class Placement {
     /** A new leader first copies what it lacks, so one that lags by more entries would stall writes. */
     private static final long MAX_LEADER_LAG = 64;
 
-    record Node(Replica replica, boolean isWritable) {}
+    record Node(Replica replica, boolean isWritable, boolean isDraining) {}
 
     /**
      * A node that can be a replica of the next epoch.
@@ -33,12 +33,15 @@ final class Placement {
 
     /**
      * Returns each shard's replicas, the leader first, by rendezvous hashing with bounded loads. Distinct zones come
-     * before balance, and few shards move when a node joins or leaves.
+     * before balance, and few shards move when a node joins or leaves. A draining node is used only if
+     * too few others are writable.
      */
     static List<List<Replica>> assignShards(List<Node> nodes, int shardCount) {
         int replicaCount = Math.min(REPLICA_COUNT, nodes.size());
-        int maxLeaderCount = Math.ceilDiv(shardCount, nodes.size());
-        int maxFollowerCount = Math.ceilDiv(shardCount * (replicaCount - 1), nodes.size());
+        int remainingCount = Math.max(
+                1, (int) nodes.stream().filter(node -> !node.isDraining()).count());
+        int maxLeaderCount = Math.ceilDiv(shardCount, remainingCount);
+        int maxFollowerCount = Math.ceilDiv(shardCount * (replicaCount - 1), remainingCount);
         Map<Node, Integer> leaderCounts = new HashMap<>();
         Map<Node, Integer> followerCounts = new HashMap<>();
         List<List<Replica>> assignment = new ArrayList<>();
@@ -52,6 +55,7 @@ final class Placement {
                 Node chosen = Collections.min(
                         remainingNodes,
                         Comparator.comparing((Node node) -> !node.isWritable())
+                                .thenComparing(Node::isDraining)
                                 .thenComparing(
                                         node -> zones.contains(node.replica().zone()))
                                 .thenComparingInt(node -> Math.max(counts.getOrDefault(node, 0), maxCount - 1)));

@@ -136,6 +136,12 @@ public final class Shard {
                 && replicas.stream().allMatch(replica -> context.peers().hasSealedEntries(replica, record));
     }
 
+    public boolean isReplicatedElsewhere() {
+        return isFullyReplicated()
+                && record.getHolders().stream()
+                        .noneMatch(holder -> holder.name().equals(context.self().name()));
+    }
+
     public PeerProtocol.ShardStatus getStatus() {
         boolean isComplete = context.store().countMissingEntries(record) == 0;
         return new PeerProtocol.ShardStatus(

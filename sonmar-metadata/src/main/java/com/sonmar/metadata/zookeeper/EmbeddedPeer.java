@@ -2,13 +2,17 @@ package com.sonmar.metadata.zookeeper;
 
 import java.io.File;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import org.apache.zookeeper.server.DatadirCleanupManager;
 import org.apache.zookeeper.server.ServerCnxnFactory;
+import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.ZooKeeperServer;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
+import org.apache.zookeeper.util.ServiceUtils;
+import org.jspecify.annotations.Nullable;
 
 /** A running ZooKeeper peer. It listens only on its configured host. */
 final class EmbeddedPeer implements AutoCloseable {
@@ -21,6 +25,7 @@ final class EmbeddedPeer implements AutoCloseable {
     private static final int PURGE_INTERVAL_HOURS = 1;
 
     private final QuorumPeer peer;
+    private final FailStopStorage storage;
     private final DatadirCleanupManager cleanup;
 
     EmbeddedPeer(Ensemble ensemble, int index, Path directory) throws IOException {
@@ -36,6 +41,10 @@ final class EmbeddedPeer implements AutoCloseable {
                 SYNC_LIMIT_TICKS,
                 SYNC_LIMIT_TICKS,
                 ServerCnxnFactory.createFactory(ensemble.getClientAddress(index), 0));
+        storage = new FailStopStorage(files);
+        peer.setTxnFactory(storage);
+        peer.setZKDatabase(new ZKDatabase(storage));
+        ServiceUtils.setSystemExitProcedure(this::handleFatalError);
         peer.setMaxSessionTimeout(MAX_SESSION_MILLIS);
         peer.initialize();
         peer.start();
@@ -65,6 +74,20 @@ final class EmbeddedPeer implements AutoCloseable {
         Files.write(directory.resolve("initialize"), new byte[0]);
     }
 
+    @Nullable
+    IOException getWriteFailure() {
+        return storage.getFailure();
+    }
+
+    /** ZooKeeper exits when it cannot write a snapshot. Only that thread has to end, since the peer will be replaced. */
+    private void handleFatalError(int exitStatus) {
+        IOException failure = storage.getFailure();
+        if (failure != null) {
+            throw new UncheckedIOException(failure);
+        }
+        System.exit(exitStatus);
+    }
+
     long getEpoch() throws IOException {
         return peer.getCurrentEpoch();
     }
@@ -79,6 +102,13 @@ final class EmbeddedPeer implements AutoCloseable {
         cleanup.shutdown();
         peer.shutdown();
         peer.join();
-        peer.getTxnFactory().close();
+        try {
+            storage.close();
+        } catch (IOException e) {
+            // Closing flushes the transactions that could not be written, none of which was acknowledged.
+            if (storage.getFailure() == null) {
+                throw e;
+            }
+        }
     }
 }

@@ -1,6 +1,7 @@
 package com.sonmar.metadata.zookeeper;
 
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
 import org.apache.zookeeper.KeeperException;
@@ -15,9 +16,11 @@ import org.apache.zookeeper.data.Stat;
  */
 final class HorizonAdvancer {
     private final Session session;
+    private final InstantSource clock;
     private final Duration retention;
 
-    HorizonAdvancer(Session session, Duration retention) {
+    HorizonAdvancer(Session session, InstantSource clock, Duration retention) {
+        this.clock = clock;
         this.session = session;
         this.retention = retention;
     }
@@ -43,14 +46,14 @@ final class HorizonAdvancer {
     }
 
     private long findOldestNeededVersion(ZooKeeper zooKeeper) throws KeeperException, InterruptedException {
-        long nowMillis = Session.synchronize(zooKeeper);
+        Session.synchronize(zooKeeper);
         // A pin that moves up is atomically recorded as ended, so reading in this order misses none.
         long oldest = Math.min(CatalogCache.readLatestVersion(zooKeeper, null), findOldestPin(zooKeeper));
-        return Math.min(oldest, findOldestEndedPin(zooKeeper, nowMillis));
+        return Math.min(oldest, findOldestEndedPin(zooKeeper));
     }
 
     /** Also ends the pins that have no lease. */
-    private static long findOldestPin(ZooKeeper zooKeeper) throws KeeperException, InterruptedException {
+    private long findOldestPin(ZooKeeper zooKeeper) throws KeeperException, InterruptedException {
         long oldest = Long.MAX_VALUE;
         for (String owner : zooKeeper.getChildren(Znodes.PINS, false)) {
             Optional<PinNodes.StoredPin> stored = PinNodes.readPin(zooKeeper, owner);
@@ -68,26 +71,25 @@ final class HorizonAdvancer {
                     Znodes.createEphemeral(leasePath, Znodes.NO_DATA),
                     Op.delete(leasePath, Znodes.ANY_VERSION),
                     Op.delete(Znodes.getPath(Znodes.PINS, owner), pin.znodeVersion()),
-                    PinNodes.recordEnd(zooKeeper, pin.catalogVersion())));
+                    PinNodes.recordEnd(zooKeeper, pin.catalogVersion(), clock)));
         }
         return oldest;
     }
 
     /** Also removes the records before it, whose retention has passed. */
-    private long findOldestEndedPin(ZooKeeper zooKeeper, long nowMillis) throws KeeperException, InterruptedException {
+    private long findOldestEndedPin(ZooKeeper zooKeeper) throws KeeperException, InterruptedException {
         long[] versions = zooKeeper.getChildren(Znodes.ENDED_PINS, false).stream()
                 .mapToLong(Long::parseLong)
                 .sorted()
                 .toArray();
         for (long version : versions) {
             String path = Znodes.getPath(Znodes.ENDED_PINS, version);
-            Stat stat = zooKeeper.exists(path, false);
-            if (stat != null) {
-                if (nowMillis - stat.getMtime() < retention.toMillis()) {
-                    return version;
-                }
-                zooKeeper.delete(path, stat.getVersion());
+            Stat stat = new Stat();
+            long endMillis = Znodes.decode(zooKeeper.getData(path, false, stat), Long.class);
+            if (clock.millis() - endMillis < retention.toMillis()) {
+                return version;
             }
+            zooKeeper.delete(path, stat.getVersion());
         }
         return Long.MAX_VALUE;
     }

@@ -30,6 +30,7 @@ public final class MetadataServer implements AutoCloseable {
     private static final RpcMethod<StatusRequest, PeerStatus> GET_STATUS =
             new RpcMethod<>("metadata.getStatus", StatusRequest.class, PeerStatus.class);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+    private static final Duration DISK_CHECK_INTERVAL = Duration.ofMillis(500);
     private static final int POLLS_PER_WARNING = 200;
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
 
@@ -43,6 +44,9 @@ public final class MetadataServer implements AutoCloseable {
 
     /** Whether the peer started with a database, which may be a newly initialized one. */
     private volatile boolean hasDatabase;
+
+    private final Thread supervisor =
+            Thread.ofPlatform().daemon().name("metadata-supervisor").unstarted(this::supervisePeer);
 
     private record StatusRequest() {}
 
@@ -63,10 +67,64 @@ public final class MetadataServer implements AutoCloseable {
         this.disk = new PeerDisk(dataDirectory);
         this.diskStatus = disk.recoverStatus();
         rpcServer.register(GET_STATUS, _ -> CompletableFuture.completedFuture(getStatus()));
+        rpcServer.register(ClusterClock.GET_TIME, _ -> CompletableFuture.completedFuture(System.currentTimeMillis()));
     }
 
     /** Waits, without a timeout, until the guard allows it, starts the peer and waits until it serves. */
     public void startPeer() throws IOException {
+        launchPeer();
+        supervisor.start();
+        for (int pollCount = 1; !isServing(); pollCount++) {
+            if (pollCount % POLLS_PER_WARNING == 0) {
+                LOG.warn("No quorum yet: it needs two running metadata servers whose disks are not empty");
+            }
+            Futures.sleep(POLL_INTERVAL);
+        }
+    }
+
+    /** Treats a failed write as a crash: the peer stops, and starts from its files, under the guard, once they are writable. */
+    private void supervisePeer() {
+        while (!Thread.currentThread().isInterrupted()) {
+            try {
+                Thread.sleep(DISK_CHECK_INTERVAL);
+                EmbeddedPeer current = peer;
+                if (current == null) {
+                    launchPeer();
+                } else {
+                    stopPeerIfUnwritable(current);
+                }
+            } catch (InterruptedException e) {
+                return;
+            } catch (IOException | RuntimeException e) {
+                if (!Thread.currentThread().isInterrupted()) {
+                    LOG.error("Cannot restart the ZooKeeper peer yet", e);
+                }
+            }
+        }
+    }
+
+    /** Epoch files bypass the storage. A peer that cannot write them would win and abandon one election after another. */
+    private void stopPeerIfUnwritable(EmbeddedPeer current) throws IOException, InterruptedException {
+        IOException failure = current.getWriteFailure();
+        if (failure == null && !current.isServing()) {
+            failure = disk.probeWrite();
+        }
+        if (failure != null) {
+            LOG.error("Stopping the ZooKeeper peer until {} is writable: {}", directory, failure.toString());
+            current.close();
+            diskStatus = disk.recoverStatus();
+            peer = null;
+        }
+    }
+
+    private void launchPeer() throws IOException {
+        IOException failure = disk.probeWrite();
+        if (failure != null) {
+            LOG.warn("Waiting until {} is writable: {}", directory, failure.toString());
+        }
+        for (; failure != null; failure = disk.probeWrite()) {
+            Futures.sleep(DISK_CHECK_INTERVAL);
+        }
         for (int pollCount = 1; ; pollCount++) {
             String obstacle;
             try {
@@ -90,12 +148,6 @@ public final class MetadataServer implements AutoCloseable {
             Futures.sleep(POLL_INTERVAL);
         }
         peer = new EmbeddedPeer(ensemble, selfIndex, directory);
-        for (int pollCount = 1; !isServing(); pollCount++) {
-            if (pollCount % POLLS_PER_WARNING == 0) {
-                LOG.warn("No quorum yet: it needs two running metadata servers whose disks are not empty");
-            }
-            Futures.sleep(POLL_INTERVAL);
-        }
     }
 
     /** Returns whether the peer is part of a quorum and has caught up. */
@@ -106,13 +158,15 @@ public final class MetadataServer implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
-        EmbeddedPeer current = peer;
-        if (current != null) {
-            try {
+        try {
+            supervisor.interrupt();
+            supervisor.join();
+            EmbeddedPeer current = peer;
+            if (current != null) {
                 current.close();
-            } catch (InterruptedException e) {
-                throw Futures.toCancellation(e);
             }
+        } catch (InterruptedException e) {
+            throw Futures.toCancellation(e);
         }
     }
 

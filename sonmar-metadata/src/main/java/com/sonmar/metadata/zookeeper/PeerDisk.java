@@ -24,6 +24,7 @@ import org.apache.zookeeper.server.persistence.SnapStream;
 import org.apache.zookeeper.server.persistence.Util;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.util.ZxidUtils;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,6 +37,7 @@ record PeerDisk(Path directory) {
     private static final int LOG_HEADER_BYTES = 16;
     private static final int FRAME_HEADER_BYTES = Long.BYTES + Integer.BYTES;
     private static final byte FRAME_END = 'B';
+    private static final int PROBE_BYTES = 1 << 20;
 
     /** Truncates a torn last log file, and returns the disk's status: {@code WAITING} or {@code DAMAGED}. */
     PeerStatus recoverStatus() throws IOException {
@@ -56,6 +58,22 @@ record PeerDisk(Path directory) {
             return new PeerStatus(PeerStatus.State.DAMAGED, 0, -1);
         } finally {
             storage.close();
+        }
+    }
+
+    /** Returns why a file of the size that a starting peer needs cannot be written, or null if it can. */
+    @Nullable
+    IOException probeWrite() {
+        Path file = directory.resolve("write-probe");
+        try {
+            try {
+                Files.write(file, new byte[PROBE_BYTES]);
+            } finally {
+                Files.deleteIfExists(file);
+            }
+            return null;
+        } catch (IOException e) {
+            return e;
         }
     }
 

@@ -1,5 +1,6 @@
 package com.sonmar.metadata.zookeeper;
 
+import java.time.InstantSource;
 import java.util.Optional;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.Op;
@@ -8,7 +9,7 @@ import org.apache.zookeeper.data.Stat;
 
 /**
  * The stored pins. A pin is a persistent node beside an ephemeral lease, so that a dead process's version is still
- * known. When a pin moves up or is removed, the modification time of an ended-pin node records when it ended.
+ * known. When a pin moves up or is removed, an ended-pin node records when it ended, by the {@link ClusterClock}.
  */
 final class PinNodes {
     private PinNodes() {}
@@ -26,10 +27,12 @@ final class PinNodes {
     }
 
     /** Returns the operation that records the end of a pin on {@code catalogVersion}. */
-    static Op recordEnd(ZooKeeper zooKeeper, long catalogVersion) throws KeeperException, InterruptedException {
+    static Op recordEnd(ZooKeeper zooKeeper, long catalogVersion, InstantSource clock)
+            throws KeeperException, InterruptedException {
+        byte[] endMillis = Znodes.encode(clock.millis());
         String path = Znodes.getPath(Znodes.ENDED_PINS, catalogVersion);
         return zooKeeper.exists(path, false) == null
-                ? Znodes.createPersistent(path, Znodes.NO_DATA)
-                : Op.setData(path, Znodes.NO_DATA, Znodes.ANY_VERSION);
+                ? Znodes.createPersistent(path, endMillis)
+                : Op.setData(path, endMillis, Znodes.ANY_VERSION);
     }
 }

@@ -68,13 +68,11 @@ final class Session implements AutoCloseable {
     }
 
     /**
-     * Makes later reads linearizable, and returns the leader's clock in milliseconds. It is a write because ZooKeeper's
+     * Makes later reads linearizable. It is a write because ZooKeeper's
      * own sync needs no quorum, so that a deposed leader could answer it.
      */
-    static long synchronize(ZooKeeper zooKeeper) throws KeeperException, InterruptedException {
-        return zooKeeper
-                .setData(Znodes.SYNC, Znodes.NO_DATA, Znodes.ANY_VERSION)
-                .getMtime();
+    static void synchronize(ZooKeeper zooKeeper) throws KeeperException, InterruptedException {
+        zooKeeper.setData(Znodes.SYNC, Znodes.NO_DATA, Znodes.ANY_VERSION);
     }
 
     /** Returns the operations that make this session the owner of an ephemeral node. */

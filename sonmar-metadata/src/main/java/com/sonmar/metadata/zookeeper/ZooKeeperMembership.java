@@ -28,6 +28,9 @@ final class ZooKeeperMembership implements Membership {
     private final Session session;
     private final Map<Role, RoleView> views = new ConcurrentHashMap<>();
 
+    private final ReentrantLock registrationLock = new ReentrantLock();
+    private volatile boolean isUnregistered;
+
     ZooKeeperMembership(Session session) {
         this.session = session;
     }
@@ -38,21 +41,47 @@ final class ZooKeeperMembership implements Membership {
 
     /** Registers {@code self} in place of earlier incarnations of its name, now and in every later session. */
     void register(Member self) {
+        storeRegistration(self);
+        session.startTask("registration", _ -> storeRegistration(self));
+    }
+
+    /** Removes {@code self} for good. If it throws, the node stays a member. */
+    void unregister(Member self) {
+        isUnregistered = true;
+        try {
+            storeRegistration(self);
+        } catch (RuntimeException e) {
+            isUnregistered = false;
+            throw e;
+        }
+    }
+
+    private void storeRegistration(Member self) {
         String parent = getRolePath(self.role());
         String prefix = self.name() + "@";
-        String child = prefix + self.incarnation();
-        Runnable registration = () -> session.runUpdate("register " + self.name(), zooKeeper -> {
-            List<Op> operations = new ArrayList<>(
-                    Session.claimEphemeral(zooKeeper, Znodes.getPath(parent, child), Znodes.encode(self)));
-            if (!operations.isEmpty()) {
-                zooKeeper.getChildren(parent, false).stream()
-                        .filter(other -> other.startsWith(prefix) && !other.equals(child))
-                        .forEach(other -> operations.add(Op.delete(Znodes.getPath(parent, other), Znodes.ANY_VERSION)));
-                zooKeeper.multi(operations);
+        String path = Znodes.getPath(parent, prefix + self.incarnation());
+        session.runUpdate("update the registration of " + self.name(), zooKeeper -> {
+            registrationLock.lockInterruptibly();
+            try {
+                if (isUnregistered) {
+                    if (zooKeeper.exists(path, false) != null) {
+                        zooKeeper.delete(path, Znodes.ANY_VERSION);
+                    }
+                    return;
+                }
+                List<Op> operations = new ArrayList<>(Session.claimEphemeral(zooKeeper, path, Znodes.encode(self)));
+                if (!operations.isEmpty()) {
+                    zooKeeper.getChildren(parent, false).stream()
+                            .filter(other -> other.startsWith(prefix))
+                            .map(other -> Znodes.getPath(parent, other))
+                            .filter(otherPath -> !otherPath.equals(path))
+                            .forEach(otherPath -> operations.add(Op.delete(otherPath, Znodes.ANY_VERSION)));
+                    zooKeeper.multi(operations);
+                }
+            } finally {
+                registrationLock.unlock();
             }
         });
-        registration.run();
-        session.startTask("registration", _ -> registration.run());
     }
 
     @Override

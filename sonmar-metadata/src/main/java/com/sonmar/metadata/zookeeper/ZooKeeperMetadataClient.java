@@ -1,5 +1,6 @@
 package com.sonmar.metadata.zookeeper;
 
+import com.google.common.base.Suppliers;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.settings.Settings;
 import com.sonmar.metadata.CatalogStore;
@@ -12,10 +13,14 @@ import com.sonmar.metadata.MetadataSettings;
 import com.sonmar.metadata.PinRegistry;
 import com.sonmar.metadata.Role;
 import com.sonmar.metadata.TaskLeases;
+import com.sonmar.rpc.NodeAddress;
+import com.sonmar.rpc.RpcClient;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.Op;
@@ -31,8 +36,9 @@ public final class ZooKeeperMetadataClient implements MetadataClient, AutoClosea
     private final PinRegistry pinRegistry;
     private final TaskLeases taskLeases;
     private final EpochStore epochStore;
+    private final Supplier<InstantSource> clock;
 
-    private ZooKeeperMetadataClient(Session session, Member self, Settings settings) {
+    private ZooKeeperMetadataClient(Session session, Member self, Settings settings, RpcClient rpcClient) {
         this.session = session;
         this.self = self;
         int shardCount = settings.get(MetadataSettings.SHARD_COUNT);
@@ -45,26 +51,48 @@ public final class ZooKeeperMetadataClient implements MetadataClient, AutoClosea
         }
         catalogStore = new ZooKeeperCatalogStore(session);
         membership = new ZooKeeperMembership(session);
-        pinRegistry = new ZooKeeperPinRegistry(session, self, settings.get(MetadataSettings.CUT_RETENTION));
+        clock = Suppliers.memoize(
+                () -> new ClusterClock(settings.get(MetadataSettings.SERVERS), rpcClient, InstantSource.system())
+                        .startPolling(session));
+        pinRegistry = new ZooKeeperPinRegistry(
+                session, self, () -> clock.get().instant(), settings.get(MetadataSettings.CUT_RETENTION));
         taskLeases = new ZooKeeperTaskLeases(session, self);
         epochStore = new ZooKeeperEpochStore(session);
     }
 
     /** Waits for a quorum without a timeout. The first client of a new cluster creates its metadata. */
-    public static ZooKeeperMetadataClient connect(Member self, Settings settings) {
+    public static ZooKeeperMetadataClient connect(Member self, Settings settings, RpcClient rpcClient) {
         Session session = new Session(Ensemble.fromSettings(settings).getConnectString(), settings);
         try {
             session.waitUntilConnected();
-            return new ZooKeeperMetadataClient(session, self, settings);
+            return new ZooKeeperMetadataClient(session, self, settings, rpcClient);
         } catch (RuntimeException e) {
             session.close();
             throw e;
         }
     }
 
-    /** Adds this node to the membership until the client is closed. */
+    /** Connects a process that listens on no port and is no member. {@code toolName} labels its leases and its pin. */
+    public static ZooKeeperMetadataClient connectTool(String toolName, Settings settings, RpcClient rpcClient) {
+        NodeAddress noAddress = new NodeAddress("localhost", 0);
+        return connect(
+                new Member(toolName + "-" + UUID.randomUUID(), Role.TIERING, 1, toolName, noAddress, noAddress),
+                settings,
+                rpcClient);
+    }
+
+    /** Adds this node to the membership until it is unregistered or the client is closed. */
     public void registerMember() {
         membership.register(self);
+    }
+
+    public void unregisterMember() {
+        membership.unregister(self);
+    }
+
+    @Override
+    public InstantSource getClock() {
+        return clock.get();
     }
 
     @Override

@@ -5,6 +5,7 @@ import com.sonmar.metadata.Member;
 import com.sonmar.metadata.Pin;
 import com.sonmar.metadata.PinRegistry;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -24,6 +25,7 @@ final class ZooKeeperPinRegistry implements PinRegistry {
 
     private final Session session;
     private final String owner;
+    private final InstantSource clock;
     private final HorizonAdvancer advancer;
     private final ReentrantLock storeLock = new ReentrantLock();
     private final BackgroundTask storeTask;
@@ -39,10 +41,11 @@ final class ZooKeeperPinRegistry implements PinRegistry {
 
     private record ConfirmedPin(long version, long sessionId) {}
 
-    ZooKeeperPinRegistry(Session session, Member self, Duration retention) {
+    ZooKeeperPinRegistry(Session session, Member self, InstantSource clock, Duration retention) {
+        this.clock = clock;
         this.session = session;
         this.owner = self.name() + "@" + self.incarnation();
-        this.advancer = new HorizonAdvancer(session, retention);
+        this.advancer = new HorizonAdvancer(session, clock, retention);
         this.storeTask = session.startTask("pin", _ -> storePin());
     }
 
@@ -126,7 +129,7 @@ final class ZooKeeperPinRegistry implements PinRegistry {
                             ? Op.delete(path, stored.znodeVersion())
                             : Op.setData(path, Znodes.encode(version), stored.znodeVersion()));
             if (stored.catalogVersion() < version) {
-                operations.add(PinNodes.recordEnd(zooKeeper, stored.catalogVersion()));
+                operations.add(PinNodes.recordEnd(zooKeeper, stored.catalogVersion(), clock));
             }
         } else if (version != NO_PIN) {
             operations.add(Znodes.createPersistent(path, Znodes.encode(version)));

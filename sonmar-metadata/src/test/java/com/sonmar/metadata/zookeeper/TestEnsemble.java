@@ -30,6 +30,7 @@ import java.util.stream.IntStream;
 /** Metadata servers and their clients inside this JVM. */
 final class TestEnsemble implements AutoCloseable {
     private final PortRange ports = PortRange.reserve();
+    private final NettyTransport clientTransport = new NettyTransport(Settings.DEFAULTS);
     private final Path directory;
     private final List<NodeAddress> addresses;
     private final Map<Integer, RunningServer> servers = new HashMap<>();
@@ -115,7 +116,8 @@ final class TestEnsemble implements AutoCloseable {
     }
 
     ZooKeeperMetadataClient connect(Member member, Map<String, String> settings) {
-        ZooKeeperMetadataClient client = ZooKeeperMetadataClient.connect(member, createSettings(settings));
+        ZooKeeperMetadataClient client =
+                ZooKeeperMetadataClient.connect(member, createSettings(settings), clientTransport);
         clients.add(client);
         return client;
     }
@@ -126,6 +128,7 @@ final class TestEnsemble implements AutoCloseable {
         for (int index : List.copyOf(servers.keySet())) {
             stopServer(index);
         }
+        clientTransport.close();
         ports.close();
     }
 

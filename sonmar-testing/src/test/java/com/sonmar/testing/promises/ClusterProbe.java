@@ -15,16 +15,14 @@ import com.sonmar.localcluster.NodeStatus;
 import com.sonmar.log.ReadRequest;
 import com.sonmar.log.client.RemoteLogClient;
 import com.sonmar.metadata.Catalog;
-import com.sonmar.metadata.Member;
+import com.sonmar.metadata.LatestPins;
 import com.sonmar.metadata.MetadataSettings;
 import com.sonmar.metadata.Pin;
 import com.sonmar.metadata.Role;
 import com.sonmar.metadata.TableEntry;
 import com.sonmar.metadata.zookeeper.ZooKeeperMetadataClient;
 import com.sonmar.rpc.NettyTransport;
-import com.sonmar.rpc.NodeAddress;
 import com.sonmar.testing.TestCluster;
-import com.sonmar.tiering.LatestPins;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -44,10 +42,9 @@ final class ClusterProbe implements AutoCloseable {
         Settings settings = new Settings(Map.of(
                 MetadataSettings.SERVERS.key(), showParameter("sonmar.metadata_address"),
                 ArchiveSettings.ENDPOINTS.key(), showParameter("sonmar.object_store_endpoints")));
-        NodeAddress noAddress = new NodeAddress("localhost", 0);
+
         transport = new NettyTransport(settings);
-        metadata = ZooKeeperMetadataClient.connect(
-                new Member("probe", Role.TIERING, 1, "probe", noAddress, noAddress), settings);
+        metadata = ZooKeeperMetadataClient.connectTool("probe", settings, transport);
         log = RemoteLogClient.start(transport, metadata, settings);
         archive = new Archive(new ObjectStore(settings));
     }

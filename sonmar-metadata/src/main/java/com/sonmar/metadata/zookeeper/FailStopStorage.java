@@ -1,0 +1,80 @@
+package com.sonmar.metadata.zookeeper;
+
+import java.io.File;
+import java.io.IOException;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.zookeeper.server.DataTree;
+import org.apache.zookeeper.server.Request;
+import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A peer's files, which refuse every write after the first that fails. By itself ZooKeeper rejoins the quorum with the
+ * database in its memory, and continues its log after the transactions that it could not write.
+ */
+final class FailStopStorage extends FileTxnSnapLog {
+    private volatile @Nullable IOException failure;
+
+    private interface Write {
+        void run() throws IOException;
+    }
+
+    FailStopStorage(File directory) throws IOException {
+        super(directory, directory);
+    }
+
+    @Nullable
+    IOException getFailure() {
+        return failure;
+    }
+
+    @Override
+    public boolean append(Request request) throws IOException {
+        checkNoFailure();
+        try {
+            return super.append(request);
+        } catch (IOException e) {
+            throw recordFailure(e);
+        }
+    }
+
+    @Override
+    public void commit() throws IOException {
+        runWrite(super::commit);
+    }
+
+    @Override
+    public void rollLog() throws IOException {
+        runWrite(super::rollLog);
+    }
+
+    @Override
+    public File save(DataTree tree, ConcurrentHashMap<Long, Integer> sessions, boolean isSynced) throws IOException {
+        checkNoFailure();
+        try {
+            return super.save(tree, sessions, isSynced);
+        } catch (IOException e) {
+            throw recordFailure(e);
+        }
+    }
+
+    private void runWrite(Write write) throws IOException {
+        checkNoFailure();
+        try {
+            write.run();
+        } catch (IOException e) {
+            throw recordFailure(e);
+        }
+    }
+
+    private void checkNoFailure() throws IOException {
+        if (failure != null) {
+            throw new IOException("an earlier write failed", failure);
+        }
+    }
+
+    private IOException recordFailure(IOException cause) {
+        failure = cause;
+        return cause;
+    }
+}
