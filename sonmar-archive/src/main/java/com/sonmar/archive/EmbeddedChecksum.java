@@ -15,7 +15,7 @@ enum EmbeddedChecksum {
     JSON("{", "\"crc32c\":\"%08x\","),
     /** A block of one entry that begins the header's metadata map. Its count and lengths are zigzag varints. */
     AVRO("Obj\001", "\002\014crc32c\020%08x"),
-    /** Puffin's deletion vector blobs have checksums of their own. */
+    /** Parquet files and Puffin's deletion vector blobs have checksums of their own. */
     NONE("", "");
 
     private final String magic;
@@ -27,7 +27,7 @@ enum EmbeddedChecksum {
     }
 
     static EmbeddedChecksum forLocation(String location) {
-        if (location.endsWith(".puffin")) {
+        if (location.endsWith(".puffin") || location.endsWith(".parquet")) {
             return NONE;
         }
         return location.endsWith(".avro") ? AVRO : JSON;

@@ -120,7 +120,7 @@ class EnsembleRecoveryTest {
             ensemble.stopServer(0);
             Session session = ensemble.connect("second").getSession();
             for (int count = 0; count <= ZKDatabase.DEFAULT_COMMIT_LOG_COUNT; count++) {
-                session.run("write", Session::synchronize);
+                session.runUpdate("write", Session::synchronize);
             }
             long missedZxid = session.run(
                     "read", zooKeeper -> zooKeeper.exists(Znodes.SYNC, false).getMzxid());
