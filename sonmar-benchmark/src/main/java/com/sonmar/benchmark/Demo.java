@@ -19,7 +19,6 @@ import com.sonmar.common.error.SqlState;
 import com.sonmar.metadata.Role;
 import java.math.BigDecimal;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -143,17 +142,11 @@ public final class Demo {
         console.printProgress(
                 "%,d changes acknowledged, %,.0f rows tiered, %,.0f files compacted",
                 ingest.getAcknowledgedRowCount(),
-                sumTieringMetric(cluster, target, "sonmar_tiering_rows_total"),
-                sumTieringMetric(cluster, target, "sonmar_compaction_files_total"));
+                target.sumMetric(cluster.getNodes(Role.TIERING), "sonmar_tiering_rows_total"),
+                target.sumMetric(cluster.getNodes(Role.TIERING), "sonmar_compaction_files_total"));
         console.printLine(
                 "Connect with: psql -h 127.0.0.1 -p %s -U sonmar sonmar    (Ctrl-C stops the demo and deletes its data)",
                 String.valueOf(cluster.getNodes(Role.GATEWAY).getFirst().sqlPort()));
-    }
-
-    private static double sumTieringMetric(TemporaryCluster cluster, SonmarTarget target, String name) {
-        return cluster.getNodes(Role.TIERING).stream()
-                .flatMapToDouble(node -> Arrays.stream(target.readMetric(node, name)))
-                .sum();
     }
 
     private static double sumColumn(List<List<Object>> rows, int column) {

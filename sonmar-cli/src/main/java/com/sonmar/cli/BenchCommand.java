@@ -2,7 +2,6 @@ package com.sonmar.cli;
 
 import static java.util.Objects.requireNonNull;
 
-import com.sonmar.benchmark.DashboardBenchmark;
 import com.sonmar.benchmark.IngestBenchmark;
 import com.sonmar.benchmark.chaos.ChaosCommand;
 import com.sonmar.benchmark.data.Table;
@@ -23,7 +22,13 @@ import picocli.CommandLine.Spec;
 @Command(
         name = "bench",
         description = "Run a benchmark on a temporary cluster. The last line is its figure.",
-        subcommands = {BenchCommand.Dashboards.class, BenchCommand.Ingest.class, ChaosCommand.class})
+        subcommands = {
+            DashboardCommands.Dashboards.class,
+            DashboardCommands.FailoverCommand.class,
+            DashboardCommands.LongTailCommand.class,
+            BenchCommand.Ingest.class,
+            ChaosCommand.class
+        })
 final class BenchCommand {
     /** What the workloads' commands share. */
     abstract static class Workload implements Callable<Integer> {
@@ -56,51 +61,6 @@ final class BenchCommand {
                         requireNonNull(spec).commandLine(),
                         "%s is %s; expected %s to %s".formatted(option, value, min, max));
             }
-        }
-    }
-
-    @Command(
-            name = "dashboards",
-            description =
-                    "Refresh dashboards beside ingest, tiering and analysts. The figure is the p99 query latency.")
-    static final class Dashboards extends Workload {
-        @Option(
-                names = "--scale",
-                paramLabel = "FACTOR",
-                description = "Multiplies the history and the rate of 1M changes a second (default 1).")
-        double scale = 1;
-
-        @Option(
-                names = "--query-rate",
-                paramLabel = "N",
-                description = "Panel queries a second, which sets the number of dashboards (default 2400).")
-        double queryRate = 2400;
-
-        @Option(names = "--analysts", paramLabel = "N", description = "Concurrent ad hoc queries (default 4).")
-        int analystCount = 4;
-
-        @Option(names = "--warm-up", paramLabel = "DURATION", description = "Full load before measuring (default 60s).")
-        Duration warmUp = Duration.ofSeconds(60);
-
-        @Option(names = "--duration", paramLabel = "DURATION", description = "The measured interval (default 120s).")
-        Duration duration = Duration.ofSeconds(120);
-
-        @Option(
-                names = "--timeout",
-                paramLabel = "DURATION",
-                description = "When a panel query fails, from its intended send time (default 30s).")
-        Duration timeout = Duration.ofSeconds(30);
-
-        @Override
-        boolean runWorkload(Console console) {
-            checkRange("--scale", scale, 0.001, 10);
-            checkRange("--query-rate", queryRate, 0, 1_000_000);
-            checkRange("--analysts", analystCount, 0, 500);
-            checkRange("--duration in seconds", duration.toSeconds(), 1, 3600);
-            checkRange("--timeout in seconds", timeout.toSeconds(), 1, 3600);
-            DashboardBenchmark.Options options =
-                    new DashboardBenchmark.Options(scale, queryRate, analystCount, warmUp, duration, timeout, seed);
-            return new DashboardBenchmark(options, console).runWorkload(cluster.toOptions(DashboardBenchmark.SETTINGS));
         }
     }
 

@@ -41,6 +41,11 @@ public final class ClusterOptions {
         return this;
     }
 
+    /** Raises the number of nodes of {@code role} to {@code count} if it is lower. */
+    public ClusterOptions setMinNodeCount(Role role, int count) {
+        return setNodeCount(role, Math.max(count, getNodeCountOrDefault(role)));
+    }
+
     /** Gives every node a setting. */
     public ClusterOptions putSetting(String key, String value) {
         if (key.equals(MetadataSettings.SERVERS.key())

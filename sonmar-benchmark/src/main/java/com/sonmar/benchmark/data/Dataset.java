@@ -27,6 +27,10 @@ public final class Dataset {
     public record Size(long rowsPerPeakHour, long backgroundRowCount, long orderCount, double changesPerSecond) {
         public static final Size FULL = new Size(5_000_000, 100_000_000, 30_000_000, 1_000_000);
 
+        public double getKeyedChangesPerSecond() {
+            return changesPerSecond * KEYED_SHARE;
+        }
+
         public Size multiply(double scale) {
             return new Size(
                     (long) Math.ceil(rowsPerPeakHour * scale),
@@ -80,7 +84,7 @@ public final class Dataset {
     }
 
     public OrderStream getOrderStream() {
-        return new OrderStream(seed, size.orderCount, startMicros, size.changesPerSecond * KEYED_SHARE);
+        return new OrderStream(seed, size.orderCount, startMicros, size.getKeyedChangesPerSecond());
     }
 
     public ChangeStream getStream(Table table) {

@@ -40,9 +40,10 @@ public final class LiveIngest implements AutoCloseable {
     private final List<Producer> producers = new ArrayList<>();
     private final ExecutorService threads = Executors.newThreadPerTaskExecutor(
             Thread.ofPlatform().name("producer-", 0).daemon().factory());
-    private final Latencies latencies = new Latencies();
+
     private final FailureLog failures = new FailureLog();
     private final LongAdder acknowledgedRowCount = new LongAdder();
+    private volatile Latencies latencies = new Latencies();
     private volatile MeasuredInterval interval = MeasuredInterval.EMPTY;
 
     /** Starts sending, from the beginning of the dataset's streams. */
@@ -72,8 +73,23 @@ public final class LiveIngest implements AutoCloseable {
         }
     }
 
-    public void setMeasuredInterval(MeasuredInterval measuredInterval) {
+    public void startMeasuring(MeasuredInterval measuredInterval) {
+        latencies = new Latencies();
         interval = measuredInterval;
+    }
+
+    /** Returns the acknowledgement latencies of the measured interval. A tick that is still unacknowledged is a failure. */
+    public Latencies finishMeasuring() {
+        MeasuredInterval measured = interval;
+        interval = MeasuredInterval.EMPTY;
+        for (Producer producer : producers) {
+            for (long tick = producer.acknowledgedTick; producer.getDueTime(tick) < measured.endMicros(); tick++) {
+                if (measured.containsTime(producer.getDueTime(tick))) {
+                    latencies.recordFailure();
+                }
+            }
+        }
+        return latencies;
     }
 
     public StreamProgress getAcknowledged(Table table) {
@@ -90,11 +106,6 @@ public final class LiveIngest implements AutoCloseable {
 
     public long getAcknowledgedRowCount() {
         return acknowledgedRowCount.sum();
-    }
-
-    /** Returns the acknowledgement latencies, which are complete after {@link #close}. */
-    public Latencies getLatencies() {
-        return latencies;
     }
 
     /** Returns the failed attempts, each of which was retried. */
@@ -135,29 +146,20 @@ public final class LiveIngest implements AutoCloseable {
 
         void sendChanges() {
             long maxTickCount = Math.max(1, (long) (MAX_REQUEST_ROWS * producerCount / getRowsPerTick()));
-            try {
-                while (!threads.isShutdown()) {
-                    long startTick = acknowledgedTick;
-                    Micros.sleepUntil(Math.max(
-                            getDueTime(startTick), launchMicros + (long) (startTick * TICK_MICROS / catchUpFactor)));
-                    long endTick = startTick
-                            + Math.clamp(
-                                    (Micros.readClock() - getDueTime(startTick)) / TICK_MICROS + 1, 1, maxTickCount);
-                    Rows rows = generateRows(getIndex(startTick), getIndex(endTick));
-                    sentTick = endTick;
-                    if (rows.getRowCount() > 0) {
-                        writeWithRetry(rows, stream.getTable().getSqlName() + "-" + number + "-" + startTick);
-                        recordLatencies(startTick, endTick);
-                    }
-                    acknowledgedTick = endTick;
-                    acknowledgedRowCount.add(rows.getRowCount());
+            while (!threads.isShutdown()) {
+                long startTick = acknowledgedTick;
+                Micros.sleepUntil(Math.max(
+                        getDueTime(startTick), launchMicros + (long) (startTick * TICK_MICROS / catchUpFactor)));
+                long endTick = startTick
+                        + Math.clamp((Micros.readClock() - getDueTime(startTick)) / TICK_MICROS + 1, 1, maxTickCount);
+                Rows rows = generateRows(getIndex(startTick), getIndex(endTick));
+                sentTick = endTick;
+                if (rows.getRowCount() > 0) {
+                    writeWithRetry(rows, stream.getTable().getSqlName() + "-" + number + "-" + startTick);
+                    recordLatencies(startTick, endTick);
                 }
-            } finally {
-                for (long tick = acknowledgedTick; getDueTime(tick) < interval.endMicros(); tick++) {
-                    if (interval.containsTime(getDueTime(tick))) {
-                        latencies.recordFailure();
-                    }
-                }
+                acknowledgedTick = endTick;
+                acknowledgedRowCount.add(rows.getRowCount());
             }
         }
 

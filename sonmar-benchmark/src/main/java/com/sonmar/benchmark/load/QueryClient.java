@@ -37,7 +37,7 @@ public final class QueryClient {
         try (Target.Session session = target.openSession(deadlineMicros)) {
             StreamProgress acknowledged = ingest.getAcknowledged(table);
             Result result = new Result(session.runQuery(query, deadlineMicros), Micros.readClock());
-            if (claimSample(query.panel().queryClass(), result.arrivalMicros)) {
+            if (target.hasCuts() && claimSample(query.panel().queryClass(), result.arrivalMicros)) {
                 StreamProgress sent = ingest.getSent(table);
                 try {
                     samples.add(new Sample(query, result.answer, session.readLastCut(), acknowledged, sent));

@@ -25,6 +25,11 @@ public interface Target {
     /** Returns when the rows are acknowledged. A retry with the same {@code requestId} is applied once. */
     void writeRows(Rows rows, String requestId);
 
+    /** Returns whether {@link Session#readLastCut} works, without which answers cannot be checked under load. */
+    default boolean hasCuts() {
+        return true;
+    }
+
     /** Waits for a free connection until {@code deadlineMicros}. */
     Session openSession(long deadlineMicros);
 }

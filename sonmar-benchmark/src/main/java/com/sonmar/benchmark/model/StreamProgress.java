@@ -1,5 +1,7 @@
 package com.sonmar.benchmark.model;
 
+import com.sonmar.benchmark.data.ChangeStream;
+import com.sonmar.benchmark.data.RowChunk;
 import com.sonmar.benchmark.data.Table;
 import java.util.Arrays;
 
@@ -22,5 +24,17 @@ public record StreamProgress(long[] endIndexes) {
 
     public long getMaxIndex() {
         return Arrays.stream(endIndexes).max().orElseThrow();
+    }
+
+    /** Returns each bucket's end offset after exactly these changes of {@code stream}. */
+    public long[] computeEndOffsets(ChangeStream stream) {
+        long[] offsets = new long[Table.BUCKET_COUNT];
+        for (long start = 0; start < getMaxIndex(); start += RowChunk.MAX_ROW_COUNT) {
+            int[] buckets = stream.getBuckets(start, start + RowChunk.MAX_ROW_COUNT);
+            for (int row = 0; row < buckets.length; row++) {
+                offsets[buckets[row]] += start + row < getEndIndex(buckets[row]) ? 1 : 0;
+            }
+        }
+        return offsets;
     }
 }

@@ -1,5 +1,7 @@
 package com.sonmar.benchmark.target;
 
+import static java.util.Objects.requireNonNull;
+
 import com.sonmar.benchmark.data.Micros;
 import com.sonmar.benchmark.load.Console;
 import com.sonmar.benchmark.load.FailureLog;
@@ -19,12 +21,13 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Samples the processes' CPU time and resident memory, and the tiering lag, during a measured interval. */
 public final class ClusterMonitor implements AutoCloseable {
     private static final String LOAD_GENERATOR = "load generator";
 
-    private final SonmarTarget target;
+    private final @Nullable SonmarTarget target;
     private final List<NodeStatus> tieringNodes;
     private final Map<String, List<ProcessUsage>> processesByRole = new LinkedHashMap<>();
     private final MeasuredInterval interval;
@@ -34,10 +37,20 @@ public final class ClusterMonitor implements AutoCloseable {
     private double maxTieringLagSeconds = Double.NaN;
 
     public ClusterMonitor(TemporaryCluster cluster, SonmarTarget target, MeasuredInterval interval) {
+        this(cluster.getNodes(), target, interval);
+    }
+
+    /** Monitors only this process, which holds an embedded peer too. */
+    public ClusterMonitor(MeasuredInterval interval) {
+        this(List.of(), null, interval);
+    }
+
+    private ClusterMonitor(List<NodeStatus> nodes, @Nullable SonmarTarget target, MeasuredInterval interval) {
         this.target = target;
         this.interval = interval;
-        tieringNodes = cluster.getNodes(Role.TIERING);
-        for (NodeStatus node : cluster.getNodes()) {
+        tieringNodes =
+                nodes.stream().filter(node -> node.role() == Role.TIERING).toList();
+        for (NodeStatus node : nodes) {
             processesByRole
                     .computeIfAbsent(node.role().getLabel(), _ -> new ArrayList<>())
                     .add(new ProcessUsage(Optional.ofNullable(node.pid()).flatMap(ProcessHandle::of)));
@@ -62,7 +75,9 @@ public final class ClusterMonitor implements AutoCloseable {
                                 .mapToLong(usage -> usage.maxResidentKibibytes)
                                 .sum()
                         / 1024));
-        console.printLine("Maximum tiering lag: %.1f s", maxTieringLagSeconds);
+        if (!tieringNodes.isEmpty()) {
+            console.printLine("Maximum tiering lag: %.1f s", maxTieringLagSeconds);
+        }
         console.printFailures("Monitoring failures", failures);
     }
 
@@ -78,7 +93,7 @@ public final class ClusterMonitor implements AutoCloseable {
             try {
                 processesByRole.values().forEach(processes -> processes.forEach(ProcessUsage::takeSample));
                 for (NodeStatus node : tieringNodes) {
-                    for (double lag : target.readMetric(node, "sonmar_tiering_lag_seconds")) {
+                    for (double lag : requireNonNull(target).readMetric(node, "sonmar_tiering_lag_seconds")) {
                         maxTieringLagSeconds =
                                 Double.isNaN(maxTieringLagSeconds) ? lag : Math.max(maxTieringLagSeconds, lag);
                     }

@@ -55,7 +55,11 @@ public final class SonmarTarget implements Target, AutoCloseable {
     }
 
     public SonmarTarget(TemporaryCluster cluster, Console console) {
-        gateways = cluster.getNodes(Role.GATEWAY);
+        this(cluster, cluster.getNodes(Role.GATEWAY), console);
+    }
+
+    public SonmarTarget(TemporaryCluster cluster, List<NodeStatus> gateways, Console console) {
+        this.gateways = gateways;
         historyImport = new HistoryImport(gateways.getFirst().getJdbcUrl(), cluster.getStagingDirectory(), console);
     }
 
@@ -159,6 +163,12 @@ public final class SonmarTarget implements Target, AutoCloseable {
                 .filter(line -> line.startsWith(name + " ") || line.startsWith(name + "{"))
                 .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' ') + 1)))
                 .toArray();
+    }
+
+    public double sumMetric(List<NodeStatus> nodes, String name) {
+        return nodes.stream()
+                .flatMapToDouble(node -> Arrays.stream(readMetric(node, name)))
+                .sum();
     }
 
     @Override

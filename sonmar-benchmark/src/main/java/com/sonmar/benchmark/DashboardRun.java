@@ -1,0 +1,171 @@
+package com.sonmar.benchmark;
+
+import com.sonmar.benchmark.data.Dataset;
+import com.sonmar.benchmark.data.Holiday;
+import com.sonmar.benchmark.data.Micros;
+import com.sonmar.benchmark.load.AnalystLoad;
+import com.sonmar.benchmark.load.Console;
+import com.sonmar.benchmark.load.DashboardLoad;
+import com.sonmar.benchmark.load.Latencies;
+import com.sonmar.benchmark.load.LiveIngest;
+import com.sonmar.benchmark.load.MeasuredInterval;
+import com.sonmar.benchmark.load.QueryClient;
+import com.sonmar.benchmark.load.Target;
+import com.sonmar.benchmark.model.Sample;
+import com.sonmar.benchmark.query.PanelGenerator;
+import com.sonmar.benchmark.target.ClusterMonitor;
+import com.sonmar.common.concurrent.TaskGroup;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalTime;
+import java.util.List;
+import java.util.function.Function;
+
+/** The load of the {@code dashboards} workload on one target: continuous ingest, and any number of measured intervals. */
+final class DashboardRun implements AutoCloseable {
+    static final int PEAK_HOUR = 12;
+
+    private static final int SAMPLES_PER_CLASS = 30;
+    private static final long FILL_TIMEOUT_MICROS = 10 * Micros.MINUTE;
+
+    private final Dataset dataset;
+    private final DashboardBenchmark.Options options;
+    private final Function<MeasuredInterval, ClusterMonitor> monitorFactory;
+    private final Console console;
+    private final LiveIngest ingest;
+    private final QueryClient client;
+    private boolean isWindowFull;
+
+    /** The outcome of one measured interval. */
+    record Measurement(
+            MeasuredInterval interval,
+            int dashboardCount,
+            DashboardLoad dashboards,
+            AnalystLoad analysts,
+            Latencies acknowledgements,
+            ClusterMonitor monitor) {
+        Latencies getQueryLatencies() {
+            return dashboards.getResults().queries();
+        }
+    }
+
+    /** Starts ingest. The samples of answers are spread over {@code loadDuration}. */
+    DashboardRun(
+            Target target,
+            Dataset dataset,
+            DashboardBenchmark.Options options,
+            Duration loadDuration,
+            Function<MeasuredInterval, ClusterMonitor> monitorFactory,
+            Console console) {
+        this.dataset = dataset;
+        this.options = options;
+        this.monitorFactory = monitorFactory;
+        this.console = console;
+        ingest = new LiveIngest(target, dataset);
+        client = new QueryClient(target, ingest, Micros.fromDuration(loadDuration) / SAMPLES_PER_CLASS);
+    }
+
+    /** Waits until ingest has caught up with the clock. If it does not, every later p99 is infinite. */
+    void fillWindow() {
+        isWindowFull = Workloads.fillWindow(ingest, FILL_TIMEOUT_MICROS, console);
+        if (!isWindowFull) {
+            console.printLine("Ingest did not catch up before the warm-up, so the offered load was not reached.");
+        }
+    }
+
+    Measurement measureInterval(double queryRate, Duration warmUp) {
+        return measureInterval(queryRate, warmUp, () -> {});
+    }
+
+    /** Sends queries for {@code warmUp} and then for the measured interval, at whose start {@code action} runs. */
+    Measurement measureInterval(double queryRate, Duration warmUp, Runnable action) {
+        int dashboardCount = (int) Math.ceil(
+                queryRate * Micros.toSeconds(DashboardLoad.REFRESH_MICROS) / PanelGenerator.PANELS_PER_DASHBOARD);
+        DashboardLoad dashboards =
+                new DashboardLoad(client, dataset, options.seed(), dashboardCount, options.timeout());
+        long start = Micros.readClock() + Micros.fromDuration(warmUp);
+        MeasuredInterval interval = new MeasuredInterval(start, start + Micros.fromDuration(options.duration()));
+        ingest.startMeasuring(interval);
+        console.printProgress(
+                "Warming up for %d s, then measuring for %d s",
+                warmUp.toSeconds(), options.duration().toSeconds());
+        try (AnalystLoad analysts = new AnalystLoad(client, dataset, options.seed(), options.analystCount(), interval);
+                ClusterMonitor monitor = monitorFactory.apply(interval);
+                TaskGroup actions = new TaskGroup(1)) {
+            actions.submit(() -> {
+                Micros.sleepUntil(start);
+                action.run();
+            });
+            dashboards.refreshDashboards(interval, computeHourShiftSeconds(interval));
+            ingest.waitUntilAcknowledged(
+                    interval.endMicros(), interval.endMicros() + Micros.fromDuration(options.timeout()));
+            actions.awaitCompletion();
+            return new Measurement(interval, dashboardCount, dashboards, analysts, ingest.finishMeasuring(), monitor);
+        }
+    }
+
+    double getP99Millis(Measurement measurement) {
+        return isWindowFull ? measurement.getQueryLatencies().getMillis(99) : Double.POSITIVE_INFINITY;
+    }
+
+    LiveIngest getIngest() {
+        return ingest;
+    }
+
+    List<Sample> getSamples() {
+        return client.getSamples();
+    }
+
+    void printReport(Measurement measurement) {
+        console.printLine(
+                "%nScale %s, seed %d: %,d rows of history, %,d live rows, %,.0f changes/s offered",
+                options.scale(),
+                options.seed(),
+                dataset.getHistoryRowCount(),
+                ingest.getAcknowledgedRowCount(),
+                options.getSize().changesPerSecond());
+        double seconds = measurement.interval.getSeconds();
+        console.printLine(
+                "%,d dashboards, %,.1f queries/s offered, %,d distinct panels of %d shapes, %d analysts",
+                measurement.dashboardCount,
+                measurement.getQueryLatencies().getCount() / seconds,
+                measurement.dashboards.getDistinctPanelCount(),
+                measurement.dashboards.getShapeCount(),
+                options.analystCount());
+        console.printLine("Every figure is measured over %.0f s; none is extrapolated.%n", seconds);
+        printLatencies(measurement);
+        console.printFailures("Sampled answers whose cut could not be read", client.getSamplingFailures());
+        measurement.monitor.printReport(console);
+    }
+
+    /** Stops ingest. */
+    @Override
+    public void close() {
+        ingest.close();
+    }
+
+    private void printLatencies(Measurement measurement) {
+        DashboardLoad.Results results = measurement.dashboards.getResults();
+        Latencies adHocQueries = measurement.analysts.getLatencies();
+        console.printLatencyHeader();
+        console.printLatencies("all panels", results.queries());
+        results.byClass()
+                .forEach((queryClass, latencies) -> console.printLatencies("  " + queryClass.getLabel(), latencies));
+        console.printLatencies("whole dashboard", results.dashboards());
+        console.printLatencies("first run of new literals", results.newLiterals());
+        console.printLatencies("first run of a new shape", results.newShapes());
+        console.printLatencies("acknowledgement", measurement.acknowledgements);
+        console.printLatencies("ad hoc query", adHocQueries);
+        console.printLine("%nAd hoc queries completed: %d", adHocQueries.getCount() - adHocQueries.getFailureCount());
+        console.printFailures("Failed panel queries, including the warm-up", results.failures());
+        console.printFailures("Failed ad hoc queries", measurement.analysts.getFailures());
+        console.printFailures("Retried writes", ingest.getFailures());
+    }
+
+    /** Returns the shift that moves the middle of {@code interval} to the end of the first peak hour of its day. */
+    private static long computeHourShiftSeconds(MeasuredInterval interval) {
+        Instant middle = Micros.toInstant((interval.startMicros() + interval.endMicros()) / 2);
+        return Duration.between(middle, middle.atZone(Holiday.TIME_ZONE).with(LocalTime.of(PEAK_HOUR + 1, 0)))
+                .toSeconds();
+    }
+}
