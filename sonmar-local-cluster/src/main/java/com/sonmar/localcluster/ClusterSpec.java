@@ -151,7 +151,7 @@ record ClusterSpec(
                 .createConfiguration(nodes.stream().map(this::getLayout).toList(), dataDirectory, settings);
     }
 
-    private NodeLayout getLayout(NodeSpec node) {
+    NodeLayout getLayout(NodeSpec node) {
         return new NodeLayout(node.name(), node.role(), node.zone(), HOST, basePort + node.portOffset());
     }
 }

@@ -181,7 +181,11 @@ public final class LocalCluster implements AutoCloseable {
                     name);
         }
         try (NettyTransport transport = new NettyTransport(Settings.DEFAULTS)) {
-            DrainClient.drainNode(transport, name, new NodeAddress(ClusterSpec.HOST, spec.getRpcPort(node)), timeout);
+            DrainClient.drainNode(
+                    transport,
+                    name,
+                    new NodeAddress(ClusterSpec.HOST, spec.getLayout(node).getRpcPort()),
+                    timeout);
         }
         stopNodes(List.of(node));
         directory.deleteNodeFiles(node);
