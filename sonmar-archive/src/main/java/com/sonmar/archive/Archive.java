@@ -3,6 +3,7 @@ package com.sonmar.archive;
 import com.github.benmanes.caffeine.cache.AsyncCache;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.metadata.ArchivePointer;
 import com.sonmar.metadata.TableEntry;
@@ -22,14 +23,17 @@ public final class Archive {
 
     private final ObjectStore store;
     private final FileIO fileIo;
-    private final AsyncCache<String, ArchiveSnapshot> snapshots =
+    private final AsyncCache<DecodedObject, ArchiveSnapshot> snapshots =
             Caches.create(SMALL_CACHE_FRACTION, ArchiveSnapshot::estimateSizeInBytes);
     private final AsyncCache<String, LogCoverage> coverages = Caches.create(
             SMALL_CACHE_FRACTION,
             coverage -> Long.BYTES
                     * (coverage.offsets().length + 4L * coverage.positions().size() + 64));
-    private final AsyncCache<String, ManifestIndex> indexes =
+    private final AsyncCache<DecodedObject, ManifestIndex> indexes =
             Caches.create(INDEX_CACHE_FRACTION, ManifestIndex::estimateSizeInBytes);
+
+    /** Snapshots and manifest indexes refer to columns by index, so each list of columns has its own. */
+    private record DecodedObject(String location, List<Column> columns) {}
 
     public Archive(ObjectStore store) {
         this.store = store;
@@ -42,15 +46,17 @@ public final class Archive {
         if (pointer == null) {
             return new ArchiveSnapshot(this, entry.definition(), null);
         }
-        return Futures.getResult(snapshots.get(pointer.metadataLocation(), location -> {
-            TableMetadata metadata = TableMetadataParser.read(fileIo, location);
-            if (metadata.currentSnapshot().snapshotId() != pointer.snapshotId()) {
-                throw SqlState.DATA_CORRUPTED.toException(
-                        "%s has snapshot %d, but the catalog expects %d",
-                        location, metadata.currentSnapshot().snapshotId(), pointer.snapshotId());
-            }
-            return new ArchiveSnapshot(this, entry.definition(), metadata);
-        }));
+        String location = pointer.metadataLocation();
+        return Futures.getResult(snapshots.get(
+                new DecodedObject(location, entry.definition().columns()), _ -> {
+                    TableMetadata metadata = TableMetadataParser.read(fileIo, location);
+                    if (metadata.currentSnapshot().snapshotId() != pointer.snapshotId()) {
+                        throw SqlState.DATA_CORRUPTED.toException(
+                                "%s has snapshot %d, but the catalog expects %d",
+                                location, metadata.currentSnapshot().snapshotId(), pointer.snapshotId());
+                    }
+                    return new ArchiveSnapshot(this, entry.definition(), metadata);
+                }));
     }
 
     /** Returns the log prefix that the entry's snapshot holds. It reads only the offsets file. */
@@ -96,6 +102,8 @@ public final class Archive {
     }
 
     CompletableFuture<ManifestIndex> loadIndex(TableDefinition table, TableMetadata metadata, ManifestFile manifest) {
-        return indexes.get(manifest.path(), path -> ManifestIndex.read(table, metadata, manifest, fileIo));
+        return indexes.get(
+                new DecodedObject(manifest.path(), table.columns()),
+                _ -> ManifestIndex.read(table, metadata, manifest, fileIo));
     }
 }

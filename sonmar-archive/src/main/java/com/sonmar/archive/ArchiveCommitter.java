@@ -71,8 +71,13 @@ public final class ArchiveCommitter {
     /** Resends the same compare-and-set until it is decided. A refusal then also decides every earlier attempt. */
     private CommitOutcome sendUntilResolved(TableEntry head, ArchivePointer pointer, boolean isContentChange) {
         while (true) {
-            CommitOutcome outcome =
-                    catalogStore.commitArchive(head.definition().id(), head.archive(), pointer, lease, isContentChange);
+            CommitOutcome outcome = catalogStore.commitArchive(
+                    head.definition().id(),
+                    head.definition().truncateVersion(),
+                    head.archive(),
+                    pointer,
+                    lease,
+                    isContentChange);
             boolean isResolved = switch (outcome) {
                 case CommitOutcome.Committed _ -> true;
                 case CommitOutcome.Refused refused -> refused.reason() != CommitOutcome.Reason.METADATA_UNAVAILABLE;
@@ -87,6 +92,10 @@ public final class ArchiveCommitter {
     }
 
     private void checkApplicable(TableEntry base, TableEntry head, SnapshotChange change) {
+        checkNoConflict(
+                head,
+                head.definition().truncateVersion() == base.definition().truncateVersion(),
+                "the table was truncated");
         boolean isKeyed = head.definition().isKeyed();
         switch (change) {
             case SnapshotChange.Tiering tiering -> {

@@ -17,6 +17,7 @@ import com.sonmar.common.schema.HiddenColumn;
 import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.settings.Settings;
+import com.sonmar.common.type.Representation;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -168,7 +169,9 @@ public final class ArchiveReader {
             return false;
         }
         ChunkMetadata chunk = rowGroup.chunks().get(index);
-        return chunk.min() == null
+        // A chunk that was written before its numeric column was widened has bounds in the narrow representation.
+        return column.type().getRepresentation() == Representation.OBJECT
+                || chunk.min() == null
                 || chunk.max() == null
                 || bounds.overlaps(
                         scanColumn,

@@ -191,6 +191,8 @@ public final class DataFileWriter {
         String location = locations.createDataLocation(shard);
         uploads.add(Caches.IO_EXECUTOR.submit(() -> store.write(location, bytes)));
         files.add(new WrittenFile(
-                new ArchiveFile(location, bytes.length, order.length, shard, day, null), writer.getStatistics()));
+                new ArchiveFile(location, bytes.length, order.length, shard, day, null),
+                StoredColumns.getColumns(table),
+                writer.getStatistics()));
     }
 }

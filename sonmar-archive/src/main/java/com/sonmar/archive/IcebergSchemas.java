@@ -25,6 +25,7 @@ final class IcebergSchemas {
 
     static final int DAY_SPEC_ID = 1;
     private static final int FORMAT_VERSION = 3;
+    private static final String NAME_PROPERTY = "sonmar.table-name";
     /** Small manifests keep a commit cheap: it rewrites each one from which it removes a file. */
     private static final Map<String, String> PROPERTIES = Map.of(
             TableProperties.MANIFEST_TARGET_SIZE_BYTES, Integer.toString(512 << 10),
@@ -36,19 +37,12 @@ final class IcebergSchemas {
 
     /** Returns the metadata of a table with no snapshot. */
     static TableMetadata createMetadata(TableDefinition table, String location) {
-        Schema schema = new Schema(StoredColumns.getColumns(table).stream()
-                .map(column -> Types.NestedField.builder()
-                        .withId(column.id())
-                        .withName(column.name())
-                        .isOptional(column.nullable())
-                        .ofType(toIcebergType(column.type()))
-                        .build())
-                .toList());
+        Schema schema = createSchema(table);
         TableMetadata.Builder builder = TableMetadata.buildFromEmpty(FORMAT_VERSION)
                 .assignUUID()
                 .setLocation(location)
                 .setProperties(PROPERTIES)
-                .setProperties(Map.of("sonmar.table-name", table.name()))
+                .setProperties(Map.of(NAME_PROPERTY, table.name()))
                 .setCurrentSchema(schema, schema.highestFieldId())
                 .setDefaultPartitionSpec(PartitionSpec.unpartitioned())
                 .setDefaultSortOrder(SortOrder.unsorted());
@@ -60,6 +54,29 @@ final class IcebergSchemas {
                     .build());
         }
         return builder.build();
+    }
+
+    /** Returns {@code metadata} with the name and the columns that ALTER TABLE has given {@code table} since. */
+    static TableMetadata updateMetadata(TableMetadata metadata, TableDefinition table) {
+        Schema schema = createSchema(table);
+        return schema.sameSchema(metadata.schema())
+                        && table.name().equals(metadata.properties().get(NAME_PROPERTY))
+                ? metadata
+                : TableMetadata.buildFrom(metadata)
+                        .setCurrentSchema(schema, metadata.lastColumnId())
+                        .setProperties(Map.of(NAME_PROPERTY, table.name()))
+                        .build();
+    }
+
+    private static Schema createSchema(TableDefinition table) {
+        return new Schema(StoredColumns.getColumns(table).stream()
+                .map(column -> Types.NestedField.builder()
+                        .withId(column.id())
+                        .withName(column.name())
+                        .isOptional(column.nullable())
+                        .ofType(toIcebergType(column.type()))
+                        .build())
+                .toList());
     }
 
     private static Type toIcebergType(DataType type) {

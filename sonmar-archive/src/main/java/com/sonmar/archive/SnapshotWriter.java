@@ -54,7 +54,7 @@ final class SnapshotWriter {
         operations = new StagedTableOperations(
                 metadata == null
                         ? IcebergSchemas.createMetadata(parent.definition(), locations.tableLocation())
-                        : metadata,
+                        : IcebergSchemas.updateMetadata(metadata, parent.definition()),
                 archive.getFileIo(),
                 locations);
         table = new BaseTable(operations, parent.definition().name(), report -> {});
@@ -186,7 +186,7 @@ final class SnapshotWriter {
         Map<Integer, Long> nullCounts = new HashMap<>();
         Map<Integer, ByteBuffer> lowerBounds = new HashMap<>();
         Map<Integer, ByteBuffer> upperBounds = new HashMap<>();
-        List<Column> columns = StoredColumns.getColumns(parent.definition());
+        List<Column> columns = written.columns();
         for (int index = 0; index < columns.size(); index++) {
             Column column = columns.get(index);
             ColumnStatistics statistics = written.statistics().get(index);

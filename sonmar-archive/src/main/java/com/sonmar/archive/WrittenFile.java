@@ -1,7 +1,8 @@
 package com.sonmar.archive;
 
 import com.sonmar.archive.parquet.ColumnStatistics;
+import com.sonmar.common.schema.Column;
 import java.util.List;
 
-/** An uploaded, uncommitted data file, with the statistics of each stored column. */
-public record WrittenFile(ArchiveFile file, List<ColumnStatistics> statistics) {}
+/** An uploaded, uncommitted data file, with the statistics of each of its {@code columns}. */
+public record WrittenFile(ArchiveFile file, List<Column> columns, List<ColumnStatistics> statistics) {}

@@ -165,8 +165,9 @@ class ArchiveCommitterTest {
                     if (method.getName().equals("commitArchive") && isFirstCommit.getAndSet(false)) {
                         fault.accept(() -> catalogStore.commitArchive(
                                 (Long) arguments[0],
-                                (ArchivePointer) arguments[1],
+                                (Long) arguments[1],
                                 (ArchivePointer) arguments[2],
+                                (ArchivePointer) arguments[3],
                                 lease,
                                 false));
                         return UNKNOWN;

@@ -7,6 +7,7 @@ import com.sonmar.archive.ArchiveSnapshot;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BatchStream;
 import com.sonmar.common.concurrent.Futures;
+import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.coordinator.protocol.WorkerProtocol;
@@ -41,7 +42,7 @@ record CutFragmentRunner(
 
     @Override
     public BatchStream run(Fragment fragment) {
-        TableEntry table = cut.getCatalog().getTable(fragment.table().id());
+        TableEntry table = getPlannedTable(fragment.table());
         List<Batch> batches = options.cacheEnabled() ? runOnCache(table, fragment) : null;
         return BatchStream.of(
                 batches != null
@@ -52,7 +53,7 @@ record CutFragmentRunner(
 
     @Override
     public long estimateRowCount(TableDefinition definition, ScanBounds bounds) {
-        TableEntry table = cut.getCatalog().getTable(definition.id());
+        TableEntry table = getPlannedTable(definition);
         ArchiveSnapshot snapshot = archive.loadSnapshot(table);
         long archivedRowCount = bounds.ranges().isEmpty()
                 ? snapshot.getRowCount()
@@ -93,5 +94,15 @@ record CutFragmentRunner(
                             Thread::startVirtualThread))
                     .reduce(CompletableFuture.completedFuture(0L), (sum, count) -> sum.thenCombine(count, Long::sum));
         }));
+    }
+
+    /** A write is planned at one cut and evaluated at a later one, so a table may have been altered in between. */
+    private TableEntry getPlannedTable(TableDefinition planned) {
+        TableEntry table = cut.getCatalog().getTable(planned.id());
+        if (!table.definition().hasSameLayout(planned)) {
+            throw SqlState.SERIALIZATION_FAILURE.toException(
+                    "relation \"%s\" was altered after the statement was planned", planned.name());
+        }
+        return table;
     }
 }

@@ -58,7 +58,7 @@ final class LoggedTable implements TableSource {
                             shard,
                             table.id(),
                             1,
-                            changes.select(shardRows, shardRows.length).encode(),
+                            changes.select(shardRows, shardRows.length).encode(table),
                             shardRows.length))
                     .join();
         });

@@ -27,8 +27,8 @@ final class AppendCoalescer {
     private final LogClient log;
     private final Map<Target, WriteQueue> queues = new HashMap<>();
 
-    /** One catalog version has one schema for a table. */
-    private record Target(long tableId, int shard, long catalogVersion) {}
+    /** {@code table} is the definition that the rows follow, which may be older than {@code catalogVersion}. */
+    private record Target(TableDefinition table, int shard, long catalogVersion) {}
 
     private record Write(Part.Unencoded part, CompletableFuture<AppendResult> result) {}
 
@@ -43,7 +43,7 @@ final class AppendCoalescer {
 
     /** Appends {@code part} unconditionally. The result's row count may include other writes' rows. */
     CompletableFuture<AppendResult> append(TableDefinition table, long catalogVersion, Part.Unencoded part) {
-        Target target = new Target(table.id(), part.shard(), catalogVersion);
+        Target target = new Target(table, part.shard(), catalogVersion);
         Write write = new Write(part, new CompletableFuture<>());
         synchronized (this) {
             WriteQueue queue = queues.computeIfAbsent(target, _ -> new WriteQueue());
@@ -93,9 +93,9 @@ final class AppendCoalescer {
                 writes.stream().map(write -> write.part().keyHashes()).toArray(long[][]::new));
         return AppendRequest.of(
                         target.shard(),
-                        target.tableId(),
+                        table.id(),
                         target.catalogVersion(),
-                        changes.encode(),
+                        changes.encode(table),
                         changes.getRowCount())
                 .withKeyHashes(keyHashes);
     }

@@ -161,6 +161,7 @@ final class BufferedTransaction implements WriteTransaction {
                                     .committedRowCount()));
             return rowCount;
         }
+        cut.checkTableLayout();
         RowValidator validator = new RowValidator(table);
         keyed.evaluateAll(cut, getBufferedRows(table), rows -> builder.add(validator.validate(rows)));
         List<Part> parts = builder.finish();

@@ -116,6 +116,7 @@ final class ConditionalWrite implements BufferedWrite {
             }
         }
         try (CutEvaluator cut = new CutEvaluator(context, table, timeZone)) {
+            cut.checkTableLayout();
             RowValidator validator = new RowValidator(table);
             if (!groupsByKey.isEmpty()) {
                 statement.evaluateKeys(cut, groupsByKey.keySet(), output -> {

@@ -4,6 +4,7 @@ import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BatchStream;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.batch.VectorBuilder;
+import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.Value;
 import com.sonmar.coordinator.PinnedCut;
@@ -56,6 +57,15 @@ final class CutEvaluator implements AutoCloseable {
         return cut != null ? cut : getPinnedCut().getCut();
     }
 
+    /** Throws unless the cut has the columns that the write was planned for; rewriting a row would lose the others. */
+    void checkTableLayout() {
+        if (!WriteContext.getCurrentDefinition(getPinnedCut().getCatalog(), table)
+                .hasSameLayout(table)) {
+            throw SqlState.SERIALIZATION_FAILURE.toException(
+                    "relation \"%s\" was altered before the write was applied", table.name());
+        }
+    }
+
     /** Switches to the cut of an earlier attempt. */
     void setCut(Cut registeredCut) {
         if (!registeredCut.equals(cut)) {
@@ -104,7 +114,6 @@ final class CutEvaluator implements AutoCloseable {
                     ? context.cuts().resolveFreshCut()
                     : context.cuts().resolveCut(cut);
             cut = pinnedCut.getCut();
-            WriteContext.checkTable(pinnedCut.getCatalog(), table);
         }
         return pinnedCut;
     }

@@ -20,10 +20,13 @@ sealed interface Part {
     long getSizeInBytes();
 
     /** A part that is encoded when it is sent, so that it can share an entry with others. */
-    record Unencoded(int shard, RowChanges changes, long[] keyHashes) implements Part {
+    record Unencoded(TableDefinition table, int shard, RowChanges changes, long[] keyHashes) implements Part {
         static Unencoded create(TableDefinition table, int shard, RowChanges changes) {
             return new Unencoded(
-                    shard, changes, table.isKeyed() ? BucketRouter.getKeyHashes(table, changes.rows()) : new long[0]);
+                    table,
+                    shard,
+                    changes,
+                    table.isKeyed() ? BucketRouter.getKeyHashes(table, changes.rows()) : new long[0]);
         }
 
         @Override
@@ -33,7 +36,7 @@ sealed interface Part {
 
         @Override
         public byte[] getPayload() {
-            return changes.encode();
+            return changes.encode(table);
         }
 
         @Override
@@ -47,11 +50,11 @@ sealed interface Part {
         }
 
         Encoded encode() {
-            return new Encoded(shard, getPayload(), getRowCount(), keyHashes);
+            return new Encoded(table, shard, getPayload(), getRowCount(), keyHashes);
         }
     }
 
-    record Encoded(int shard, byte[] payload, int rowCount, long[] keyHashes) implements Part {
+    record Encoded(TableDefinition table, int shard, byte[] payload, int rowCount, long[] keyHashes) implements Part {
         @Override
         public int getRowCount() {
             return rowCount;
@@ -64,7 +67,7 @@ sealed interface Part {
 
         @Override
         public RowChanges getChanges() {
-            return RowChanges.decode(payload);
+            return RowChanges.decode(table, payload);
         }
 
         @Override

@@ -35,6 +35,7 @@ final class PartAppender {
     private final WriteContext context;
     private final TableDefinition table;
     private final WriteOutcome outcome;
+    private final boolean isConditional;
     private final BlockingQueue<Completion> completions = new LinkedBlockingQueue<>();
     private final Map<Integer, Deque<Append>> waitingByShard = new HashMap<>();
     private final List<Append> conflicts = new ArrayList<>();
@@ -66,15 +67,17 @@ final class PartAppender {
 
     private record Completion(Append append, long catalogVersion, AppendResult result) {}
 
-    private PartAppender(WriteContext context, TableDefinition table, WriteOutcome outcome) {
+    private PartAppender(WriteContext context, TableDefinition table, WriteOutcome outcome, boolean isConditional) {
+        this.isConditional = isConditional;
         this.context = context;
         this.table = table;
         this.outcome = outcome;
-        this.catalogVersion = context.getCatalogVersion(table);
+        this.catalogVersion = context.getCatalogVersion(table, isConditional);
     }
 
     static Result appendAll(WriteContext context, TableDefinition table, List<Append> appends, WriteOutcome outcome) {
-        PartAppender appender = new PartAppender(context, table, outcome);
+        PartAppender appender = new PartAppender(
+                context, table, outcome, appends.stream().anyMatch(append -> append.evaluatedAt() != null));
         try {
             return appender.sendAll(appends);
         } finally {
@@ -128,7 +131,7 @@ final class PartAppender {
 
     private void refreshCatalog() {
         long staleVersion = catalogVersion;
-        catalogVersion = context.refreshCatalogVersion(table);
+        catalogVersion = context.refreshCatalogVersion(table, isConditional);
         if (catalogVersion == staleVersion) {
             // The leader has accepted a barrier that is not committed yet.
             unchangedCatalogCount++;

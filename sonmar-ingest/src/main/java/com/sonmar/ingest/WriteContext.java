@@ -8,7 +8,6 @@ import com.sonmar.coordinator.PinnedCut;
 import com.sonmar.coordinator.QueryRunner;
 import com.sonmar.log.LogClient;
 import com.sonmar.metadata.Catalog;
-import com.sonmar.metadata.TableEntry;
 import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
@@ -29,30 +28,35 @@ record WriteContext(
         }
     }
 
-    /** Throws unless {@code catalog} has the table as the write was planned. */
-    static void checkTable(Catalog catalog, TableDefinition table) {
-        TableEntry entry = catalog.findTable(table.id())
+    /** Returns the definition of {@code table} in {@code catalog}, or throws if it was dropped. */
+    static TableDefinition getCurrentDefinition(Catalog catalog, TableDefinition table) {
+        return catalog.findTable(table.id())
                 .orElseThrow(() -> SqlState.UNDEFINED_TABLE.toException(
-                        "relation \"%s\" was dropped before the write was applied", table.name()));
-        if (!entry.definition().equals(table)) {
-            throw SqlState.SERIALIZATION_FAILURE.toException(
-                    "relation \"%s\" was altered before the write was applied", table.name());
-        }
+                        "relation \"%s\" was dropped before the write was applied", table.name()))
+                .definition();
     }
 
     /** Returns a catalog version that has {@code table}. Leaders refuse it if it is stale. */
-    long getCatalogVersion(TableDefinition table) {
+    long getCatalogVersion(TableDefinition table, boolean isConditional) {
         Catalog catalog = cuts.getCatalog();
         return catalog.findTable(table.id())
                         .filter(entry -> entry.definition().equals(table))
                         .isPresent()
                 ? catalog.getVersion()
-                : refreshCatalogVersion(table);
+                : refreshCatalogVersion(table, isConditional);
     }
 
-    long refreshCatalogVersion(TableDefinition table) {
+    /**
+     * Rows of an earlier definition remain valid after every kind of ALTER TABLE. A TRUNCATE changes keys without a log
+     * entry for them, so it invalidates the rows of a conditional append.
+     */
+    long refreshCatalogVersion(TableDefinition table, boolean isConditional) {
         try (PinnedCut cut = cuts.resolveFreshCut()) {
-            checkTable(cut.getCatalog(), table);
+            if (getCurrentDefinition(cut.getCatalog(), table).truncateVersion() != table.truncateVersion()
+                    && isConditional) {
+                throw SqlState.SERIALIZATION_FAILURE.toException(
+                        "relation \"%s\" was truncated before the write was applied", table.name());
+            }
             return cut.getCatalog().getVersion();
         }
     }

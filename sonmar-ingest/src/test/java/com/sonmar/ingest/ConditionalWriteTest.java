@@ -133,7 +133,8 @@ class ConditionalWriteTest extends WriteFixture {
         cluster.setTables(table);
         gateway.execute(createInsert(table, null, 1, 0, 3, 0), NO_KEY);
         gateway.execute(createInsert(table, ADD_EXCLUDED, 3, 1, 2, 1, 1, 1, 4, 1), NO_KEY);
-        Batch rows = RowChanges.decode(cluster.readEntries(table, 0).getLast().payload())
+        Batch rows = RowChanges.decode(
+                        table, cluster.readEntries(table, 0).getLast().payload())
                 .rows();
         assertThat(IntStream.range(0, rows.rowCount()).mapToObj(rows.getColumn(0)::getObject))
                 .containsExactly(3L, 2L, 1L, 4L);

@@ -93,7 +93,7 @@ final class FakeCluster implements LogClient, CutResolver, QueryRunner {
             readEntries(table, shard).stream()
                     .filter(entry -> entry.position() < end)
                     .forEach(entry -> {
-                        RowChanges changes = RowChanges.decode(entry.payload());
+                        RowChanges changes = RowChanges.decode(table, entry.payload());
                         for (int row = 0; row < changes.getRowCount(); row++) {
                             Object key = table.isKeyed() ? RowKey.of(table, changes.rows(), row) : rows.size();
                             rows.put(key, changes.isDelete(row) ? null : new RowReference(changes.rows(), row));

@@ -1,14 +1,17 @@
 package com.sonmar.metadata;
 
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.CatalogObject;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
 
-/** One immutable version of all tables. Versions are dense, and version 0 is the empty catalog. */
+/** One immutable version of all tables, views and comments. Versions are dense, and version 0 is the empty catalog. */
 public final class Catalog {
     public static final Catalog EMPTY = new Catalog(0, 0, List.of());
 
@@ -17,6 +20,9 @@ public final class Catalog {
     private final List<TableEntry> tables;
     private final Map<String, TableEntry> tablesByName = new HashMap<>();
     private final Map<Long, TableEntry> tablesById = new HashMap<>();
+
+    private final NavigableMap<Long, CatalogObject> objectsById = new TreeMap<>();
+    private final Map<String, CatalogObject.View> viewsByName = new HashMap<>();
 
     public Catalog(long version, long contentVersion, Collection<TableEntry> tables) {
         this.version = version;
@@ -28,6 +34,20 @@ public final class Catalog {
             tablesByName.put(table.definition().name(), table);
             tablesById.put(table.definition().id(), table);
         }
+    }
+
+    /** Returns the catalog that results from applying {@code edits} in order. */
+    public Catalog withEdits(long newVersion, long newContentVersion, List<CatalogEdit> edits) {
+        Map<Long, TableEntry> newTables = new HashMap<>(tablesById);
+        Map<Long, CatalogObject> newObjects = new HashMap<>(objectsById);
+        for (CatalogEdit edit : edits) {
+            newTables.compute(edit.id(), (_, _) -> edit.entry());
+            newObjects.compute(edit.id(), (_, _) -> edit.object());
+        }
+        Catalog catalog = new Catalog(newVersion, newContentVersion, newTables.values());
+        catalog.objectsById.putAll(newObjects);
+        catalog.getViews().forEach(view -> catalog.viewsByName.put(view.name(), view));
+        return catalog;
     }
 
     public long getVersion() {
@@ -63,5 +83,39 @@ public final class Catalog {
         return findTable(tableId)
                 .orElseThrow(() -> SqlState.UNDEFINED_TABLE.toException(
                         "the table with ID %d does not exist in catalog version %d", tableId, version));
+    }
+
+    /** Returns the views in order of ID. */
+    public List<CatalogObject.View> getViews() {
+        return objectsById.values().stream()
+                .filter(CatalogObject.View.class::isInstance)
+                .map(CatalogObject.View.class::cast)
+                .toList();
+    }
+
+    public Optional<CatalogObject.View> findView(String name) {
+        return Optional.ofNullable(viewsByName.get(name));
+    }
+
+    public Optional<CatalogObject.View> findView(long viewId) {
+        return objectsById.get(viewId) instanceof CatalogObject.View view ? Optional.of(view) : Optional.empty();
+    }
+
+    /** Returns {@link CatalogObject.Comments#texts} of a table or view. */
+    public Map<Integer, String> getComments(long relationId) {
+        return objectsById.get(CatalogObject.Comments.toObjectId(relationId)) instanceof CatalogObject.Comments comments
+                ? comments.texts()
+                : Map.of();
+    }
+
+    public boolean hasRelation(String name) {
+        return tablesByName.containsKey(name) || viewsByName.containsKey(name);
+    }
+
+    /** Throws SQLSTATE 42P07 if a table or view has {@code name}. */
+    public void checkNameIsFree(String name) {
+        if (hasRelation(name)) {
+            throw SqlState.DUPLICATE_TABLE.toException("relation \"%s\" already exists", name);
+        }
     }
 }

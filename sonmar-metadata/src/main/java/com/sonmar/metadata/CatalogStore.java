@@ -3,6 +3,7 @@ package com.sonmar.metadata;
 import com.sonmar.common.schema.TableDefinition;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,15 +41,22 @@ public interface CatalogStore {
     /** Removes a table and returns the new catalog, or throws SQLSTATE 42P01. */
     Catalog dropTable(long tableId);
 
+    /**
+     * Applies edits atomically, each as one version, and returns the new catalog. {@code createEdits} derives them from
+     * the latest catalog or throws; it is called again whenever another change commits first. It returns at least one.
+     */
+    Catalog editCatalog(Function<Catalog, List<CatalogEdit>> createEdits);
+
     /** Sets a table's flag, which is not a content change, and returns the new catalog. */
     Catalog setTieringPaused(long tableId, boolean paused);
 
     /** Creates a content version that changes no table, for a barrier that makes all earlier snapshots visible. */
     Catalog addContentVersion();
 
-    /** Atomically replaces a table's pointer if it equals {@code expectedPointer} and {@code lease} is still held. */
+    /** Atomically replaces a table's pointer if it equals {@code expectedPointer}, the table's last TRUNCATE is {@code truncateVersion} and {@code lease} is still held. */
     CommitOutcome commitArchive(
             long tableId,
+            long truncateVersion,
             @Nullable ArchivePointer expectedPointer,
             ArchivePointer newPointer,
             TaskLease lease,

@@ -90,7 +90,7 @@ public final class TieringFixture implements AutoCloseable {
                     .filter(row -> changes.buckets()[row] % SHARD_COUNT == shard)
                     .toArray();
             if (shardRows.length > 0) {
-                byte[] payload = changes.select(shardRows, shardRows.length).encode();
+                byte[] payload = changes.select(shardRows, shardRows.length).encode(table);
                 log.append(AppendRequest.of(shard, table.id(), Long.MAX_VALUE, payload, shardRows.length))
                         .join();
             }

@@ -2,6 +2,7 @@ package com.sonmar.archive.parquet;
 
 import static java.util.Objects.requireNonNull;
 
+import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.batch.ObjectVector;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.batch.VectorBuilder;
@@ -139,6 +140,9 @@ public final class ParquetTypes {
     public static Vector fromPhysical(DataType type, Vector vector) {
         if (type.getRepresentation() != Representation.OBJECT) {
             return vector;
+        }
+        if (vector instanceof LongVector unscaled) {
+            return unscaled.toWideNumeric(type.scale());
         }
         VectorBuilder builder = new VectorBuilder(type, vector.size());
         for (int row = 0; row < vector.size(); row++) {

@@ -7,4 +7,8 @@ import com.sonmar.common.type.DataType;
  *
  * @param id the Iceberg field ID, from 1; never reused within a table
  */
-public record Column(int id, String name, DataType type, boolean nullable) {}
+public record Column(int id, String name, DataType type, boolean nullable) {
+    public Column withName(String newName) {
+        return new Column(id, newName, type, nullable);
+    }
+}

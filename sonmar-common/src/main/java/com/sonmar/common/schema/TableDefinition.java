@@ -2,7 +2,9 @@ package com.sonmar.common.schema;
 
 import com.sonmar.common.type.DataType;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalInt;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -10,9 +12,13 @@ import org.jspecify.annotations.Nullable;
  * A table's schema and options. Keys and the time column are indexes into {@code columns}.
  *
  * @param id never reused, also after DROP TABLE
+ * @param columns in ascending order of ID
  * @param primaryKey empty for an append-only table
  * @param bucketKey the primary key of a keyed table, or a subset of it; empty if rows may go to any bucket
  * @param timeColumn a date, timestamp or timestamptz column whose UTC day partitions the archive
+ * @param lastColumnId the highest ID that a column has ever had
+ * @param truncateVersion the catalog version of the last TRUNCATE, or 0; log entries of earlier versions are ignored
+ * @param options the values of the {@link TableOption}s that are set
  */
 public record TableDefinition(
         long id,
@@ -21,9 +27,34 @@ public record TableDefinition(
         List<Integer> primaryKey,
         int bucketCount,
         List<Integer> bucketKey,
-        @Nullable Integer timeColumn) {
+        @Nullable Integer timeColumn,
+        int lastColumnId,
+        long truncateVersion,
+        Map<TableOption, String> options) {
     public static final int DEFAULT_BUCKET_COUNT = 4096;
     public static final int MAX_BUCKET_COUNT = 32_768;
+
+    /** Defines a table that has never been altered and has no options. */
+    public TableDefinition(
+            long id,
+            String name,
+            List<Column> columns,
+            List<Integer> primaryKey,
+            int bucketCount,
+            List<Integer> bucketKey,
+            @Nullable Integer timeColumn) {
+        this(
+                id,
+                name,
+                columns,
+                primaryKey,
+                bucketCount,
+                bucketKey,
+                timeColumn,
+                columns.stream().mapToInt(Column::id).max().orElse(0),
+                0,
+                Map.of());
+    }
 
     public boolean isKeyed() {
         return !primaryKey.isEmpty();
@@ -44,5 +75,70 @@ public record TableDefinition(
         return IntStream.range(0, columns.size())
                 .filter(index -> columns.get(index).name().equals(columnName))
                 .findFirst();
+    }
+
+    /** Returns whether a plan for this definition is valid for {@code other}, which differs at most in names and options. */
+    public boolean hasSameLayout(TableDefinition other) {
+        if (id != other.id || truncateVersion != other.truncateVersion || columns.size() != other.columns.size()) {
+            return false;
+        }
+        for (int index = 0; index < columns.size(); index++) {
+            Column column = columns.get(index);
+            if (!column.equals(other.columns.get(index).withName(column.name()))) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    public TableDefinition withIdentity(long newId, String newName) {
+        return new TableDefinition(
+                newId,
+                newName,
+                columns,
+                primaryKey,
+                bucketCount,
+                bucketKey,
+                timeColumn,
+                lastColumnId,
+                truncateVersion,
+                options);
+    }
+
+    /** {@code newColumns} must contain the IDs of the keys and of the time column. */
+    public TableDefinition withColumns(List<Column> newColumns) {
+        List<Integer> newIds = newColumns.stream().map(Column::id).toList();
+        UnaryOperator<Integer> toNewIndex =
+                index -> newIds.indexOf(columns.get(index).id());
+        return new TableDefinition(
+                id,
+                name,
+                List.copyOf(newColumns),
+                primaryKey.stream().map(toNewIndex).toList(),
+                bucketCount,
+                bucketKey.stream().map(toNewIndex).toList(),
+                timeColumn == null ? null : toNewIndex.apply(timeColumn),
+                newIds.stream().reduce(lastColumnId, Math::max),
+                truncateVersion,
+                options);
+    }
+
+    public TableDefinition withTruncateVersion(long version) {
+        return new TableDefinition(
+                id, name, columns, primaryKey, bucketCount, bucketKey, timeColumn, lastColumnId, version, options);
+    }
+
+    public TableDefinition withOptions(Map<TableOption, String> newOptions) {
+        return new TableDefinition(
+                id,
+                name,
+                columns,
+                primaryKey,
+                bucketCount,
+                bucketKey,
+                timeColumn,
+                lastColumnId,
+                truncateVersion,
+                Map.copyOf(newOptions));
     }
 }

@@ -73,7 +73,7 @@ final class ShardFeed {
     }
 
     private void applyEntry(DataEntry entry) {
-        RowChanges changes = RowChanges.decode(entry.payload());
+        RowChanges changes = RowChanges.decode(table, entry);
         List<TimeRows> rows = new ArrayList<>();
         Batch added = changes.rows();
         if (mirror != null) {

@@ -4,7 +4,9 @@ import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.codec.BatchCodec;
+import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.DataType;
+import com.sonmar.log.DataEntry;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +40,14 @@ public record RowChanges(Batch rows, int[] buckets, boolean @Nullable [] deletes
         return new RowChanges(rows, buckets, deletes);
     }
 
-    public static RowChanges decode(byte[] payload) {
+    /** Returns an entry's changes as {@code table} defines its rows; none if a TRUNCATE has removed them. */
+    public static RowChanges decode(TableDefinition table, DataEntry entry) {
+        return entry.catalogVersion() < table.truncateVersion()
+                ? new RowChanges(Batch.concatenate(table.getColumnTypes(), List.of()), new int[0], null)
+                : decode(table, entry.payload());
+    }
+
+    public static RowChanges decode(TableDefinition table, byte[] payload) {
         Batch batch = BatchCodec.decode(payload);
         long[] operations = ((LongVector) batch.getColumn(0)).values();
         int[] buckets = new int[batch.rowCount()];
@@ -51,18 +60,21 @@ public record RowChanges(Batch rows, int[] buckets, boolean @Nullable [] deletes
             }
         }
         return new RowChanges(
-                new Batch(batch.columns().subList(1, batch.columns().size()), batch.rowCount()), buckets, deletes);
+                EntryColumns.toTableRows(
+                        table, batch.columns().subList(1, batch.columns().size()), batch.rowCount()),
+                buckets,
+                deletes);
     }
 
-    /** Returns a batch whose first column is twice the bucket, plus one for a delete, followed by the table's columns. */
-    public byte[] encode() {
+    /** Returns a batch whose first column is twice the bucket, plus one for a delete, followed by the {@link EntryColumns}. */
+    public byte[] encode(TableDefinition table) {
         long[] operations = new long[getRowCount()];
         for (int row = 0; row < operations.length; row++) {
             operations[row] = buckets[row] * 2L + (isDelete(row) ? 1 : 0);
         }
         List<Vector> columns = new ArrayList<>();
         columns.add(LongVector.of(operations));
-        columns.addAll(rows.columns());
+        columns.addAll(EntryColumns.toEntryColumns(table, rows));
         return BatchCodec.encode(new Batch(columns, operations.length));
     }
 

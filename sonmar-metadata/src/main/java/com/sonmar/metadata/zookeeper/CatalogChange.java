@@ -1,19 +1,10 @@
 package com.sonmar.metadata.zookeeper;
 
-import com.sonmar.metadata.TableEntry;
-import org.jspecify.annotations.Nullable;
+import com.sonmar.metadata.CatalogEdit;
 
 /**
- * What one catalog version changed.
+ * One stored catalog version.
  *
  * @param commitId lets the writer recognize its change after a lost reply
- * @param tableId {@link #NO_TABLE} if no table changed
- * @param entry the table's new entry; null if the table does not exist in this version
  */
-record CatalogChange(
-        long commitId,
-        long contentVersion,
-        long tableId,
-        @Nullable TableEntry entry) {
-    static final long NO_TABLE = 0;
-}
+record CatalogChange(long commitId, long contentVersion, CatalogEdit edit) {}

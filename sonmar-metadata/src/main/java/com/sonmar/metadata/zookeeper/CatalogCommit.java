@@ -3,8 +3,8 @@ package com.sonmar.metadata.zookeeper;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.metadata.Catalog;
+import com.sonmar.metadata.CatalogEdit;
 import com.sonmar.metadata.CommitOutcome;
-import com.sonmar.metadata.TableEntry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
@@ -21,14 +21,15 @@ import org.jspecify.annotations.Nullable;
 final class CatalogCommit {
     private final long commitId = ThreadLocalRandom.current().nextLong();
     private final CatalogCache cache;
-    private final Function<Catalog, Edit> createEdit;
+    private final Function<Catalog, List<CatalogEdit>> createEdits;
+    private final boolean isContentChange;
     private final List<Op> conditions;
 
     /** The history that an attempt without a reply may have produced. */
     private @Nullable CatalogHistory unconfirmed;
 
-    /** A table's new entry, or null for none. */
-    record Edit(long tableId, @Nullable TableEntry entry, boolean isContentChange) {}
+    /** The first version of {@code unconfirmed} that this commit creates. */
+    private long unconfirmedVersion;
 
     /** Thrown for a change that has not taken effect and never will. */
     static final class RefusedException extends SonmarException {
@@ -47,12 +48,17 @@ final class CatalogCommit {
     }
 
     /**
-     * @param createEdit derives the edit from the latest catalog, or throws
+     * @param createEdits derives the edits from the latest catalog, or throws
      * @param conditions checks that lease nodes exist
      */
-    CatalogCommit(CatalogCache cache, Function<Catalog, Edit> createEdit, List<Op> conditions) {
+    CatalogCommit(
+            CatalogCache cache,
+            Function<Catalog, List<CatalogEdit>> createEdits,
+            boolean isContentChange,
+            List<Op> conditions) {
         this.cache = cache;
-        this.createEdit = createEdit;
+        this.createEdits = createEdits;
+        this.isContentChange = isContentChange;
         this.conditions = conditions;
     }
 
@@ -76,29 +82,30 @@ final class CatalogCommit {
     private CatalogHistory attemptCommit(ZooKeeper zooKeeper) throws KeeperException, InterruptedException {
         CatalogHistory history = cache.readHistory(zooKeeper, CatalogCache.Scope.NEW_CHANGES);
         Catalog latest = history.getLatest();
-        if (unconfirmed != null && unconfirmed.getLatest().getVersion() <= latest.getVersion()) {
-            long version = unconfirmed.getLatest().getVersion();
-            CatalogChange stored = history.getChanges().get(version);
+        if (unconfirmed != null && unconfirmedVersion <= latest.getVersion()) {
+            CatalogChange stored = history.getChanges().get(unconfirmedVersion);
             if (stored == null) {
-                throw Horizon.createExpiredError(version);
+                throw Horizon.createExpiredError(unconfirmedVersion);
             }
             if (stored.commitId() == commitId) {
                 return unconfirmed;
             }
             unconfirmed = null;
         }
-        long version = latest.getVersion() + 1;
-        Edit edit = createEdit.apply(latest);
-        CatalogChange change = new CatalogChange(
-                commitId, edit.isContentChange() ? version : latest.getContentVersion(), edit.tableId(), edit.entry());
         List<Op> operations = new ArrayList<>();
-        operations.add(Op.setData(Znodes.CATALOG, Znodes.NO_DATA, Math.toIntExact(latest.getVersion())));
-        operations.add(Znodes.createPersistent(Znodes.getPath(Znodes.CATALOG, version), Znodes.encode(change)));
+        CatalogHistory proposed = history;
+        for (CatalogEdit edit : createEdits.apply(latest)) {
+            long version = proposed.getLatest().getVersion() + 1;
+            CatalogChange change =
+                    new CatalogChange(commitId, isContentChange ? version : latest.getContentVersion(), edit);
+            operations.add(Op.setData(Znodes.CATALOG, Znodes.NO_DATA, Math.toIntExact(version - 1)));
+            operations.add(Znodes.createPersistent(Znodes.getPath(Znodes.CATALOG, version), Znodes.encode(change)));
+            proposed = proposed.withChange(change);
+        }
         operations.addAll(conditions);
-
         CatalogHistory earlierAttempt = unconfirmed;
-        CatalogHistory proposed = history.withChange(change);
         unconfirmed = proposed;
+        unconfirmedVersion = latest.getVersion() + 1;
         try {
             zooKeeper.multi(operations);
             return proposed;

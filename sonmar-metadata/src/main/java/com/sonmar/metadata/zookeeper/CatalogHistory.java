@@ -4,6 +4,7 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.metadata.Catalog;
+import com.sonmar.metadata.CatalogEdit;
 import com.sonmar.metadata.TableEntry;
 import com.sonmar.metadata.TableHistory;
 import java.util.ArrayList;
@@ -71,7 +72,7 @@ final class CatalogHistory {
     List<TableHistory> listTableHistories() {
         Map<Long, NavigableMap<Long, CatalogChange>> changesByTable = new TreeMap<>();
         changes.forEach((version, change) -> changesByTable
-                .computeIfAbsent(change.tableId(), _ -> new TreeMap<>())
+                .computeIfAbsent(change.edit().id(), _ -> new TreeMap<>())
                 .put(version, change));
         List<TableHistory> histories = new ArrayList<>();
         changesByTable.forEach((tableId, tableChanges) -> {
@@ -85,14 +86,23 @@ final class CatalogHistory {
         return histories;
     }
 
-    /** Returns the versions behind the horizon whose change has no entry and hides no stored entry. */
+    /**
+     * Returns, in ascending order, the versions behind the horizon that nothing needs: replaced objects, and removals that
+     * hide no stored table entry.
+     */
     List<Long> listObsoleteVersions() {
+        Map<Long, Long> lastVersionsById = new HashMap<>();
+        changes.headMap(horizon, true)
+                .forEach((version, change) -> lastVersionsById.put(change.edit().id(), version));
         Set<Long> tablesWithEntry = new HashSet<>();
         List<Long> versions = new ArrayList<>();
         changes.headMap(horizon, false).forEach((version, change) -> {
-            if (change.entry() != null) {
-                tablesWithEntry.add(change.tableId());
-            } else if (!tablesWithEntry.contains(change.tableId())) {
+            CatalogEdit edit = change.edit();
+            if (edit.entry() != null) {
+                tablesWithEntry.add(edit.id());
+            } else if (edit.object() == null
+                    ? !tablesWithEntry.contains(edit.id())
+                    : !version.equals(lastVersionsById.get(edit.id()))) {
                 versions.add(version);
             }
         });
@@ -102,8 +112,9 @@ final class CatalogHistory {
     private static NavigableMap<Long, TableEntry> collectEntries(Map<Long, CatalogChange> changes) {
         NavigableMap<Long, TableEntry> entries = new TreeMap<>();
         changes.forEach((version, change) -> {
-            if (change.entry() != null) {
-                entries.put(version, change.entry());
+            TableEntry entry = change.edit().entry();
+            if (entry != null) {
+                entries.put(version, entry);
             }
         });
         return entries;
@@ -114,10 +125,9 @@ final class CatalogHistory {
         if (last == null) {
             return Catalog.EMPTY;
         }
-        Map<Long, TableEntry> tables = new HashMap<>();
-        for (CatalogChange change : changes.values()) {
-            tables.compute(change.tableId(), (_, _) -> change.entry());
-        }
-        return new Catalog(last.getKey(), last.getValue().contentVersion(), tables.values());
+        return Catalog.EMPTY.withEdits(
+                last.getKey(),
+                last.getValue().contentVersion(),
+                changes.values().stream().map(CatalogChange::edit).toList());
     }
 }

@@ -2,10 +2,10 @@ package com.sonmar.metadata.zookeeper;
 
 import com.google.common.collect.Iterables;
 import com.sonmar.common.error.SonmarException;
-import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.metadata.ArchivePointer;
 import com.sonmar.metadata.Catalog;
+import com.sonmar.metadata.CatalogEdit;
 import com.sonmar.metadata.CatalogStore;
 import com.sonmar.metadata.CommitOutcome;
 import com.sonmar.metadata.Subscription;
@@ -13,7 +13,6 @@ import com.sonmar.metadata.TableEntry;
 import com.sonmar.metadata.TableHistory;
 import com.sonmar.metadata.TaskLease;
 import com.sonmar.metadata.zookeeper.CatalogCache.Scope;
-import com.sonmar.metadata.zookeeper.CatalogCommit.Edit;
 import com.sonmar.metadata.zookeeper.CatalogCommit.RefusedException;
 import java.util.Collection;
 import java.util.HashSet;
@@ -63,51 +62,56 @@ final class ZooKeeperCatalogStore implements CatalogStore {
 
     @Override
     public Catalog createTable(TableDefinition definition, List<Long> startPositions) {
-        return commit(catalog -> {
-            if (catalog.findTable(definition.name()).isPresent()) {
-                throw SqlState.DUPLICATE_TABLE.toException("relation \"%s\" already exists", definition.name());
-            }
-            TableDefinition created = new TableDefinition(
-                    catalog.getVersion() + 1,
-                    definition.name(),
-                    definition.columns(),
-                    definition.primaryKey(),
-                    definition.bucketCount(),
-                    definition.bucketKey(),
-                    definition.timeColumn());
-            return new Edit(created.id(), new TableEntry(created, startPositions, null, false), true);
+        return editCatalog(catalog -> {
+            catalog.checkNameIsFree(definition.name());
+            TableDefinition created = definition.withIdentity(catalog.getVersion() + 1, definition.name());
+            return List.of(CatalogEdit.forTable(new TableEntry(created, startPositions, null, false)));
         });
     }
 
     @Override
     public Catalog dropTable(long tableId) {
-        return commit(catalog -> new Edit(catalog.getTable(tableId).definition().id(), null, true));
+        return editCatalog(catalog -> List.of(
+                CatalogEdit.forRemoval(catalog.getTable(tableId).definition().id())));
+    }
+
+    @Override
+    public Catalog editCatalog(Function<Catalog, List<CatalogEdit>> createEdits) {
+        return new CatalogCommit(cache, createEdits, true, List.of()).execute(session);
     }
 
     @Override
     public Catalog setTieringPaused(long tableId, boolean paused) {
-        return commit(catalog -> new Edit(tableId, catalog.getTable(tableId).withTieringPaused(paused), false));
+        return new CatalogCommit(
+                        cache,
+                        catalog -> List.of(
+                                CatalogEdit.forTable(catalog.getTable(tableId).withTieringPaused(paused))),
+                        false,
+                        List.of())
+                .execute(session);
     }
 
     @Override
     public Catalog addContentVersion() {
-        return commit(_ -> new Edit(CatalogChange.NO_TABLE, null, true));
+        return editCatalog(_ -> List.of(CatalogEdit.NONE));
     }
 
     @Override
     public CommitOutcome commitArchive(
             long tableId,
+            long truncateVersion,
             @Nullable ArchivePointer expectedPointer,
             ArchivePointer newPointer,
             TaskLease lease,
             boolean isContentChange) {
-        Function<Catalog, Edit> createEdit = catalog -> {
+        Function<Catalog, List<CatalogEdit>> createEdits = catalog -> {
             TableEntry entry = catalog.findTable(tableId)
                     .orElseThrow(() -> new RefusedException(CommitOutcome.Reason.TABLE_DROPPED));
-            if (!Objects.equals(entry.archive(), expectedPointer)) {
+            if (!Objects.equals(entry.archive(), expectedPointer)
+                    || entry.definition().truncateVersion() != truncateVersion) {
                 throw new RefusedException(CommitOutcome.Reason.POINTER_CHANGED);
             }
-            return new Edit(tableId, entry.withArchive(newPointer), isContentChange);
+            return List.of(CatalogEdit.forTable(entry.withArchive(newPointer)));
         };
         if (!lease.isHeld()) {
             return new CommitOutcome.Refused(CommitOutcome.Reason.LEASE_LOST);
@@ -115,7 +119,7 @@ final class ZooKeeperCatalogStore implements CatalogStore {
         Op leaseCheck = Op.check(Znodes.getPath(Znodes.TASK_LEASES, lease.getId()), Znodes.ANY_VERSION);
         try {
             return new CommitOutcome.Committed(
-                    new CatalogCommit(cache, createEdit, List.of(leaseCheck)).execute(session));
+                    new CatalogCommit(cache, createEdits, isContentChange, List.of(leaseCheck)).execute(session));
         } catch (RefusedException e) {
             return new CommitOutcome.Refused(e.getReason());
         } catch (SonmarException e) {
@@ -137,10 +141,6 @@ final class ZooKeeperCatalogStore implements CatalogStore {
     @Override
     public void removeExpired(TableHistory history) {
         removeChanges(history.expired().keySet());
-    }
-
-    private Catalog commit(Function<Catalog, Edit> createEdit) {
-        return new CatalogCommit(cache, createEdit, List.of()).execute(session);
     }
 
     private void removeChanges(Collection<Long> versions) {

@@ -36,7 +36,7 @@ class CatalogGrowthTest extends SingleServerTest {
                     "s3://sonmar/%s/tables/1/%s/%s".formatted(UUID.randomUUID(), lease.getId(), UUID.randomUUID());
             ArchivePointer next =
                     new ArchivePointer(location + ".metadata.json", snapshotId, location + ".offsets.json");
-            assertThat(store.commitArchive(tableId, pointer, next, lease, false))
+            assertThat(store.commitArchive(tableId, 0, pointer, next, lease, false))
                     .isInstanceOf(CommitOutcome.Committed.class);
             pointer = next;
         }

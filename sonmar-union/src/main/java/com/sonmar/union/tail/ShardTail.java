@@ -116,7 +116,7 @@ public final class ShardTail {
         boolean isApplied = false;
         try {
             for (DataEntry entry : result.entries()) {
-                lockedWriter.append(entry.position(), RowChanges.decode(entry.payload()));
+                lockedWriter.append(entry.position(), RowChanges.decode(table, entry));
             }
             isApplied = true;
         } finally {

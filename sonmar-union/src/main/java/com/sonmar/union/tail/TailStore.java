@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.sonmar.archive.Archive;
 import com.sonmar.archive.LogCoverage;
 import com.sonmar.common.memory.SpillableMemory;
+import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.log.LogClient;
 import com.sonmar.metadata.TableEntry;
 import com.sonmar.union.LogRange;
@@ -32,7 +33,8 @@ public final class TailStore {
         this.memory = memory;
     }
 
-    private record Key(long tableId, int shard) {}
+    /** A tail holds rows as one definition of its table describes them. */
+    private record Key(TableDefinition table, int shard) {}
 
     private static final class Entry {
         private final ShardTail tail;
@@ -58,7 +60,7 @@ public final class TailStore {
 
     /** Returns a tail that starts at or before {@code startPosition}, which is the coverage of {@code table}, and has reached it. */
     public ShardTail getTail(TableEntry table, int shard, long startPosition) {
-        Key key = new Key(table.definition().id(), shard);
+        Key key = new Key(table.definition(), shard);
         Entry entry = findEntry(entriesByKey.getOrDefault(key, List.of()), startPosition);
         if (entry == null) {
             LogCoverage coverage = archive.loadCoverage(table);

@@ -101,7 +101,7 @@ class ShardTailTest {
                         0,
                         table.id(),
                         1,
-                        new RowChanges(Batch.of(keys.build(), LongVector.of(values)), buckets, deletes).encode(),
+                        new RowChanges(Batch.of(keys.build(), LongVector.of(values)), buckets, deletes).encode(table),
                         rowCount))
                 .join();
     }

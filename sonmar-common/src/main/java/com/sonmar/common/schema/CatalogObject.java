@@ -1,0 +1,48 @@
+package com.sonmar.common.schema;
+
+import java.util.List;
+import java.util.Map;
+
+/** What the catalog versions beside tables. Unlike a table, it is never sent to workers. */
+public sealed interface CatalogObject {
+    /** Returns a key that is unique among all tables and objects. */
+    long id();
+
+    /**
+     * A view. Its text is bound through {@code sources}, so renaming or adding a column does not change its result.
+     *
+     * @param sources the relation that each name in {@code sql} denoted when the view was defined; system relations are
+     *     left out
+     */
+    record View(long id, String name, String sql, List<Column> columns, Map<String, Source> sources)
+            implements CatalogObject {
+        public View withIdentity(long newId, String newName) {
+            return new View(newId, newName, sql, columns, sources);
+        }
+
+        public View withColumns(List<Column> newColumns) {
+            return new View(id, name, sql, newColumns, sources);
+        }
+
+        public boolean dependsOn(long relationId) {
+            return sources.values().stream().anyMatch(source -> source.relationId() == relationId);
+        }
+    }
+
+    /** A table or view that a view reads, with the column names that the view's text uses, by column ID. */
+    record Source(long relationId, Map<Integer, String> columnNames) {}
+
+    /** The comments of a table or view, by column ID; {@link #RELATION} is the key of its own comment. */
+    record Comments(long relationId, Map<Integer, String> texts) implements CatalogObject {
+        public static final int RELATION = 0;
+
+        public static long toObjectId(long relationId) {
+            return -relationId;
+        }
+
+        @Override
+        public long id() {
+            return toObjectId(relationId);
+        }
+    }
+}

@@ -1,0 +1,76 @@
+package com.sonmar.log.entry;
+
+import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.BinaryVector;
+import com.sonmar.common.batch.DoubleVector;
+import com.sonmar.common.batch.LongVector;
+import com.sonmar.common.batch.ObjectVector;
+import com.sonmar.common.batch.Vector;
+import com.sonmar.common.batch.VectorBuilder;
+import com.sonmar.common.schema.Column;
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.common.type.DataType;
+import com.sonmar.common.type.Representation;
+import com.sonmar.common.type.Value;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Maps a table's columns to those of a log entry, whose column {@code n - 1} is the table's column with ID {@code n}.
+ * IDs are never reused, so every definition of a table can read the entries of every other.
+ */
+final class EntryColumns {
+    private EntryColumns() {}
+
+    /** Leaves out trailing columns that are all NULL, so that ADD COLUMN does not change the digest of a retried write. */
+    static List<Vector> toEntryColumns(TableDefinition table, Batch rows) {
+        int count = table.columns().size();
+        while (count > 0 && isAllNull(rows.getColumn(count - 1))) {
+            count--;
+        }
+        List<Vector> columns = new ArrayList<>();
+        for (int index = 0; index < count; index++) {
+            while (columns.size() < table.columns().get(index).id() - 1) {
+                columns.add(VectorBuilder.repeat(Value.ofNull(DataType.BIGINT), rows.rowCount()));
+            }
+            columns.add(rows.getColumn(index));
+        }
+        return columns;
+    }
+
+    static Batch toTableRows(TableDefinition table, List<Vector> entryColumns, int rowCount) {
+        List<Vector> columns = new ArrayList<>(table.columns().size());
+        for (Column column : table.columns()) {
+            Vector stored = column.id() <= entryColumns.size() ? entryColumns.get(column.id() - 1) : null;
+            Representation representation = column.type().getRepresentation();
+            if (stored instanceof LongVector unscaled && representation == Representation.OBJECT) {
+                columns.add(unscaled.toWideNumeric(column.type().scale()));
+            } else if (stored != null && getRepresentation(stored) == representation) {
+                columns.add(stored);
+            } else {
+                // Another representation means that the entry is newer than the definition, whose cuts never include
+                // it.
+                columns.add(VectorBuilder.repeat(Value.ofNull(column.type()), rowCount));
+            }
+        }
+        return new Batch(columns, rowCount);
+    }
+
+    private static Representation getRepresentation(Vector vector) {
+        return switch (vector) {
+            case LongVector _ -> Representation.LONG;
+            case DoubleVector _ -> Representation.DOUBLE;
+            case BinaryVector _ -> Representation.BYTES;
+            case ObjectVector _ -> Representation.OBJECT;
+        };
+    }
+
+    private static boolean isAllNull(Vector vector) {
+        for (int row = 0; row < vector.size(); row++) {
+            if (!vector.isNull(row)) {
+                return false;
+            }
+        }
+        return true;
+    }
+}
