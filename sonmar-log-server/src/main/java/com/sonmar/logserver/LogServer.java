@@ -56,6 +56,7 @@ public final class LogServer {
     private volatile boolean isReady;
     private volatile boolean isDraining;
     private volatile boolean isDrained;
+    private volatile boolean isWritable = true;
     private volatile long walBytes;
     private volatile long ledShardCount;
     private boolean isStopped;
@@ -111,6 +112,7 @@ public final class LogServer {
                     getShard(request.record().shard()).answerFence(request));
         });
         Gauge.builder("sonmar.log.wal.bytes", () -> walBytes).register(context.meters());
+        Gauge.builder("sonmar.log.disk.writable", () -> isWritable ? 1 : 0).register(context.meters());
         Gauge.builder("sonmar.log.led.shards", () -> ledShardCount).register(context.meters());
     }
 
@@ -203,7 +205,12 @@ public final class LogServer {
                 .map(shard -> shard == null ? new PeerProtocol.ShardStatus(0, 0) : shard.getStatus())
                 .toList();
         return new PeerProtocol.NodeStatus(
-                context.self(), context.wal().isWritable(), isDraining, liveIncarnations, shardStatuses);
+                context.self(),
+                context.wal().isWritable(),
+                context.wal().isSlow(),
+                isDraining,
+                liveIncarnations,
+                shardStatuses);
     }
 
     private void runTick() {
@@ -231,6 +238,7 @@ public final class LogServer {
         isDrained = isDraining
                 && shards.size() == shardCount
                 && shards.values().stream().allMatch(Shard::isReplicatedElsewhere);
+        isWritable = context.wal().isWritable();
         walBytes = context.wal().getUsedBytes();
         ledShardCount = shards.values().stream().filter(Shard::isLeader).count();
     }

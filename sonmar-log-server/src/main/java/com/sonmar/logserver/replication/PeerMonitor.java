@@ -138,6 +138,11 @@ public final class PeerMonitor {
         return findStatus(replica).map(PeerProtocol.NodeStatus::isWritable).orElse(true);
     }
 
+    /** Returns whether a live node reports a disk that does not keep up with its appends. */
+    boolean isSlow(Replica replica) {
+        return findStatus(replica).filter(PeerProtocol.NodeStatus::isSlow).isPresent();
+    }
+
     /** Returns whether a node has been live for the whole rebalance delay. */
     boolean isSteady(Replica replica) {
         return findLiveNode(replica)

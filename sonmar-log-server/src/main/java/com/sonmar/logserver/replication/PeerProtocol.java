@@ -28,6 +28,7 @@ public final class PeerProtocol {
     public record NodeStatus(
             Replica replica,
             boolean isWritable,
+            boolean isSlow,
             boolean isDraining,
             List<Long> liveIncarnations,
             List<ShardStatus> shards) {}

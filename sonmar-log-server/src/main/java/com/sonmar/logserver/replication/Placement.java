@@ -27,7 +27,8 @@ final class Placement {
      * @param missingEntryCount the entries of earlier epochs that it lacks
      * @param lag the entries of the closing epoch that it lacks
      */
-    record Candidate(Replica replica, boolean isWritable, boolean isSteady, long missingEntryCount, long lag) {}
+    record Candidate(
+            Replica replica, boolean isWritable, boolean isSlow, boolean isSteady, long missingEntryCount, long lag) {}
 
     private Placement() {}
 
@@ -91,6 +92,7 @@ final class Placement {
                 Comparator.comparingLong(Candidate::missingEntryCount)
                         .thenComparing(candidate -> candidate.lag() > MAX_LEADER_LAG)
                         .thenComparing(candidate -> !candidate.isWritable())
+                        .thenComparing(Candidate::isSlow)
                         .thenComparing(candidate -> !candidate.isSteady()));
         rankedCandidates.remove(leader);
         rankedCandidates.addFirst(leader);

@@ -124,6 +124,7 @@ final class Recovery {
                 .map(reply -> new Placement.Candidate(
                         reply.replica(),
                         peers.mayBeWritable(reply.replica()),
+                        peers.isSlow(reply.replica()),
                         peers.isSteady(reply.replica())
                                 || reply.replica().name().equals(leaderName),
                         reply.missingEntryCount(),

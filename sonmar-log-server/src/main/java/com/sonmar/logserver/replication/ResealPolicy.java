@@ -28,6 +28,7 @@ final class ResealPolicy {
         FOLLOWER_DOWN,
         TOO_FEW_REPLICAS,
         DISK_FULL,
+        DISK_SLOW,
         REBALANCE,
         STALLED_CLAIM
     }
@@ -105,15 +106,22 @@ final class ResealPolicy {
         boolean isWritable = peers.mayBeWritable(context.self());
         boolean isSettled =
                 peers.isViewStable() && epochTicks >= context.options().getRebalanceTicks();
-        if (isWritable && !isSettled) {
+        boolean isSlow = peers.isSlow(context.self());
+        if (isWritable && !isSlow && !isSettled) {
             return null;
         }
         List<Replica> nextReplicas = predictNextReplicas(record);
         if (!isWritable && peers.mayBeWritable(nextReplicas.getFirst())) {
             return Reason.DISK_FULL;
         }
+        if (isSlow && !peers.isSlow(nextReplicas.getFirst())) {
+            return Reason.DISK_SLOW;
+        }
         boolean isUnchanged = nextReplicas.getFirst().equals(context.self()) && nextReplicas.containsAll(replicas);
-        boolean isReplicated = replicas.stream().allMatch(replica -> peers.hasSealedEntries(replica, record));
+        // A replica that cannot write never completes its copy, so waiting for it would prevent its replacement.
+        boolean isReplicated = replicas.stream()
+                .filter(peers::mayBeWritable)
+                .allMatch(replica -> peers.hasSealedEntries(replica, record));
         return isSettled && isReplicated && !isUnchanged ? Reason.REBALANCE : null;
     }
 
@@ -122,6 +130,7 @@ final class ResealPolicy {
                 .map(replica -> new Placement.Candidate(
                         replica,
                         peers.mayBeWritable(replica),
+                        peers.isSlow(replica),
                         peers.isSteady(replica) || replica.equals(context.self()),
                         record.epoch().replicas().contains(replica) && peers.hasSealedEntries(replica, record) ? 0 : 1,
                         0))

@@ -34,6 +34,12 @@ public final class WriteAheadLog {
     private static final Logger LOGGER = LoggerFactory.getLogger(WriteAheadLog.class);
     private static final Duration WRITE_RETRY_DELAY = Duration.ofMillis(250);
 
+    /** A disk counts as failing while one batch takes longer than this. */
+    private static final Duration STALL_TIMEOUT = Duration.ofSeconds(10);
+
+    /** How long a disk counts as slow after a backlog, so that leadership does not move back and forth. */
+    private static final Duration SLOW_PERIOD = Duration.ofSeconds(10);
+
     /** Receives the intact entries that were on the disk at start. */
     public interface ReplayVisitor {
         void visitEntry(EntryKey key, byte[] entry, EntryLocation location);
@@ -60,6 +66,8 @@ public final class WriteAheadLog {
     private @Nullable Segment activeSegment;
     private int activeOffset;
     private long queuedBytes;
+    private long batchStartNanos;
+    private @Nullable Long lastBacklogNanos;
     private boolean isWriting;
     private boolean hasWriteFailure;
 
@@ -124,8 +132,12 @@ public final class WriteAheadLog {
         Frame frame = new Frame(key, entry, new ArrayList<>(List.of(onDurable)));
         queue.add(frame);
         queuedBytes += frame.getByteCount();
+        if (isQueueHalfFull()) {
+            lastBacklogNanos = loop.getNanos();
+        }
         if (!isWriting) {
             isWriting = true;
+            batchStartNanos = loop.getNanos();
             loop.execute(this::writeNextBatch);
         }
     }
@@ -147,9 +159,15 @@ public final class WriteAheadLog {
         return queuedBytes >= options.maxQueuedBytes() / 2;
     }
 
-    /** Returns false while the disk is full, except for its reserve, or failing. */
+    /** Returns false while the disk is full, except for its reserve, failing or stalled. */
     public boolean isWritable() {
-        return !hasWriteFailure && pool.getFreeBytes() - queuedBytes >= options.minFreeBytes();
+        boolean isStalled = isWriting && loop.hasElapsed(batchStartNanos, STALL_TIMEOUT);
+        return !hasWriteFailure && !isStalled && pool.getFreeBytes() - queuedBytes >= options.minFreeBytes();
+    }
+
+    /** Returns whether the disk has recently been half a queue behind the appends. A full queue refuses them. */
+    public boolean isSlow() {
+        return isQueueHalfFull() || (lastBacklogNanos != null && !loop.hasElapsed(lastBacklogNanos, SLOW_PERIOD));
     }
 
     private void writeNextBatch() {
@@ -163,6 +181,7 @@ public final class WriteAheadLog {
             activeOffset = SegmentFormat.HEADER_BYTES;
             segments.put(file.id(), activeSegment);
         }
+        batchStartNanos = loop.getNanos();
         Segment segment = activeSegment;
         int offset = activeOffset;
         List<Frame> batch = new ArrayList<>();

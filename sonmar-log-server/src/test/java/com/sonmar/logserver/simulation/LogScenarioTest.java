@@ -229,6 +229,67 @@ class LogScenarioTest {
     }
 
     @Test
+    void movesLeadershipOffAStalledDiskBeforeItsQueueFills() {
+        LogHost host = cluster.getLeader(0);
+        host.setMaxDiskDelay(Duration.ofDays(1));
+        int entryCount = 0;
+
+        for (; cluster.getLeader(0) == host; entryCount++) {
+            CompletableFuture<AppendResult> call = client.append(AppendRequest.of(0, 1, 0, new byte[1 << 20], 1));
+            assertThat(scheduler.runUntil(call::isDone, Duration.ofSeconds(1))).isTrue();
+            assertThat(call.join()).isInstanceOf(AppendResult.Committed.class);
+            scheduler.runFor(Duration.ofMillis(20));
+        }
+
+        assertThat(cluster.getClaimCounts()).containsKey("disk_slow");
+        appendEntries(1);
+        assertThat(countReadableEntries()).isEqualTo(entryCount + 1);
+    }
+
+    @Test
+    void replacesAReplicaWhoseDiskStalls() {
+        cluster.addHost();
+        scheduler.runFor(Duration.ofSeconds(30));
+        LogHost host = cluster.getLeader(0);
+        host.setMaxDiskDelay(Duration.ofDays(1));
+        appendEntries(5);
+
+        scheduler.runFor(Duration.ofSeconds(40));
+
+        assertThat(cluster.getRecords()).noneMatch(record -> record.epoch().hasNode(host.name));
+        assertThat(countReadableEntries()).isEqualTo(5);
+    }
+
+    @Test
+    void repairsEntriesThatAreCorruptedUnderARunningLeader() {
+        appendEntries(40);
+        LogHost leader = cluster.getLeader(0);
+        leader.disk.corruptFiles(1);
+        assertThat(cluster.getCopiedEntryCount()).isZero();
+
+        assertThat(countReadableEntries()).isEqualTo(40);
+
+        assertThat(cluster.getCopiedEntryCount()).isPositive();
+    }
+
+    @Test
+    void drainedNodeHoldsNoReplica() {
+        appendEntries(20);
+        LogHost host = cluster.getLeader(0);
+        host.server.startDrain();
+        scheduler.runFor(Duration.ofSeconds(30));
+        assertThat(host.server.isDrained()).as("with only two other nodes").isFalse();
+
+        cluster.addHost();
+
+        assertThat(scheduler.runUntil(host.server::isDrained, Duration.ofMinutes(1)))
+                .isTrue();
+        assertThat(cluster.getRecords()).noneMatch(record -> record.epoch().hasNode(host.name));
+        host.wipeDisk();
+        assertThat(countReadableEntries()).isEqualTo(20);
+    }
+
+    @Test
     void answersARepeatedConditionalAppendWithItsOwnResult() {
         AppendRequest update = createRequest().withKeyHashes(new long[] {7}).withUnchangedSincePosition(0);
         AppendRequest keyedUpdate = update.withIdempotentPart(new IdempotentPart("update", 0));

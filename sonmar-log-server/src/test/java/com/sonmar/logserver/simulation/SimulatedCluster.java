@@ -109,6 +109,10 @@ final class SimulatedCluster {
                 .collect(Collectors.toMap(counter -> counter.getId().getTag("reason"), Counter::count));
     }
 
+    double getCopiedEntryCount() {
+        return meters.counter("sonmar.log.copied.entries").count();
+    }
+
     /** A machine, whose disk outlives its processes. */
     final class LogHost {
         final String name;
@@ -118,7 +122,7 @@ final class SimulatedCluster {
         private final NodeAddress address;
         private Duration maxDiskDelay = Duration.ofMillis(2);
         private SimulatedProcess process;
-        private LogServer server;
+        LogServer server;
 
         private LogHost(String name, String zone) {
             this.name = name;
