@@ -121,7 +121,7 @@ public final class ChaosCommand implements Callable<Integer> {
         Duration maxDuration =
                 Objects.requireNonNullElse(duration, faultCount == null ? Duration.ofMinutes(2) : MAX_DURATION);
         checkRange("--duration in seconds", maxDuration.toSeconds(), 1, MAX_DURATION.toSeconds());
-        checkRange("--rate", operationsPerSecond, 1, 10_000);
+        checkRange("--rate", operationsPerSecond, 10, 10_000);
         checkRange("--events-per-write", eventsPerWrite, 1, 100_000);
         checkRange(
                 "--cut-retention in seconds",

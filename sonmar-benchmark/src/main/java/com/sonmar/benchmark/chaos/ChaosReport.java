@@ -72,7 +72,12 @@ final class ChaosReport {
 
     void writeHistory(Path file) throws IOException {
         Stream<String> lines = Stream.of(
-                        rounds, history.operations(), history.writes(), history.reads(), history.reruns())
+                        rounds,
+                        history.operations(),
+                        history.writes(),
+                        history.reads(),
+                        history.reruns(),
+                        history.assertions())
                 .flatMap(List::stream)
                 .map(Object::toString);
         Files.write(file, (Iterable<String>) lines::iterator);

@@ -74,7 +74,7 @@ final class ChaosRun {
                 cluster.getDirectory().resolve("disk-copies"),
                 options.seed(),
                 options.recoveryTimeout(),
-                workload::listStalledTypes)) {
+                workload)) {
             runner.waitUntilRecovered();
             runner.copyDisks();
             runner.waitUntilRecovered();

@@ -18,8 +18,10 @@ public final class PortRange implements AutoCloseable {
     public static final int PORT_COUNT = 99;
 
     private static final int BLOCK_SIZE = PORT_COUNT + 1;
-    private static final int FIRST_BLOCK = 100;
-    private static final int END_BLOCK = 327;
+    private static final int FIRST_BLOCK = 70;
+    /** The ephemeral range starts at 32,768 by default on Linux, but at 16,384 on some virtual machines. */
+    private static final int END_BLOCK = 163;
+
     private static final int MAX_ATTEMPTS = 1000;
 
     private final int basePort;

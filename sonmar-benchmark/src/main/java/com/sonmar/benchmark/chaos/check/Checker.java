@@ -1,5 +1,6 @@
 package com.sonmar.benchmark.chaos.check;
 
+import com.sonmar.benchmark.chaos.history.Assertion;
 import com.sonmar.benchmark.chaos.history.History;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -22,6 +23,8 @@ public interface Checker {
         checkers.put("no lost update", new LostUpdateChecker());
         checkers.put("identical reruns", new RerunChecker(cutRetention));
         checkers.put("sonmar.tier archives earlier writes", new TieringChecker());
+        checkers.put("a retry gets the original reply", new AssertionChecker(Assertion.Subject.IDEMPOTENCY));
+        checkers.put("the catalog never goes backwards", new AssertionChecker(Assertion.Subject.CATALOG));
         checkers.put("progress", new ProgressChecker(recoveryTimeout));
         return checkers;
     }

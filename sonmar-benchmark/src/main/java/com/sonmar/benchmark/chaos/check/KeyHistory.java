@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
 import com.sonmar.benchmark.chaos.history.History;
+import com.sonmar.benchmark.chaos.history.Interval;
+import com.sonmar.benchmark.chaos.history.Outcome;
 import com.sonmar.benchmark.chaos.history.Read;
 import com.sonmar.benchmark.chaos.history.StoredRow;
 import com.sonmar.benchmark.chaos.history.Table;
@@ -24,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class KeyHistory {
     private final long key;
     private final List<Write> writes = new ArrayList<>();
+    private final List<Write> emptyUpdates = new ArrayList<>();
     private final List<Observation> observations = new ArrayList<>();
 
     /** A time by which a write had certainly taken effect: its acknowledgement, or the end of a read that saw it. */
@@ -40,7 +43,7 @@ final class KeyHistory {
     static void forEachKey(History history, Consumer<KeyHistory> action) {
         Map<Long, List<Write>> writesByKey = new TreeMap<>();
         history.streamWrites(Table.ORDERS)
-                .filter(Write::isPossiblyApplied)
+                .filter(write -> write.outcome() != Outcome.REFUSED)
                 .forEach(write -> write.rows()
                         .forEach(row -> writesByKey
                                 .computeIfAbsent(row.id(), _ -> new ArrayList<>())
@@ -62,28 +65,36 @@ final class KeyHistory {
         return observations;
     }
 
+    /** Returns the updates that reported no row, each of which observed that the key was absent. */
+    List<Write> getEmptyUpdates() {
+        return emptyUpdates;
+    }
+
     /** Returns the time by which a write had taken effect, or {@code Long.MAX_VALUE} if none is known. */
     long getAppliedMicros(long writeId) {
         return appliedMicrosByWriteId.getOrDefault(writeId, Long.MAX_VALUE);
     }
 
     /** Returns the last write to start among the deletes, or the other writes, that took effect before a read. */
-    Optional<Write> findLastApplied(Read read, Predicate<Write.Effect> isSelected) {
+    Optional<Write> findLastApplied(Interval read, Predicate<Write.Effect> isSelected) {
         return writes.stream()
-                .filter(write -> isSelected.test(write.effect())
-                        && getAppliedMicros(write.id()) < read.interval().startMicros())
+                .filter(write -> isSelected.test(write.effect()) && getAppliedMicros(write.id()) < read.startMicros())
                 .max(Comparator.comparingLong(write -> write.interval().startMicros()));
     }
 
     /** Returns whether some delete can have taken effect between {@code write} and {@code read}. */
-    boolean isDeletePossible(Write write, Read read) {
+    boolean isDeletePossible(Write write, Interval read) {
         return writes.stream()
                 .anyMatch(delete -> delete.effect() == Write.Effect.DELETE
                         && getAppliedMicros(delete.id()) >= write.interval().startMicros()
-                        && !read.interval().precedes(delete.interval()));
+                        && !read.precedes(delete.interval()));
     }
 
     private void addWrite(Write write) {
+        if (!write.isPossiblyApplied()) {
+            emptyUpdates.add(write);
+            return;
+        }
         writes.add(write);
         if (write.isAcknowledged()) {
             appliedMicrosByWriteId.put(write.id(), write.interval().endMicros());

@@ -1,6 +1,7 @@
 package com.sonmar.benchmark.chaos.check;
 
 import com.sonmar.benchmark.chaos.history.History;
+import com.sonmar.benchmark.chaos.history.Interval;
 import com.sonmar.benchmark.chaos.history.Row;
 import com.sonmar.benchmark.chaos.history.StoredRow;
 import com.sonmar.benchmark.chaos.history.Table;
@@ -33,12 +34,17 @@ final class LostWriteChecker implements Checker {
         KeyHistory.forEachKey(history, key -> {
             for (KeyHistory.Observation observation : key.getObservations()) {
                 if (observation.stored() == null) {
-                    key.findLastApplied(observation.read(), effect -> effect != Write.Effect.DELETE)
-                            .filter(write -> !key.isDeletePossible(write, observation.read()))
-                            .ifPresent(write -> violations.accept("order %d of %s is missing in %s"
-                                    .formatted(key.getKey(), write, observation.read())));
+                    checkAbsence(key, observation.read().interval(), observation.read(), violations);
                 }
             }
+            key.getEmptyUpdates().forEach(update -> checkAbsence(key, update.interval(), update, violations));
         });
+    }
+
+    private static void checkAbsence(KeyHistory key, Interval interval, Record observer, Consumer<String> violations) {
+        key.findLastApplied(interval, effect -> effect != Write.Effect.DELETE)
+                .filter(write -> !key.isDeletePossible(write, interval))
+                .ifPresent(write ->
+                        violations.accept("order %d of %s is missing in %s".formatted(key.getKey(), write, observer)));
     }
 }

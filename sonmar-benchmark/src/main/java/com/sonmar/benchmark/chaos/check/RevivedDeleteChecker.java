@@ -13,7 +13,7 @@ final class RevivedDeleteChecker implements Checker {
             for (KeyHistory.Observation observation : key.getObservations()) {
                 StoredRow stored = observation.stored();
                 if (stored != null) {
-                    key.findLastApplied(observation.read(), effect -> effect == Write.Effect.DELETE)
+                    key.findLastApplied(observation.read().interval(), effect -> effect == Write.Effect.DELETE)
                             .filter(delete -> key.getAppliedMicros(stored.row().writeId())
                                     < delete.interval().startMicros())
                             .ifPresent(delete -> violations.accept("%s was deleted by %s, but is in %s"

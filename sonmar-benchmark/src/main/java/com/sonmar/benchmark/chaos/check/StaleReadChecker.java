@@ -30,7 +30,7 @@ final class StaleReadChecker implements Checker {
             for (KeyHistory.Observation observation : key.getObservations()) {
                 StoredRow stored = observation.stored();
                 if (stored != null) {
-                    key.findLastApplied(observation.read(), effect -> effect != Write.Effect.DELETE)
+                    key.findLastApplied(observation.read().interval(), effect -> effect != Write.Effect.DELETE)
                             .filter(write -> key.getAppliedMicros(stored.row().writeId())
                                     < write.interval().startMicros())
                             .ifPresent(write -> violations.accept("%s was replaced by %s, but is in %s"

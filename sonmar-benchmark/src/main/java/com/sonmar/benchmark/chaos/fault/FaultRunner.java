@@ -1,6 +1,8 @@
 package com.sonmar.benchmark.chaos.fault;
 
 import com.sonmar.benchmark.chaos.history.Interval;
+import com.sonmar.benchmark.chaos.workload.Waits;
+import com.sonmar.benchmark.chaos.workload.Workload;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.concurrent.TaskGroup;
 import com.sonmar.common.error.SqlState;
@@ -19,12 +21,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
-import java.util.function.LongFunction;
-import java.util.function.Supplier;
 
 /** Injects faults into a local cluster, and requires that it recovers from each round without an operator. */
 public final class FaultRunner implements AutoCloseable {
-    private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
     private static final Duration HTTP_TIMEOUT = Duration.ofSeconds(10);
     private static final int MAX_START_DELAY_MILLIS = 1500;
 
@@ -32,26 +32,18 @@ public final class FaultRunner implements AutoCloseable {
     private final NodeDisks disks;
     private final FaultPlanner planner;
     private final Duration recoveryTimeout;
-    private final LongFunction<List<?>> stalledOperations;
+    private final Workload workload;
     private final HttpClient httpClient =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
-    /**
-     * Creates a runner that keeps old copies of disks in {@code copyDirectory}.
-     *
-     * @param stalledOperations gives the types of operation that have not succeeded since a time in microseconds
-     */
+    /** Creates a runner that keeps old copies of disks in {@code copyDirectory}. */
     public FaultRunner(
-            LocalCluster cluster,
-            Path copyDirectory,
-            long seed,
-            Duration recoveryTimeout,
-            LongFunction<List<?>> stalledOperations) {
+            LocalCluster cluster, Path copyDirectory, long seed, Duration recoveryTimeout, Workload workload) {
         this.cluster = cluster;
         this.disks = new NodeDisks(copyDirectory);
         this.planner = new FaultPlanner(cluster.getNodes(), seed);
         this.recoveryTimeout = recoveryTimeout;
-        this.stalledOperations = stalledOperations;
+        this.workload = workload;
     }
 
     /** Takes the first copy of each node's disk. A kill may replace it with a later one. */
@@ -82,8 +74,11 @@ public final class FaultRunner implements AutoCloseable {
     }
 
     public void waitUntilRecovered() {
-        waitUntilEmpty("unhealthy nodes", this::listUnhealthyNodes);
+        Waits.waitUntilEmpty(recoveryTimeout, "unhealthy nodes", this::listUnhealthyNodes);
+        long startMicros = Interval.getNowMicros();
         waitUntilServed("after every node was healthy");
+        Waits.waitUntilEmpty(
+                recoveryTimeout, "healthy gateways that do not serve", () -> workload.listStalledGateways(startMicros));
     }
 
     @Override
@@ -157,18 +152,8 @@ public final class FaultRunner implements AutoCloseable {
 
     private void waitUntilServed(String phase) {
         long startMicros = Interval.getNowMicros();
-        waitUntilEmpty("operations without a success " + phase, () -> stalledOperations.apply(startMicros));
-    }
-
-    private void waitUntilEmpty(String description, Supplier<List<?>> problems) {
-        long deadlineNanos = System.nanoTime() + recoveryTimeout.toNanos();
-        for (List<?> remaining = problems.get(); !remaining.isEmpty(); remaining = problems.get()) {
-            if (System.nanoTime() - deadlineNanos > 0) {
-                throw SqlState.CANNOT_CONNECT_NOW.toException(
-                        "no recovery within %d s; %s: %s", recoveryTimeout.toSeconds(), description, remaining);
-            }
-            Futures.sleep(POLL_INTERVAL);
-        }
+        Waits.waitUntilEmpty(
+                recoveryTimeout, "operations without a success " + phase, () -> workload.listStalledTypes(startMicros));
     }
 
     private List<String> listUnhealthyNodes() {

@@ -21,6 +21,7 @@ public record History(
         List<Write> writes,
         List<Read> reads,
         List<Rerun> reruns,
+        List<Assertion> assertions,
         List<Interval> eventTierings,
         List<StoredRow> finalEvents) {
     public Stream<Write> streamWrites(Table table) {

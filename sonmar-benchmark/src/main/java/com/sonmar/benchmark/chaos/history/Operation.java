@@ -17,8 +17,9 @@ public record Operation(
         EVENT_READ(0.2),
         ORDER_READ(0.08),
         COUNTER_READ(0.06),
-        RERUN(0.1),
-        MAINTENANCE(0.01);
+        RERUN(0.097),
+        MAINTENANCE(0.01),
+        CATALOG(0.003);
 
         private final double share;
 

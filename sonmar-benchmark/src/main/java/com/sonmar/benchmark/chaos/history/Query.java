@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,12 @@ public record Query(
     public enum Shape {
         SUMS("channel, count(*), sum(amount)", " GROUP BY channel ORDER BY channel"),
         EXTREMES("channel, min(amount), max(amount)", " GROUP BY channel ORDER BY channel"),
+        TIMELINE(
+                "extract(epoch FROM date_trunc('minute', event_time))::bigint, count(*), sum(amount)",
+                " GROUP BY 1 ORDER BY 1"),
+        PIVOT(
+                "count(*), count(*) FILTER (WHERE amount < 0), coalesce(sum(CASE WHEN channel = 1 THEN amount ELSE 0 END), 0)",
+                ""),
         ROWS(StoredRow.SELECT_LIST, " ORDER BY id"),
         COUNTERS("id, n", " ORDER BY id"),
         /** SQL does not define this result, so only a rerun can check it. */
@@ -79,7 +86,7 @@ public record Query(
 
     /** Returns whether {@link #evaluate} defines the result. */
     public boolean isModelled() {
-        return shape == Shape.SUMS || shape == Shape.EXTREMES || shape == Shape.ROWS;
+        return shape != Shape.COUNTERS && shape != Shape.UNORDERED && shape != Shape.INEXACT;
     }
 
     /** Returns the expected result lines for a table's visible rows. */
@@ -94,13 +101,24 @@ public record Query(
                     .map(StoredRow::toLine)
                     .toList();
         }
-        Map<Integer, LongSummaryStatistics> groups = selected.map(StoredRow::row)
-                .collect(Collectors.groupingBy(Row::channel, TreeMap::new, Collectors.summarizingLong(Row::amount)));
+        if (shape == Shape.PIVOT) {
+            List<Row> rows = selected.map(StoredRow::row).toList();
+            return List.of(rows.size() + ","
+                    + rows.stream().filter(row -> row.amount() < 0).count() + ","
+                    + rows.stream()
+                            .filter(row -> row.channel() == 1)
+                            .mapToLong(Row::amount)
+                            .sum());
+        }
+        Function<Row, Long> getKey =
+                row -> shape == Shape.TIMELINE ? Math.floorDiv(row.timeMicros(), 60_000_000L) * 60 : row.channel();
+        Map<Long, LongSummaryStatistics> groups = selected.map(StoredRow::row)
+                .collect(Collectors.groupingBy(getKey, TreeMap::new, Collectors.summarizingLong(Row::amount)));
         List<String> lines = new ArrayList<>();
         groups.forEach((key, group) -> lines.add(
-                shape == Shape.SUMS
-                        ? key + "," + group.getCount() + "," + group.getSum()
-                        : key + "," + group.getMin() + "," + group.getMax()));
+                shape == Shape.EXTREMES
+                        ? key + "," + group.getMin() + "," + group.getMax()
+                        : key + "," + group.getCount() + "," + group.getSum()));
         return lines;
     }
 }

@@ -1,5 +1,6 @@
 package com.sonmar.benchmark.chaos.workload;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.sonmar.benchmark.chaos.history.Table;
 import com.sonmar.common.error.SqlState;
@@ -20,6 +21,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.StringJoiner;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +44,9 @@ public final class Gateway implements AutoCloseable {
             .version(HttpClient.Version.HTTP_1_1)
             .connectTimeout(REQUEST_TIMEOUT)
             .build();
+
+    private final LongAccumulator lastWriteStartMicros = new LongAccumulator(Math::max, 0);
+    private final LongAccumulator lastReadStartMicros = new LongAccumulator(Math::max, 0);
 
     /** Work on one connection, which it leaves with default session settings. */
     interface SessionTask<T> {
@@ -110,30 +115,32 @@ public final class Gateway implements AutoCloseable {
         }
     }
 
-    /** Posts JSON Lines and returns the reported row count. A failure has the SQLSTATE class of its HTTP status. */
+    /** Posts JSON Lines and returns the reported row count. */
     long postEvents(Table table, String body, @Nullable String idempotencyKey) throws SQLException {
-        HttpRequest.Builder request = HttpRequest.newBuilder(
-                        URI.create("http://%s:%d/v1/tables/%s/events".formatted(host, httpPort, table.getSqlName())))
-                .timeout(REQUEST_TIMEOUT)
-                .header("Content-Type", "application/x-ndjson")
-                .POST(HttpRequest.BodyPublishers.ofString(body));
+        HttpRequest.Builder request =
+                createPost("/v1/tables/" + table.getSqlName() + "/events", "application/x-ndjson", body);
         if (idempotencyKey != null) {
             request.header("Idempotency-Key", idempotencyKey);
         }
-        try {
-            HttpResponse<String> response = httpClient.send(request.build(), HttpResponse.BodyHandlers.ofString());
-            if (response.statusCode() != 200) {
-                throw new SQLException(
-                        "HTTP " + response.statusCode() + " " + response.body(),
-                        response.statusCode() / 100 == 4 ? "22000" : OUTCOME_UNKNOWN);
-            }
-            return JSON.readTree(response.body()).path("rows").asLong(-1);
-        } catch (IOException e) {
-            throw new SQLException(e.toString(), e instanceof ConnectException ? NOT_CONNECTED : CONNECTION_FAILURE, e);
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            throw new SQLException(e.toString(), CONNECTION_FAILURE, e);
-        }
+        return sendRequest(request.build()).path("rows").asLong(-1);
+    }
+
+    /** Runs a query over HTTP, and returns the reply's {@code rows} and {@code cut}. */
+    JsonNode postQuery(String sql) throws SQLException {
+        String body = JSON.createObjectNode().put("sql", sql).toString();
+        return sendRequest(createPost("/v1/query", "application/json", body).build());
+    }
+
+    void recordWrite(long startMicros) {
+        lastWriteStartMicros.accumulate(startMicros);
+    }
+
+    void recordRead(long startMicros) {
+        lastReadStartMicros.accumulate(startMicros);
+    }
+
+    boolean hasServedSince(long startMicros) {
+        return Math.min(lastWriteStartMicros.get(), lastReadStartMicros.get()) >= startMicros;
     }
 
     @Override
@@ -145,6 +152,31 @@ public final class Gateway implements AutoCloseable {
     @Override
     public String toString() {
         return host + ":" + sqlPort;
+    }
+
+    private HttpRequest.Builder createPost(String path, String contentType, String body) {
+        return HttpRequest.newBuilder(URI.create("http://" + host + ":" + httpPort + path))
+                .timeout(REQUEST_TIMEOUT)
+                .header("Content-Type", contentType)
+                .POST(HttpRequest.BodyPublishers.ofString(body));
+    }
+
+    /** A failure has the SQLSTATE class of its HTTP status. */
+    private JsonNode sendRequest(HttpRequest request) throws SQLException {
+        try {
+            HttpResponse<String> response = httpClient.send(request, HttpResponse.BodyHandlers.ofString());
+            if (response.statusCode() != 200) {
+                throw new SQLException(
+                        "HTTP " + response.statusCode() + " " + response.body(),
+                        response.statusCode() / 100 == 4 ? "22000" : OUTCOME_UNKNOWN);
+            }
+            return JSON.readTree(response.body());
+        } catch (IOException e) {
+            throw new SQLException(e.toString(), e instanceof ConnectException ? NOT_CONNECTED : CONNECTION_FAILURE, e);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new SQLException(e.toString(), CONNECTION_FAILURE, e);
+        }
     }
 
     private Connection acquireConnection() throws SQLException {

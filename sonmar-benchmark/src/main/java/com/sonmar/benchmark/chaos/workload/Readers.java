@@ -2,10 +2,12 @@ package com.sonmar.benchmark.chaos.workload;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Streams;
 import com.google.common.primitives.ImmutableLongArray;
 import com.sonmar.benchmark.chaos.history.CutState;
 import com.sonmar.benchmark.chaos.history.Interval;
@@ -17,6 +19,7 @@ import com.sonmar.benchmark.chaos.history.Rerun;
 import com.sonmar.benchmark.chaos.history.Row;
 import com.sonmar.benchmark.chaos.history.StoredRow;
 import com.sonmar.benchmark.chaos.history.Table;
+import com.sonmar.common.concurrent.Futures;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -27,12 +30,17 @@ import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Draws random queries, runs them and records their results. */
 final class Readers {
     private static final String CUT_EXPIRED = "72000";
     private static final long SECOND_MICROS = 1_000_000;
     private static final Duration MAX_RERUN_AGE = Duration.ofMinutes(1);
+    private static final int HTTP_PERCENT = 15;
+    private static final int TRANSACTION_PERCENT = 10;
+    private static final Duration TRANSACTION_DURATION = Duration.ofMillis(500);
     private static final Duration CUT_STATE_TIMEOUT = Duration.ofSeconds(20);
 
     private final Gateways gateways;
@@ -42,7 +50,13 @@ final class Readers {
     private final NavigableMap<Long, Read> readsByStart = new ConcurrentSkipListMap<>();
     private final Interner<StoredRow> orderVersions = Interners.newStrongInterner();
 
-    private record Answer(Gateway gateway, Interval interval, List<String> lines, String token) {}
+    /** {@code repeatedLines} is a second result from the same {@code REPEATABLE READ} transaction. */
+    private record Answer(
+            Gateway gateway,
+            Interval interval,
+            List<String> lines,
+            String token,
+            @Nullable List<String> repeatedLines) {}
 
     /** Some reruns are older than {@code cutRetention}, where they may fail but must not differ. */
     Readers(Gateways gateways, Duration cutRetention) {
@@ -64,7 +78,8 @@ final class Readers {
                 random,
                 Shape.SUMS,
                 Shape.SUMS,
-                Shape.SUMS,
+                Shape.TIMELINE,
+                Shape.PIVOT,
                 Shape.EXTREMES,
                 Shape.EXTREMES,
                 Shape.ROWS,
@@ -88,24 +103,23 @@ final class Readers {
 
     /** Runs a query on a fresh cut, and then reads that cut's state from any gateway. */
     void runQuery(Random random, Query query) throws SQLException {
+        // The text of a floating-point value differs between the protocols, and only modelled results have none.
+        boolean usesHttp = query.isModelled() && random.nextInt(100) < HTTP_PERCENT;
+        boolean usesTransaction = random.nextInt(100) < TRANSACTION_PERCENT;
         Answer answer = gateways.sendOnce(
                 random,
-                gateway -> gateway.runInSession(statement -> {
-                    long startMicros = Interval.getNowMicros();
-                    List<String> lines = Gateway.queryLines(statement, query.toSql());
-                    return new Answer(
-                            gateway,
-                            Interval.endNow(startMicros),
-                            lines,
-                            Gateway.queryLines(statement, "SHOW sonmar.last_cut")
-                                    .getFirst());
-                }));
+                gateway -> usesHttp ? queryOverHttp(gateway, query) : queryOverSql(gateway, query, usesTransaction));
+        answer.gateway().recordRead(answer.interval().startMicros());
         CutState cut = gateways.sendWithRetries(
                 random, CUT_STATE_TIMEOUT, gateway -> readCutState(gateway, answer.token(), query.table()));
         Read read =
                 new Read(query, answer.interval(), answer.gateway().toString(), answer.token(), answer.lines(), cut);
         reads.add(read);
         readsByStart.put(read.interval().startMicros(), read);
+        if (answer.repeatedLines() != null) {
+            reruns.add(new Rerun(
+                    read, read.interval(), read.gateway() + " in its transaction", true, answer.repeatedLines()));
+        }
     }
 
     void rerunQuery(Random random) throws SQLException {
@@ -149,6 +163,35 @@ final class Readers {
                     .forEach(line -> rows.add(StoredRow.parseLine(line)));
         }
         return rows;
+    }
+
+    private static Answer queryOverHttp(Gateway gateway, Query query) throws SQLException {
+        long startMicros = Interval.getNowMicros();
+        JsonNode reply = gateway.postQuery(query.toSql());
+        List<String> lines = Streams.stream(reply.path("rows"))
+                .map(row -> Streams.stream(row).map(JsonNode::asText).collect(Collectors.joining(",")))
+                .toList();
+        return new Answer(
+                gateway, Interval.endNow(startMicros), lines, reply.path("cut").asText(), null);
+    }
+
+    private static Answer queryOverSql(Gateway gateway, Query query, boolean usesTransaction) throws SQLException {
+        return gateway.runInSession(statement -> {
+            long startMicros = Interval.getNowMicros();
+            if (usesTransaction) {
+                statement.execute("BEGIN ISOLATION LEVEL REPEATABLE READ");
+            }
+            List<String> lines = Gateway.queryLines(statement, query.toSql());
+            Interval interval = Interval.endNow(startMicros);
+            String token = Gateway.queryLines(statement, "SHOW sonmar.last_cut").getFirst();
+            List<String> repeatedLines = null;
+            if (usesTransaction) {
+                Futures.sleep(TRANSACTION_DURATION);
+                repeatedLines = Gateway.queryLines(statement, query.toSql());
+                statement.execute("COMMIT");
+            }
+            return new Answer(gateway, interval, lines, token, repeatedLines);
+        });
     }
 
     private CutState readCutState(Gateway gateway, String token, Table readTable) throws SQLException {

@@ -1,5 +1,6 @@
 package com.sonmar.benchmark.chaos.workload;
 
+import com.sonmar.benchmark.chaos.history.Assertion;
 import com.sonmar.benchmark.chaos.history.History;
 import com.sonmar.benchmark.chaos.history.Interval;
 import com.sonmar.benchmark.chaos.history.Operation;
@@ -40,6 +41,8 @@ public final class Workload implements AutoCloseable {
     private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
     private final Writers writers;
     private final Readers readers;
+    private final CatalogClient catalogClient;
+    private final Queue<Assertion> assertions = new ConcurrentLinkedQueue<>();
     private final List<Future<?>> schedulers = new ArrayList<>();
     private final AtomicInteger taskCount = new AtomicInteger();
     private final Queue<Operation> operations = new ConcurrentLinkedQueue<>();
@@ -64,7 +67,8 @@ public final class Workload implements AutoCloseable {
         this.options = options;
         this.gateways = new Gateways(gateways);
         this.random = new Random(options.seed());
-        this.writers = new Writers(this.gateways, options.eventsPerWrite(), this::startTask);
+        this.writers = new Writers(this.gateways, options.eventsPerWrite(), this::startTask, assertions::add);
+        this.catalogClient = new CatalogClient(this.gateways, assertions::add);
         this.readers = new Readers(this.gateways, options.cutRetention());
     }
 
@@ -92,8 +96,20 @@ public final class Workload implements AutoCloseable {
                 .toList();
     }
 
-    /** Stops the load, and reads every table before and after it is tiered, compacted and expired. */
+    /** Returns the gateways that lack a successful write or fresh read that started after {@code startMicros}. */
+    public List<Gateway> listStalledGateways(long startMicros) {
+        return gateways.members().stream()
+                .filter(gateway -> !gateway.hasServedSince(startMicros))
+                .toList();
+    }
+
+    /** Waits until every gateway serves, stops the load, and reads every table before and after it is tiered, compacted and expired. */
     public History finish() throws SQLException {
+        long startMicros = Interval.getNowMicros();
+        Waits.waitUntilEmpty(
+                options.recoveryTimeout(),
+                "gateways that do not serve at the end",
+                () -> listStalledGateways(startMicros));
         isStopped = true;
         schedulers.forEach(Futures::getResult);
         while (taskCount.get() > 0) {
@@ -121,6 +137,7 @@ public final class Workload implements AutoCloseable {
                 writers.getWrites(),
                 readers.getReads(),
                 readers.getReruns(),
+                List.copyOf(assertions),
                 List.copyOf(eventTierings),
                 finalEvents);
     }
@@ -170,25 +187,40 @@ public final class Workload implements AutoCloseable {
     private void runOperation(Operation.Type type, Random operationRandom, long startMicros) {
         String error = null;
         try {
-            switch (type) {
-                case EVENT_WRITE -> writers.writeEvents(operationRandom);
-                case ORDER_WRITE -> writers.writeOrders(operationRandom);
-                case COUNTER_WRITE -> writers.incrementCounters(operationRandom);
-                case EVENT_READ -> readers.runQuery(operationRandom, Readers.drawQuery(operationRandom, Table.EVENTS));
-                case ORDER_READ -> readers.runQuery(operationRandom, Readers.drawQuery(operationRandom, Table.ORDERS));
-                case COUNTER_READ -> readers.runQuery(operationRandom, Query.ALL_COUNTERS);
-                case RERUN -> readers.rerunQuery(operationRandom);
-                case MAINTENANCE -> {
-                    String procedure = Writers.pickOne(operationRandom, "tier", "compact", "expire");
-                    Table table = Writers.pickOne(operationRandom, Table.values());
-                    gateways.sendOnce(operationRandom, gateway -> callProcedure(gateway, procedure, table));
-                }
+            if (!sendOperation(type, operationRandom)) {
+                return;
             }
             lastSuccessStartMicros.merge(type, startMicros, Math::max);
         } catch (SQLException e) {
             error = e.getSQLState() + " " + e.getMessage();
         }
         operations.add(new Operation(type, Interval.endNow(startMicros), error));
+    }
+
+    /** Returns false for an operation that succeeds without the log, and so is no evidence of progress. */
+    private boolean sendOperation(Operation.Type type, Random operationRandom) throws SQLException {
+        switch (type) {
+            case EVENT_WRITE -> {
+                return writers.writeEvents(operationRandom);
+            }
+            case ORDER_WRITE -> {
+                return writers.writeOrders(operationRandom);
+            }
+            case COUNTER_WRITE -> {
+                return writers.incrementCounters(operationRandom);
+            }
+            case EVENT_READ -> readers.runQuery(operationRandom, Readers.drawQuery(operationRandom, Table.EVENTS));
+            case ORDER_READ -> readers.runQuery(operationRandom, Readers.drawQuery(operationRandom, Table.ORDERS));
+            case COUNTER_READ -> readers.runQuery(operationRandom, Query.ALL_COUNTERS);
+            case RERUN -> readers.rerunQuery(operationRandom);
+            case CATALOG -> catalogClient.runTableLifecycle(operationRandom);
+            case MAINTENANCE -> {
+                String procedure = Writers.pickOne(operationRandom, "tier", "compact", "expire");
+                Table table = Writers.pickOne(operationRandom, Table.values());
+                gateways.sendOnce(operationRandom, gateway -> callProcedure(gateway, procedure, table));
+            }
+        }
+        return true;
     }
 
     private Interval callProcedure(Gateway gateway, String procedure, Table table) throws SQLException {

@@ -18,6 +18,7 @@ import org.postgresql.PGConnection;
  * A write as it is sent. Every attempt sends the same bytes.
  *
  * @param hasInvalidRow whether the last row's amount is NULL, so that the whole write must be refused
+ * @param isRolledBack whether its transaction ends with {@code ROLLBACK}
  */
 record WriteRequest(
         Table table,
@@ -25,7 +26,8 @@ record WriteRequest(
         Method method,
         List<Row> rows,
         @Nullable String idempotencyKey,
-        boolean hasInvalidRow) {
+        boolean hasInvalidRow,
+        boolean isRolledBack) {
     /** The interface that carries a write. */
     enum Method {
         STATEMENT,
@@ -33,6 +35,14 @@ record WriteRequest(
         TRANSACTION,
         COPY,
         HTTP
+    }
+
+    /** Returns a request with the same idempotency key and another body. */
+    WriteRequest withOtherAmounts() {
+        List<Row> otherRows = rows.stream()
+                .map(row -> new Row(row.id(), row.writeId(), row.timeMicros(), row.channel(), row.amount() + 1))
+                .toList();
+        return new WriteRequest(table, effect, method, otherRows, idempotencyKey, hasInvalidRow, isRolledBack);
     }
 
     /** Returns the reported row count. */
@@ -68,7 +78,7 @@ record WriteRequest(
         for (List<Row> part : Lists.partition(rows, Math.ceilDiv(rows.size(), 2))) {
             rowCount += statement.executeLargeUpdate(createStatement(part));
         }
-        statement.execute("COMMIT");
+        statement.execute(isRolledBack ? "ROLLBACK" : "COMMIT");
         return rowCount;
     }
 

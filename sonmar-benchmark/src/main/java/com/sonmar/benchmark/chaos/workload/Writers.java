@@ -1,5 +1,6 @@
 package com.sonmar.benchmark.chaos.workload;
 
+import com.sonmar.benchmark.chaos.history.Assertion;
 import com.sonmar.benchmark.chaos.history.Interval;
 import com.sonmar.benchmark.chaos.history.Outcome;
 import com.sonmar.benchmark.chaos.history.Row;
@@ -9,6 +10,8 @@ import com.sonmar.benchmark.chaos.workload.WriteRequest.Method;
 import com.sonmar.common.concurrent.Futures;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
 import java.util.Random;
@@ -17,16 +20,21 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.slf4j.LoggerFactory;
 
-/** Draws random writes, sends them and records their outcomes. Each method throws unless the write had its expected reply. */
+/**
+ * Draws random writes, sends them and records their outcomes. Each method throws unless the write had its expected reply,
+ * and returns false if the write was meant to have no effect.
+ */
 final class Writers {
     static final int COUNTER_COUNT = 8;
 
     private static final int ORDER_COUNT = 2000;
     private static final int MAX_ORDERS_PER_WRITE = 10;
     private static final int INVALID_WRITE_PERCENT = 3;
+    private static final int ROLLBACK_PERCENT = 10;
     private static final int REPLAY_PERCENT = 10;
     private static final Duration MAX_REPLAY_DELAY = Duration.ofSeconds(10);
     private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(60);
@@ -39,7 +47,13 @@ final class Writers {
     private final AtomicLong nextEventId = new AtomicLong();
     private final Queue<Write> writes = new ConcurrentLinkedQueue<>();
 
-    Writers(Gateways gateways, int eventsPerWrite, Executor replayExecutor) {
+    private final List<Acknowledgement> replayedWrites = Collections.synchronizedList(new ArrayList<>());
+    private final Consumer<Assertion> assertions;
+
+    private record Acknowledgement(WriteRequest request, long rowCount) {}
+
+    Writers(Gateways gateways, int eventsPerWrite, Executor replayExecutor, Consumer<Assertion> assertions) {
+        this.assertions = assertions;
         this.gateways = gateways;
         this.eventsPerWrite = eventsPerWrite;
         this.replayExecutor = replayExecutor;
@@ -49,11 +63,11 @@ final class Writers {
         return List.copyOf(writes);
     }
 
-    void writeEvents(Random random) throws SQLException {
+    boolean writeEvents(Random random) throws SQLException {
         int rowCount = Math.ceilDiv(eventsPerWrite, 2) + random.nextInt(eventsPerWrite);
         long firstId = nextEventId.getAndAdd(rowCount);
         Method method = pickOne(random, Method.STATEMENT, Method.TRANSACTION, Method.COPY, Method.HTTP, Method.HTTP);
-        sendWrite(
+        return sendWrite(
                 random,
                 Table.EVENTS,
                 Write.Effect.INSERT,
@@ -63,7 +77,7 @@ final class Writers {
     }
 
     /** Low IDs are far busier than high ones, which stay in the archive across many tiering rounds. */
-    void writeOrders(Random random) throws SQLException {
+    boolean writeOrders(Random random) throws SQLException {
         Write.Effect effect =
                 pickOne(random, Write.Effect.INSERT, Write.Effect.INSERT, Write.Effect.UPDATE, Write.Effect.DELETE);
         Method method = switch (effect) {
@@ -73,15 +87,15 @@ final class Writers {
         };
         LongStream ids = random.doubles(effect == Write.Effect.UPDATE ? 1 : 1 + random.nextInt(MAX_ORDERS_PER_WRITE))
                 .mapToLong(fraction -> (long) (ORDER_COUNT * fraction * fraction));
-        sendWrite(random, Table.ORDERS, effect, method, ids, random.nextBoolean());
+        return sendWrite(random, Table.ORDERS, effect, method, ids, random.nextBoolean());
     }
 
     /** The upper half of the counters is incremented only with retries, so that unknown outcomes do not widen its bounds. */
-    void incrementCounters(Random random) throws SQLException {
+    boolean incrementCounters(Random random) throws SQLException {
         boolean isRetried = random.nextBoolean();
         int firstId = isRetried ? COUNTER_COUNT / 2 : 0;
         LongStream ids = random.longs(1 + random.nextInt(2), firstId, firstId + COUNTER_COUNT / 2);
-        sendWrite(
+        return sendWrite(
                 random,
                 Table.COUNTERS,
                 Write.Effect.INCREMENT,
@@ -95,7 +109,7 @@ final class Writers {
         return choices[random.nextInt(choices.length)];
     }
 
-    private void sendWrite(
+    private boolean sendWrite(
             Random random, Table table, Write.Effect effect, Method method, LongStream ids, boolean isRetried)
             throws SQLException {
         long writeId = nextWriteId.getAndIncrement();
@@ -105,8 +119,9 @@ final class Writers {
                 .toList();
         boolean hasInvalidRow = effect == Write.Effect.INSERT && random.nextInt(100) < INVALID_WRITE_PERCENT;
         boolean hasKey = isRetried && !hasInvalidRow && method != Method.TRANSACTION;
-        WriteRequest request =
-                new WriteRequest(table, effect, method, rows, hasKey ? keyPrefix + writeId : null, hasInvalidRow);
+        boolean isRolledBack = method == Method.TRANSACTION && random.nextInt(100) < ROLLBACK_PERCENT;
+        WriteRequest request = new WriteRequest(
+                table, effect, method, rows, hasKey ? keyPrefix + writeId : null, hasInvalidRow, isRolledBack);
         Attempts attempts = new Attempts(request);
         long startMicros = Interval.getNowMicros();
         long rowCount = -1;
@@ -119,7 +134,7 @@ final class Writers {
                 throw e;
             }
         } finally {
-            Outcome outcome = hasInvalidRow ? Outcome.REFUSED : attempts.outcome;
+            Outcome outcome = hasInvalidRow || isRolledBack ? Outcome.REFUSED : attempts.outcome;
             writes.add(new Write(
                     writeId,
                     table,
@@ -131,15 +146,36 @@ final class Writers {
                     attempts.replies.toString()));
         }
         if (hasKey && random.nextInt(100) < REPLAY_PERCENT) {
-            replayExecutor.execute(() -> replayWrite(random, request));
+            Acknowledgement acknowledgement = new Acknowledgement(request, rowCount);
+            replayedWrites.add(acknowledgement);
+            replayExecutor.execute(() -> replayWrites(random, acknowledgement));
+        }
+        return !hasInvalidRow && !isRolledBack;
+    }
+
+    /** Sends an acknowledged write again, as a client that lost the reply would, and then one of any age. */
+    private void replayWrites(Random random, Acknowledgement recent) {
+        Futures.sleep(Duration.ofMillis(random.nextLong(MAX_REPLAY_DELAY.toMillis())));
+        replayWrite(random, recent.request(), Long.toString(recent.rowCount()));
+        Acknowledgement old = replayedWrites.get(random.nextInt(replayedWrites.size()));
+        if (old.request().effect() == Write.Effect.INSERT && random.nextInt(3) == 0) {
+            replayWrite(random, old.request().withOtherAmounts(), "an error");
+        } else {
+            replayWrite(random, old.request(), Long.toString(old.rowCount()));
         }
     }
 
-    /** Sends an acknowledged write again, as a client that lost the reply would. Its only correct effect is none. */
-    private void replayWrite(Random random, WriteRequest request) {
-        Futures.sleep(Duration.ofMillis(random.nextLong(MAX_REPLAY_DELAY.toMillis())));
+    /** Reuses an idempotency key. The only correct effect is none, which the checkers of the stored rows verify. */
+    private void replayWrite(Random random, WriteRequest request, String expectedReply) {
+        long startMicros = Interval.getNowMicros();
         try {
-            gateways.sendOnce(random, request::send);
+            long rowCount = gateways.sendOnce(random, request::send);
+            assertions.accept(new Assertion(
+                    Assertion.Subject.IDEMPOTENCY,
+                    Interval.endNow(startMicros),
+                    "the reuse of key " + request.idempotencyKey(),
+                    expectedReply,
+                    Long.toString(rowCount)));
         } catch (SQLException e) {
             LoggerFactory.getLogger(Writers.class).debug("The replay of {} failed", request.idempotencyKey(), e);
         }
@@ -167,7 +203,11 @@ final class Writers {
         @Override
         public Long send(Gateway gateway) throws SQLException {
             try {
+                long startMicros = Interval.getNowMicros();
                 long rowCount = request.send(gateway);
+                if (!request.isRolledBack()) {
+                    gateway.recordWrite(startMicros);
+                }
                 outcome = Outcome.ACKNOWLEDGED;
                 replies.add(gateway + " ok");
                 return rowCount;

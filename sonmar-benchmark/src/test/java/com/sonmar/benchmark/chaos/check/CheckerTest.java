@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
 import com.google.common.primitives.ImmutableLongArray;
+import com.sonmar.benchmark.chaos.history.Assertion;
 import com.sonmar.benchmark.chaos.history.CutState;
 import com.sonmar.benchmark.chaos.history.History;
 import com.sonmar.benchmark.chaos.history.Interval;
@@ -38,6 +39,7 @@ class CheckerTest {
     private final List<Write> writes = new ArrayList<>();
     private final List<Read> reads = new ArrayList<>();
     private final List<Rerun> reruns = new ArrayList<>();
+    private final List<Assertion> assertions = new ArrayList<>();
     private final List<Interval> tierings = new ArrayList<>();
     private final List<StoredRow> finalEvents = new ArrayList<>();
 
@@ -85,6 +87,23 @@ class CheckerTest {
         addOrderRead(3, 2);
         addOrder(4, Effect.DELETE, Outcome.ACKNOWLEDGED);
         assertViolation(new LostWriteChecker(), "order 7");
+    }
+
+    @Test
+    void rejectsUpdateThatMissesAnExistingOrder() {
+        Row row = addOrder(1, Effect.INSERT, Outcome.ACKNOWLEDGED);
+        writes.add(new Write(
+                1, Table.ORDERS, Effect.UPDATE, List.of(row), createInterval(2), Outcome.ACKNOWLEDGED, 0, ""));
+
+        assertViolation(new LostWriteChecker(), "is missing in write 1");
+    }
+
+    @Test
+    void rejectsUnexpectedReply() {
+        assertions.add(new Assertion(Assertion.Subject.CATALOG, createInterval(1), "SELECT", "4,15", "4,15"));
+        assertions.add(new Assertion(Assertion.Subject.CATALOG, createInterval(2), "SELECT", "4,15", "42P01"));
+
+        assertViolation(new AssertionChecker(Assertion.Subject.CATALOG), "42P01");
     }
 
     @Test
@@ -259,7 +278,8 @@ class CheckerTest {
 
     private List<String> listViolations(Checker checker) {
         List<String> violations = new ArrayList<>();
-        checker.checkHistory(new History(operations, writes, reads, reruns, tierings, finalEvents), violations::add);
+        checker.checkHistory(
+                new History(operations, writes, reads, reruns, assertions, tierings, finalEvents), violations::add);
         return violations;
     }
 
