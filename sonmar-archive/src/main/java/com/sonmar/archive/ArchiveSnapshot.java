@@ -20,6 +20,7 @@ import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotSummary;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableMetadataParser;
 import org.jspecify.annotations.Nullable;
 
 /** One immutable snapshot of a table's archive. Manifests are indexed on first use, and snapshots share the indexes. */
@@ -92,6 +93,20 @@ public final class ArchiveSnapshot {
     public Optional<String> findLedgerLocation() {
         return Optional.ofNullable(metadata)
                 .map(value -> value.currentSnapshot().summary().get(LEDGER_PROPERTY));
+    }
+
+    /** Returns nothing before the table's first commit. */
+    public Optional<SnapshotTotals> findTotals() {
+        return Optional.ofNullable(metadata).map(value -> SnapshotTotals.fromSnapshot(value.currentSnapshot()));
+    }
+
+    /** Returns Iceberg's table metadata as JSON; before the first commit, that of a table with no snapshot. */
+    public String formatMetadata(String clusterId) {
+        return TableMetadataParser.toJson(
+                metadata != null
+                        ? metadata
+                        : IcebergSchemas.createMetadata(
+                                table, ObjectLocations.getTableLocation(archive.getStore(), clusterId, table.id())));
     }
 
     /** Adds the location of every object that this snapshot refers to. */

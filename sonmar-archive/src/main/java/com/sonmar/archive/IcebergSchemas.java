@@ -8,6 +8,7 @@ import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Representation;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.UUID;
 import org.apache.iceberg.PartitionSpec;
@@ -35,11 +36,12 @@ final class IcebergSchemas {
 
     private IcebergSchemas() {}
 
-    /** Returns the metadata of a table with no snapshot. */
+    /** Returns the metadata of a table with no snapshot. Its UUID is the same before and after the first commit. */
     static TableMetadata createMetadata(TableDefinition table, String location) {
         Schema schema = createSchema(table);
         TableMetadata.Builder builder = TableMetadata.buildFromEmpty(FORMAT_VERSION)
-                .assignUUID()
+                .assignUUID(UUID.nameUUIDFromBytes(location.getBytes(StandardCharsets.UTF_8))
+                        .toString())
                 .setLocation(location)
                 .setProperties(PROPERTIES)
                 .setProperties(Map.of(NAME_PROPERTY, table.name()))

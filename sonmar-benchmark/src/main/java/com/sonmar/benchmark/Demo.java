@@ -145,8 +145,10 @@ public final class Demo {
                 target.sumMetric(cluster.getNodes(Role.TIERING), "sonmar_tiering_rows_total"),
                 target.sumMetric(cluster.getNodes(Role.TIERING), "sonmar_compaction_files_total"));
         console.printLine(
-                "Connect with: psql -h 127.0.0.1 -p %s -U sonmar sonmar    (Ctrl-C stops the demo and deletes its data)",
+                "Connect with: psql -h 127.0.0.1 -p %s -U sonmar sonmar (Ctrl-C stops the demo and deletes its data)",
                 String.valueOf(cluster.getNodes(Role.GATEWAY).getFirst().sqlPort()));
+        console.printLine(
+                "Live dashboard: %s", cluster.getNodes(Role.GATEWAY).getFirst().getHttpUri("/#dashboard"));
     }
 
     private static double sumColumn(List<List<Object>> rows, int column) {

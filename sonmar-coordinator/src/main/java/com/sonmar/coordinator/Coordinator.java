@@ -7,6 +7,7 @@ import com.sonmar.archive.ObjectStore;
 import com.sonmar.common.batch.BatchStream;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.settings.Settings;
+import com.sonmar.coordinator.protocol.WorkerProtocol;
 import com.sonmar.execution.ExecutionSettings;
 import com.sonmar.execution.PlanExecutor;
 import com.sonmar.execution.TableFunctionResolver;
@@ -20,7 +21,9 @@ import com.sonmar.metadata.MetadataSettings;
 import com.sonmar.metadata.Subscription;
 import com.sonmar.metadata.TableEntry;
 import com.sonmar.rpc.RpcClient;
+import com.sonmar.union.SplitPlanner;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.concurrent.Semaphore;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -75,6 +78,19 @@ public final class Coordinator implements AutoCloseable {
 
     public QueryRunner getQueryRunner() {
         return this::runPlan;
+    }
+
+    /** Returns the number of the table's changes that {@code cut} reads from the log. */
+    public long countTailChanges(TableEntry table, PinnedCut cut) {
+        return SplitPlanner.getTailRanges(
+                        table.definition(),
+                        archive.loadCoverage(table),
+                        cut.getCut().positions())
+                .stream()
+                .filter(range -> !range.isEmpty())
+                .flatMapToLong(
+                        range -> Arrays.stream(workers.callShardOwner(WorkerProtocol.COUNT_CHANGES, table, range)))
+                .sum();
     }
 
     private BatchStream runPlan(PlanNode plan, PinnedCut cut, QueryOptions options) {

@@ -9,9 +9,12 @@ import com.sonmar.common.settings.Setting;
 import com.sonmar.common.settings.Settings;
 import com.sonmar.coordinator.Coordinator;
 import com.sonmar.gateway.http.HttpApi;
+import com.sonmar.gateway.http.IcebergCatalog;
 import com.sonmar.gateway.session.GatewaySession;
 import com.sonmar.gateway.session.SessionServices;
 import com.sonmar.gateway.session.StatementMetrics;
+import com.sonmar.gateway.system.ClusterTables;
+import com.sonmar.gateway.system.StorageTables;
 import com.sonmar.gateway.system.SystemTables;
 import com.sonmar.ingest.LogWriteService;
 import com.sonmar.ingest.WriteService;
@@ -48,10 +51,13 @@ public final class GatewayNode implements RoleService {
         drainTimeout = settings.get(GatewaySettings.DRAIN_TIMEOUT);
         log = RemoteLogClient.start(context.rpcClient(), metadata, settings);
         objectStore = new ObjectStore(settings);
-        coordinator = Coordinator.start(metadata, context.rpcClient(), log, new Archive(objectStore), settings);
+        Archive archive = new Archive(objectStore);
+        coordinator = Coordinator.start(metadata, context.rpcClient(), log, archive, settings);
         writeService = new LogWriteService(log, coordinator.getCutResolver(), coordinator.getQueryRunner(), settings);
         readinessProbe = new ReadinessProbe(coordinator.getCutResolver(), metadata.getMembership());
         SystemTables systemTables = new SystemTables();
+        new ClusterTables(metadata, context.rpcClient()).registerTables(systemTables);
+        new StorageTables(metadata, context.rpcClient(), archive, coordinator).registerTables(systemTables);
         SessionServices services = new SessionServices(
                 new Planner(),
                 coordinator.getCutResolver(),
@@ -72,9 +78,16 @@ public final class GatewayNode implements RoleService {
                 new PgwireServer.Limits(settings.get(GatewaySettings.MAX_CONNECTIONS), maxMessageBytes));
         Gauge.builder("sonmar.sql.sessions", sqlServer, PgwireServer::getSessionCount)
                 .register(context.meterRegistry());
+        Gauge.builder("sonmar.shards", log::getShardCount).register(context.meterRegistry());
+        Gauge.builder(
+                        "sonmar.tables",
+                        () -> metadata.getCatalogStore().getCached().getTables().size())
+                .register(context.meterRegistry());
         HttpApi.Limits httpLimits =
                 new HttpApi.Limits(maxMessageBytes, getBufferLimit(settings, GatewaySettings.MAX_HTTP_RESULT_SIZE));
-        context.httpServer().setRoleHandler(new HttpApi(services, httpLimits));
+        IcebergCatalog icebergCatalog = new IcebergCatalog(
+                coordinator.getCutResolver(), archive, metadata.getClusterInfo().clusterId(), settings);
+        context.httpServer().setRoleHandler(new HttpApi(services, icebergCatalog, httpLimits));
     }
 
     public static GatewayNode start(NodeContext context) {

@@ -1,5 +1,7 @@
 package com.sonmar.metadata;
 
+import java.util.List;
+
 /**
  * Pins and the horizon, which is the oldest readable catalog version. A process stores one leased pin, at the oldest
  * version that it has an open {@link Pin} on. A version stays until {@code cut.retention} after the last pin on it ended.
@@ -13,4 +15,9 @@ public interface PinRegistry {
 
     /** Advances the horizon as far as pins and retention allow, and returns it. Any node may call it at any time. */
     long advanceHorizon();
+
+    /** Returns the stored pin of each process. */
+    List<Holder> readHolders();
+
+    record Holder(String nodeName, long catalogVersion) {}
 }

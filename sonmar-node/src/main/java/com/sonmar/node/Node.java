@@ -13,6 +13,8 @@ import com.sonmar.metadata.zookeeper.ZooKeeperMetadataClient;
 import com.sonmar.rpc.NettyTransport;
 import com.sonmar.rpc.NodeAddress;
 import com.sonmar.rpc.RpcSettings;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.binder.system.DiskSpaceMetrics;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -88,6 +90,9 @@ public final class Node implements AutoCloseable {
         drainHandler.registerMethods();
         readiness = combineChecks(isPeerServing, () -> !drainHandler.isDraining() && service.isReady());
         http.finishStart(readiness);
+        Gauge.builder("sonmar.node.ready", () -> isReady() ? 1 : 0).register(http.getMeterRegistry());
+        new DiskSpaceMetrics(dataDirectory.toFile()).bindTo(http.getMeterRegistry());
+        NodeReport.registerHandlers(transport, readiness, http.getMeterRegistry());
         LOG.info("{} has started", self.name());
     }
 

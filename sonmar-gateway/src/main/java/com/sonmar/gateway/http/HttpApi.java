@@ -11,7 +11,6 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import java.io.IOException;
 import java.net.HttpURLConnection;
-import java.nio.charset.StandardCharsets;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
@@ -21,26 +20,19 @@ import org.slf4j.LoggerFactory;
 public final class HttpApi implements HttpHandler {
     private static final Logger LOGGER = LoggerFactory.getLogger(HttpApi.class);
     private static final Pattern EVENTS_PATH = Pattern.compile("/v1/tables/(.+)/events");
-    private static final String JSON = "application/json";
     private static final long MAX_DISCARDED_BODY_BYTES = 1L << 30;
-    private static final String INDEX = """
-            Sonmar gateway
-
-            POST /v1/query                  {"sql": "...", "cut": "<optional token>"}
-            POST /v1/tables/{table}/events  JSON Lines, CSV or an Arrow IPC stream, by Content-Type
-            GET  /metrics                   Prometheus metrics
-            GET  /health                    readiness
-            """;
 
     private final StatementMetrics metrics;
 
     private final QueryEndpoint queryEndpoint;
     private final EventsEndpoint eventsEndpoint;
+    private final IcebergCatalog icebergCatalog;
 
     /** The largest request and the largest result of {@code /v1/query}. */
     public record Limits(int maxRequestBytes, int maxResultBytes) {}
 
-    public HttpApi(SessionServices services, Limits limits) {
+    public HttpApi(SessionServices services, IcebergCatalog icebergCatalog, Limits limits) {
+        this.icebergCatalog = icebergCatalog;
         metrics = services.metrics();
 
         queryEndpoint = new QueryEndpoint(services, limits);
@@ -50,42 +42,48 @@ public final class HttpApi implements HttpHandler {
     @Override
     public void handle(HttpExchange exchange) throws IOException {
         try (exchange) {
+            HttpReply reply;
             try {
-                routeRequest(exchange);
+                reply = routeRequest(exchange);
             } catch (RuntimeException | StackOverflowError e) {
-                sendError(exchange, SonmarException.from(e));
+                reply = handleError(exchange, SonmarException.from(e));
             }
+            reply.sendTo(exchange);
         }
     }
 
-    private void routeRequest(HttpExchange exchange) throws IOException {
-
+    private HttpReply routeRequest(HttpExchange exchange) throws IOException {
         String path = exchange.getRequestURI().getPath();
-        Matcher eventsPath = EVENTS_PATH.matcher(path);
-        if (path.equals("/")) {
-            requireMethod(exchange, "GET");
-            sendResponse(
-                    exchange,
-                    HttpURLConnection.HTTP_OK,
-                    "text/plain; charset=utf-8",
-                    INDEX.getBytes(StandardCharsets.UTF_8));
-        } else if (path.equals("/v1/query")) {
+        if (path.equals("/v1/query")) {
             requireMethod(exchange, "POST");
-            sendResponse(exchange, HttpURLConnection.HTTP_OK, JSON, queryEndpoint.runQuery(exchange.getRequestBody()));
-        } else if (eventsPath.matches()) {
+            return new HttpReply(
+                    HttpURLConnection.HTTP_OK, HttpReply.JSON, queryEndpoint.runQuery(exchange.getRequestBody()));
+        }
+        Matcher eventsPath = EVENTS_PATH.matcher(path);
+        if (eventsPath.matches()) {
             requireMethod(exchange, "POST");
             long rowCount = eventsEndpoint.writeEvents(
                     eventsPath.group(1), exchange.getRequestHeaders(), exchange.getRequestBody());
-            sendJson(
-                    exchange,
+            return HttpReply.ofJson(
                     HttpURLConnection.HTTP_OK,
                     JsonNodeFactory.instance.objectNode().put("rows", rowCount));
-        } else {
-            throw new HttpFailure(
-                    HttpURLConnection.HTTP_NOT_FOUND,
-                    SqlState.UNDEFINED_OBJECT,
-                    "path \"" + path + "\" does not exist; GET / lists the endpoints");
         }
+        if (isIcebergRequest(exchange)) {
+            return icebergCatalog.serveRequest(exchange.getRequestMethod(), exchange.getRequestURI());
+        }
+        HttpReply file = ConsoleFiles.findFile(path)
+                .orElseThrow(
+                        () -> new HttpFailure(
+                                HttpURLConnection.HTTP_NOT_FOUND,
+                                SqlState.UNDEFINED_OBJECT,
+                                "path \"" + path
+                                        + "\" does not exist; expected /, /v1/query, /v1/tables/{table}/events or /iceberg/v1"));
+        requireMethod(exchange, "GET");
+        return file;
+    }
+
+    private static boolean isIcebergRequest(HttpExchange exchange) {
+        return exchange.getRequestURI().getRawPath().startsWith(IcebergCatalog.PATH_PREFIX);
     }
 
     private static void requireMethod(HttpExchange exchange, String method) {
@@ -98,27 +96,18 @@ public final class HttpApi implements HttpHandler {
         }
     }
 
-    private void sendError(HttpExchange exchange, SonmarException error) throws IOException {
+    private HttpReply handleError(HttpExchange exchange, SonmarException error) throws IOException {
         metrics.recordError(error.getState());
         if (error.getState() == SqlState.INTERNAL_ERROR) {
             LOGGER.error("{} {} failed", exchange.getRequestMethod(), exchange.getRequestURI(), error);
         }
         // Closing a socket with unread input resets it, and the client would not receive the error.
         ByteStreams.exhaust(ByteStreams.limit(exchange.getRequestBody(), MAX_DISCARDED_BODY_BYTES));
+        if (isIcebergRequest(exchange)) {
+            return IcebergCatalog.createErrorReply(error);
+        }
         ObjectNode body = JsonNodeFactory.instance.objectNode();
         body.putObject("error").put("code", error.getState().getCode()).put("message", error.getMessage());
-        sendJson(exchange, HttpFailure.getStatus(error), body);
-    }
-
-    private static void sendJson(HttpExchange exchange, int status, ObjectNode body) throws IOException {
-        sendResponse(exchange, status, JSON, body.toString().getBytes(StandardCharsets.UTF_8));
-    }
-
-    private static void sendResponse(HttpExchange exchange, int status, String contentType, byte[] body)
-            throws IOException {
-        exchange.getResponseHeaders().set("Content-Type", contentType);
-        exchange.getResponseHeaders().set("X-Content-Type-Options", "nosniff");
-        exchange.sendResponseHeaders(status, body.length);
-        exchange.getResponseBody().write(body);
+        return HttpReply.ofJson(HttpFailure.getStatus(error), body);
     }
 }

@@ -51,6 +51,7 @@ record QueryEndpoint(SessionServices services, HttpApi.Limits limits) {
                 }
             }
             json.writeStringField("cut", session.getLastCutToken());
+            json.writePOJOField("tables", session.listLastScannedTables());
             json.writeEndObject();
         }
         return output.toByteArray();

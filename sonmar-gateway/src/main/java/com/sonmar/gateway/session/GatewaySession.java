@@ -4,6 +4,8 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.pgwire.Client;
 import com.sonmar.pgwire.PositionedException;
 import com.sonmar.pgwire.Session;
@@ -30,6 +32,7 @@ public final class GatewaySession implements Session {
     private final SessionVariables variables;
     private final SessionCuts cuts;
     private final Transaction transaction;
+    private @Nullable PlanNode lastQueryPlan;
 
     public GatewaySession(SessionServices services, Map<String, String> settings, Client client) {
         this.services = services;
@@ -122,6 +125,20 @@ public final class GatewaySession implements Session {
     /** Returns the token of the cut that the last query read, or null before the first query. */
     public @Nullable String getLastCutToken() {
         return variables.getValueIfSet(SessionVariable.LAST_CUT);
+    }
+
+    /** Returns the names of the tables that the last query read. */
+    public List<String> listLastScannedTables() {
+        return lastQueryPlan == null
+                ? List.of()
+                : PlannedStatement.findScannedTables(lastQueryPlan).stream()
+                        .map(TableDefinition::name)
+                        .distinct()
+                        .toList();
+    }
+
+    void setLastQueryPlan(PlanNode plan) {
+        lastQueryPlan = plan;
     }
 
     @Override

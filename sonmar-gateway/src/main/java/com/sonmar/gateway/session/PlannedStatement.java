@@ -148,6 +148,7 @@ final class PlannedStatement implements SessionStatement {
 
     private BatchStream startQuery(BoundStatement.Query query, List<Value> parameters, PinnedCut cut) {
         session.getTransaction().startQuery(query.plan());
+        session.setLastQueryPlan(query.plan());
         List<Value> values = collectParameterValues(query.parameters(), parameters);
         PlanNode plan = new StatementContext(session, cut).bindPlan(query.plan(), values);
         SessionVariables variables = session.getVariables();

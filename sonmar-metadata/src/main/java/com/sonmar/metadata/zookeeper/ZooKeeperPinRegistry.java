@@ -77,6 +77,19 @@ final class ZooKeeperPinRegistry implements PinRegistry {
         return advancer.advanceHorizon();
     }
 
+    @Override
+    public List<Holder> readHolders() {
+        return session.run("list the pins", zooKeeper -> {
+            Session.synchronize(zooKeeper);
+            return Session.readChildren(zooKeeper, Znodes.PINS, zooKeeper.getChildren(Znodes.PINS, false), Long.class)
+                    .entrySet()
+                    .stream()
+                    .map(pin ->
+                            new Holder(pin.getKey().substring(0, pin.getKey().lastIndexOf('@')), pin.getValue()))
+                    .toList();
+        });
+    }
+
     private synchronized boolean isCovered(long version) {
         return coveredVersion != NO_PIN && version >= coveredVersion;
     }

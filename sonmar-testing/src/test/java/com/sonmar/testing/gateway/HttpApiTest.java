@@ -97,7 +97,7 @@ class HttpApiTest {
         assertError(sendQuery(Map.of("sql", " ".repeat(2 << 20))), 413, "54000");
         assertError(cluster.sendGet(GATEWAY, "/v1/query"), 405, "08P01");
         assertError(cluster.sendGet(GATEWAY, "/v2"), 404, "42704");
-        assertThat(cluster.sendGet(GATEWAY, "/").body()).contains("POST /v1/query");
+        assertThat(cluster.sendGet(GATEWAY, "/").body()).contains("<title>Sonmar</title>");
     }
 
     @Test

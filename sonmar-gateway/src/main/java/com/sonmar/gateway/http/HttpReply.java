@@ -1,0 +1,33 @@
+package com.sonmar.gateway.http;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.sun.net.httpserver.Headers;
+import com.sun.net.httpserver.HttpExchange;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+
+/** A complete response. */
+record HttpReply(int status, String contentType, byte[] body) {
+    static final String JSON = "application/json";
+    /** The console loads nothing from elsewhere, runs no inline script, and cannot be framed. */
+    private static final String CONTENT_SECURITY_POLICY =
+            "default-src 'self'; img-src data:; frame-ancestors 'none'; base-uri 'none'; form-action 'none'";
+
+    static HttpReply ofJson(int status, JsonNode body) {
+        return new HttpReply(status, JSON, body.toString().getBytes(StandardCharsets.UTF_8));
+    }
+
+    void sendTo(HttpExchange exchange) throws IOException {
+        Headers headers = exchange.getResponseHeaders();
+        headers.set("Content-Type", contentType);
+        headers.set("X-Content-Type-Options", "nosniff");
+        headers.set("Content-Security-Policy", CONTENT_SECURITY_POLICY);
+        headers.set("Cache-Control", "no-store");
+        if (body.length == 0 || exchange.getRequestMethod().equals("HEAD")) {
+            exchange.sendResponseHeaders(status, -1);
+        } else {
+            exchange.sendResponseHeaders(status, body.length);
+            exchange.getResponseBody().write(body);
+        }
+    }
+}

@@ -1,0 +1,142 @@
+package com.sonmar.gateway.http;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.util.RawValue;
+import com.sonmar.archive.Archive;
+import com.sonmar.archive.ArchiveSettings;
+import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.error.SqlState;
+import com.sonmar.common.settings.Settings;
+import com.sonmar.coordinator.CutResolver;
+import com.sonmar.coordinator.PinnedCut;
+import com.sonmar.metadata.ArchivePointer;
+import com.sonmar.metadata.TableEntry;
+import java.net.HttpURLConnection;
+import java.net.URI;
+import java.net.URLDecoder;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * The read operations of the Iceberg REST catalog protocol, under {@code /iceberg}. A table's snapshot is that of a fresh
+ * cut, so its files stay for {@code cut.retention}. Readers bring their own object-store credentials.
+ */
+public record IcebergCatalog(CutResolver cutResolver, Archive archive, String clusterId, Settings settings) {
+    static final String PATH_PREFIX = "/iceberg/";
+    private static final String NAMESPACE = "public";
+    private static final Pattern NAMESPACE_PATH = Pattern.compile("v1/namespaces/([^/]+)(/tables(?:/([^/]+))?)?");
+    private static final List<String> ENDPOINTS = List.of(
+            "GET /v1/{prefix}/namespaces",
+            "GET /v1/{prefix}/namespaces/{namespace}",
+            "HEAD /v1/{prefix}/namespaces/{namespace}",
+            "GET /v1/{prefix}/namespaces/{namespace}/tables",
+            "GET /v1/{prefix}/namespaces/{namespace}/tables/{table}",
+            "HEAD /v1/{prefix}/namespaces/{namespace}/tables/{table}");
+
+    HttpReply serveRequest(String method, URI uri) {
+        if (!method.equals("GET") && !method.equals("HEAD")) {
+            throw new HttpFailure(
+                    HttpURLConnection.HTTP_FORBIDDEN,
+                    SqlState.READ_ONLY_SQL_TRANSACTION,
+                    "the catalog is read-only; write through SQL or /v1/tables/{table}/events");
+        }
+        ObjectNode body = readResource(
+                uri.getRawPath().substring(PATH_PREFIX.length()), Objects.requireNonNullElse(uri.getQuery(), ""));
+        return HttpReply.ofJson(
+                method.equals("HEAD") ? HttpURLConnection.HTTP_NO_CONTENT : HttpURLConnection.HTTP_OK, body);
+    }
+
+    /** Returns the protocol's form of an error, whose type tells a client which exception to throw. */
+    static HttpReply createErrorReply(SonmarException error) {
+        int status = HttpFailure.getStatus(error);
+        String type = switch (error.getState()) {
+            case UNDEFINED_TABLE -> "NoSuchTableException";
+            case INVALID_SCHEMA_NAME -> "NoSuchNamespaceException";
+            default -> "RESTException";
+        };
+        ObjectNode body = JsonNodeFactory.instance.objectNode();
+        body.putObject("error")
+                .put("message", error.getMessage())
+                .put("type", type)
+                .put("code", status);
+        return HttpReply.ofJson(status, body);
+    }
+
+    private ObjectNode readResource(String rawPath, String query) {
+        ObjectNode body = JsonNodeFactory.instance.objectNode();
+        Matcher path = NAMESPACE_PATH.matcher(rawPath);
+        if (rawPath.equals("v1/config")) {
+            putStorageDefaults(body.putObject("defaults"));
+            body.putObject("overrides");
+            ENDPOINTS.forEach(body.putArray("endpoints")::add);
+        } else if (rawPath.equals("v1/namespaces")) {
+            ArrayNode namespaces = body.putArray("namespaces");
+            if (Arrays.stream(query.split("&")).noneMatch(parameter -> parameter.matches("parent=.+"))) {
+                namespaces.addArray().add(NAMESPACE);
+            }
+        } else if (!path.matches()) {
+            throw toNotFound(SqlState.UNDEFINED_OBJECT, "catalog path", rawPath);
+        } else if (!path.group(1).equals(NAMESPACE)) {
+            throw toNotFound(SqlState.INVALID_SCHEMA_NAME, "namespace", path.group(1));
+        } else if (path.group(2) == null) {
+            body.putArray("namespace").add(NAMESPACE);
+            body.putObject("properties");
+        } else if (path.group(3) == null) {
+            putIdentifiers(body.putArray("identifiers"));
+        } else {
+            putTable(body, URLDecoder.decode(path.group(3), StandardCharsets.UTF_8));
+        }
+        return body;
+    }
+
+    private void putStorageDefaults(ObjectNode defaults) {
+        List<URI> endpoints = settings.get(ArchiveSettings.ENDPOINTS);
+        if (endpoints.size() > 1) {
+            throw SqlState.FEATURE_NOT_SUPPORTED.toException(
+                    "setting %s divides the archive among %d endpoints, and an Iceberg reader can use only one",
+                    ArchiveSettings.ENDPOINTS.key(), endpoints.size());
+        }
+        String region = settings.get(ArchiveSettings.REGION);
+        defaults.put("s3.endpoint", endpoints.getFirst().toString())
+                .put("s3.path-style-access", "true")
+                .put("s3.region", region)
+                .put("client.region", region);
+    }
+
+    private void putIdentifiers(ArrayNode identifiers) {
+        try (PinnedCut cut = cutResolver.resolveFreshCut()) {
+            for (TableEntry table : cut.getCatalog().getTables()) {
+                identifiers
+                        .addObject()
+                        .put("name", table.definition().name())
+                        .putArray("namespace")
+                        .add(NAMESPACE);
+            }
+        }
+    }
+
+    private void putTable(ObjectNode body, String name) {
+        try (PinnedCut cut = cutResolver.resolveFreshCut()) {
+            TableEntry table = cut.getCatalog()
+                    .findTable(name)
+                    .orElseThrow(() -> toNotFound(SqlState.UNDEFINED_TABLE, "table", name));
+            ArchivePointer pointer = table.archive();
+            if (pointer != null) {
+                body.put("metadata-location", pointer.metadataLocation());
+            }
+            body.putRawValue(
+                    "metadata", new RawValue(archive.loadSnapshot(table).formatMetadata(clusterId)));
+            body.putObject("config");
+        }
+    }
+
+    private static HttpFailure toNotFound(SqlState state, String kind, String name) {
+        return new HttpFailure(HttpURLConnection.HTTP_NOT_FOUND, state, kind + " \"" + name + "\" does not exist");
+    }
+}

@@ -1,0 +1,159 @@
+package com.sonmar.gateway.system;
+
+import com.sonmar.archive.Archive;
+import com.sonmar.archive.SnapshotTotals;
+import com.sonmar.common.concurrent.Futures;
+import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.common.type.DataType;
+import com.sonmar.coordinator.Coordinator;
+import com.sonmar.metadata.ArchivePointer;
+import com.sonmar.metadata.MetadataClient;
+import com.sonmar.metadata.Role;
+import com.sonmar.metadata.TableEntry;
+import com.sonmar.node.NodeReport;
+import com.sonmar.rpc.RpcClient;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+
+/** The system tables of tables, their two tiers and their snapshots. */
+public record StorageTables(MetadataClient metadata, RpcClient rpc, Archive archive, Coordinator coordinator) {
+    private static final int MAX_CONCURRENT_READS = 16;
+
+    private record Lag(String nodeName, double seconds) {}
+
+    private record TieringRow(
+            TableEntry table, Optional<SnapshotTotals> snapshot, long tailRowCount, Optional<Lag> lag) {}
+
+    private record SnapshotRow(String tableName, ArchivePointer pointer, SnapshotTotals totals) {}
+
+    public void registerTables(SystemTables tables) {
+        tables.register(new SystemTable<>(
+                        "sonmar.tables",
+                        context ->
+                                listTables(context).map(TableEntry::definition).toList())
+                .addColumn("table_name", DataType.TEXT, TableDefinition::name)
+                .addColumn("table_id", DataType.BIGINT, TableDefinition::id)
+                .addColumn("keyed", DataType.BOOLEAN, TableDefinition::isKeyed)
+                .addColumn("bucket_count", DataType.INTEGER, TableDefinition::bucketCount));
+        tables.register(new SystemTable<>("sonmar.tiering", this::readTiering)
+                .addColumn(
+                        "table_name",
+                        DataType.TEXT,
+                        row -> row.table().definition().name())
+                .addColumn("paused", DataType.BOOLEAN, row -> row.table().tieringPaused())
+                .addColumn(
+                        "snapshot_id",
+                        DataType.BIGINT,
+                        row -> Optional.ofNullable(row.table().archive())
+                                .map(ArchivePointer::snapshotId)
+                                .orElse(null))
+                .addColumn(
+                        "archive_rows",
+                        DataType.BIGINT,
+                        row -> row.snapshot().map(SnapshotTotals::rowCount).orElse(0L))
+                .addColumn(
+                        "archive_files",
+                        DataType.BIGINT,
+                        row -> row.snapshot().map(SnapshotTotals::fileCount).orElse(0L))
+                .addColumn(
+                        "archive_bytes",
+                        DataType.BIGINT,
+                        row -> row.snapshot().map(SnapshotTotals::sizeInBytes).orElse(0L))
+                .addColumn("tail_rows", DataType.BIGINT, TieringRow::tailRowCount)
+                .addColumn(
+                        "node_name",
+                        DataType.TEXT,
+                        row -> row.lag().map(Lag::nodeName).orElse(null))
+                .addColumn(
+                        "lag_seconds",
+                        DataType.BIGINT,
+                        row -> row.lag().map(lag -> Math.round(lag.seconds())).orElse(null)));
+        tables.register(new SystemTable<>("sonmar.snapshots", this::readSnapshots)
+                .addColumn("table_name", DataType.TEXT, SnapshotRow::tableName)
+                .addColumn("snapshot_id", DataType.BIGINT, row -> row.pointer().snapshotId())
+                .addColumn(
+                        "committed_at",
+                        DataType.TIMESTAMPTZ,
+                        row -> row.totals().commitTime())
+                .addColumn("operation", DataType.TEXT, row -> row.totals().operation())
+                .addColumn("row_count", DataType.BIGINT, row -> row.totals().rowCount())
+                .addColumn("file_count", DataType.BIGINT, row -> row.totals().fileCount())
+                .addColumn("size_bytes", DataType.BIGINT, row -> row.totals().sizeInBytes())
+                .addColumn(
+                        "metadata_location", DataType.TEXT, row -> row.pointer().metadataLocation()));
+    }
+
+    private static Stream<TableEntry> listTables(SystemContext context) {
+        return context.getCut().getCatalog().getTables().stream();
+    }
+
+    private List<TieringRow> readTiering(SystemContext context) {
+        Map<String, Lag> lagsByTable = readLags();
+        return listTables(context)
+                .gather(Gatherers.mapConcurrent(
+                        MAX_CONCURRENT_READS,
+                        table -> new TieringRow(
+                                table,
+                                archive.loadSnapshot(table).findTotals(),
+                                coordinator.countTailChanges(table, context.getCut()),
+                                Optional.ofNullable(
+                                        lagsByTable.get(table.definition().name())))))
+                .toList();
+    }
+
+    /** A table has no lag while no tiering node that answers holds its task. */
+    private Map<String, Lag> readLags() {
+        Map<String, Lag> lagsByTable = new ConcurrentHashMap<>();
+        List<CompletableFuture<Void>> replies = metadata.getMembership().getMembers(Role.TIERING).stream()
+                .map(member -> rpc.call(
+                                member.rpcAddress(),
+                                NodeReport.READ_GAUGES,
+                                "sonmar.tiering.lag",
+                                ClusterTables.NODE_TIMEOUT)
+                        .exceptionally(_ -> new NodeReport.GaugeValue[0])
+                        .thenAccept(gauges -> Arrays.stream(gauges)
+                                .forEach(gauge -> lagsByTable.put(
+                                        gauge.tags().get("table"), new Lag(member.name(), gauge.value())))))
+                .toList();
+        replies.forEach(Futures::getResult);
+        return lagsByTable;
+    }
+
+    private List<SnapshotRow> readSnapshots(SystemContext context) {
+        Set<Long> tableIds =
+                listTables(context).map(table -> table.definition().id()).collect(Collectors.toSet());
+        return metadata.getCatalogStore().readHistory().stream()
+                .filter(history -> tableIds.contains(history.tableId()))
+                .flatMap(history -> history.retained().stream())
+                .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_READS, this::readSnapshot))
+                .flatMap(Optional::stream)
+                .distinct()
+                .toList();
+    }
+
+    /** Returns nothing before the table's first commit, and for a snapshot that has expired since it was listed. */
+    private Optional<SnapshotRow> readSnapshot(TableEntry table) {
+        try {
+            return archive.loadSnapshot(table)
+                    .findTotals()
+                    .map(totals -> new SnapshotRow(
+                            table.definition().name(), Objects.requireNonNull(table.archive()), totals));
+        } catch (SonmarException e) {
+            if (e.getState() == SqlState.UNDEFINED_FILE) {
+                return Optional.empty();
+            }
+            throw e;
+        }
+    }
+}

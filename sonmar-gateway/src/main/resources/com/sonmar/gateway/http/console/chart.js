@@ -1,0 +1,120 @@
+import {formatValue, isNumericType} from './api.js';
+import {createElement, createSvgElement} from './elements.js';
+
+const HEIGHT = 210;
+const MARGIN = {left: 52, right: 36, top: 10, bottom: 24};
+const MAX_SERIES_COUNT = 6;
+const MAX_BAR_GROUP_COUNT = 60;
+const MAX_POINT_COUNT = 2000;
+const MAX_LABEL_LENGTH = 14;
+const MIN_LABEL_WIDTH = 90;
+const DAY_MILLIS = 86_400_000;
+const AXIS_FORMAT = new Intl.NumberFormat('en', {notation: 'compact', maximumSignificantDigits: 3});
+
+/** Returns lines if the first column is a time and bars otherwise, or null if the result has no such shape. */
+export function createChart(result, width) {
+  const series = extractSeries(result);
+  if (series === null) {
+    return null;
+  }
+  const labels = [...new Set(result.rows.map(row => formatValue(row[0])))];
+  const isTime = /^(timestamp|date)/.test(result.types[0]) && labels.length > 1 && !labels.some(label => isNaN(Date.parse(label)));
+  if (!isTime && labels.length > MAX_BAR_GROUP_COUNT) {
+    return null;
+  }
+  const axis = createValueAxis(series.flatMap(({points}) => [...points.values()]), width);
+  const marks = (isTime ? createLines : createBars)(series, labels, axis.toY, width - MARGIN.left - MARGIN.right);
+  return createElement('div', {className: 'chart'},
+      createSvgElement('svg', {viewBox: `0 0 ${width} ${HEIGHT}`, role: 'img', 'aria-label': 'Chart of the result'},
+          ...axis.elements, ...marks),
+      createElement('div', {className: 'legend'},
+          ...series.map(({name}, index) => createElement('span', {className: `series-${index}`}, name))));
+}
+
+/** Each numeric column is a series. If the second column is not numeric, each of its values is a series of the third. */
+function extractSeries({columns, types, rows}) {
+  const isPivot = types.length > 2 && !isNumericType(types[1]);
+  const valueIndexes = types.map((_, index) => index)
+      .filter(index => index > 0 && isNumericType(types[index]) && (!isPivot || index === 2));
+  if (rows.length > MAX_POINT_COUNT) {
+    return null;
+  }
+  const pointsByName = new Map();
+  for (const row of rows) {
+    for (const index of valueIndexes) {
+      const name = isPivot ? formatValue(row[1]) : columns[index];
+      const points = pointsByName.get(name) ?? new Map();
+      const label = formatValue(row[0]);
+      const value = Number(formatValue(row[index]));
+      if (points.has(label)) {
+        return null;
+      }
+      if (Number.isFinite(value)) {
+        pointsByName.set(name, points.set(label, value));
+      }
+    }
+  }
+  return pointsByName.size > 0 && pointsByName.size <= MAX_SERIES_COUNT
+      ? [...pointsByName].map(([name, points]) => ({name, points}))
+      : null;
+}
+
+function createValueAxis(values, width) {
+  const [minimum, maximum] = [Math.min(0, ...values), Math.max(0, ...values)];
+  const minStep = (maximum - minimum || 1) / 4;
+  const magnitude = 10 ** Math.floor(Math.log10(minStep));
+  const step = [1, 2, 5, 10].map(factor => factor * magnitude).find(candidate => candidate >= minStep);
+  const firstTick = Math.floor(minimum / step);
+  const stepCount = Math.max(1, Math.ceil(maximum / step) - firstTick);
+  const toY = value => HEIGHT - MARGIN.bottom - (value / step - firstTick) / stepCount * (HEIGHT - MARGIN.top - MARGIN.bottom);
+  const elements = Array.from({length: stepCount + 1}, (_, index) => (firstTick + index) * step).flatMap(value => [
+    createSvgElement('line', {x1: MARGIN.left, x2: width - MARGIN.right, y1: toY(value), y2: toY(value)}),
+    createSvgElement('text', {x: MARGIN.left - 6, y: toY(value) + 4, 'text-anchor': 'end'}, AXIS_FORMAT.format(value)),
+  ]);
+  return {toY, elements};
+}
+
+function createBars(series, labels, toY, plotWidth) {
+  const groupWidth = plotWidth / labels.length;
+  const barWidth = Math.min(56, 0.8 * groupWidth / series.length);
+  const toX = label => MARGIN.left + (labels.indexOf(label) + 0.5) * groupWidth;
+  const bars = series.flatMap(({name, points}, index) => [...points].map(([label, value]) =>
+      createSvgElement('rect', {
+        class: `series-${index}`,
+        x: toX(label) + (index - series.length / 2) * barWidth,
+        y: Math.min(toY(value), toY(0)),
+        width: barWidth * 0.94,
+        height: Math.abs(toY(value) - toY(0)),
+      }, createSvgElement('title', {}, `${label}, ${name}: ${value}`))));
+  const shortenLabel = label => label.length > MAX_LABEL_LENGTH ? `${label.slice(0, MAX_LABEL_LENGTH - 1)}…` : label;
+  return [...bars, ...createAxisLabels(labels, toX, shortenLabel)];
+}
+
+function createLines(series, labels, toY, plotWidth) {
+  const sortedLabels = labels.toSorted((first, second) => Date.parse(first) - Date.parse(second));
+  const startMillis = Date.parse(sortedLabels[0]);
+  const spanMillis = Date.parse(sortedLabels.at(-1)) - startMillis || 1;
+  const toX = label => MARGIN.left + (Date.parse(label) - startMillis) / spanMillis * plotWidth;
+  const lines = series.map(({name, points}, index) => {
+    const coordinates = sortedLabels.filter(label => points.has(label)).map(label => [toX(label), toY(points.get(label)), label]);
+    return createSvgElement('g', {class: `series-${index}`},
+        createSvgElement('polyline', {points: coordinates.map(([x, y]) => `${x},${y}`).join(' ')}),
+        ...coordinates.map(([cx, cy, label]) => createSvgElement('circle', {cx, cy, r: 2},
+            createSvgElement('title', {}, `${label}, ${name}: ${points.get(label)}`))));
+  });
+  const shortenLabel = label => spanMillis < DAY_MILLIS ? label.slice(11, 19) : label.slice(0, 10);
+  return [...lines, ...createAxisLabels(sortedLabels, toX, shortenLabel)];
+}
+
+/** Skips the labels that would overlap. */
+function createAxisLabels(labels, toX, shortenLabel) {
+  const elements = [];
+  let lastX = -Infinity;
+  for (const label of labels) {
+    if (toX(label) - lastX >= MIN_LABEL_WIDTH) {
+      lastX = toX(label);
+      elements.push(createSvgElement('text', {x: lastX, y: HEIGHT - 6, 'text-anchor': 'middle'}, shortenLabel(label)));
+    }
+  }
+  return elements;
+}

@@ -1,0 +1,20 @@
+import {runQuery} from './api.js';
+import {createElement, createErrorMessage, createTable, replaceContent} from './elements.js';
+
+const QUERIES_BY_TITLE = {
+  Tiering: 'SELECT table_name, lag_seconds, archive_rows, tail_rows, paused FROM sonmar.tiering ORDER BY 1',
+  Nodes: `SELECT name, zone, ready, heap_used_bytes / 1048576 AS heap_mib, date_trunc('second', started_at) AS started_at
+          FROM sonmar.nodes ORDER BY ready, name`,
+  Pins: 'SELECT node_name, catalog_version, versions_behind FROM sonmar.pins ORDER BY 2, 1',
+  Shards: 'SELECT shard, epoch, leader, replica_count, sealing, end_position FROM sonmar.shards ORDER BY replica_count, shard',
+};
+
+const cards = Object.entries(QUERIES_BY_TITLE).map(([title, sql]) => ({title, sql, card: createElement('div', {className: 'card'})}));
+document.getElementById('cluster-panels').append(...cards.map(({card}) => card));
+
+export async function refreshCluster() {
+  await Promise.all(cards.map(async ({title, sql, card}) => {
+    const content = await runQuery(sql).then(createTable, createErrorMessage);
+    replaceContent(card, createElement('h2', {}, title), content);
+  }));
+}

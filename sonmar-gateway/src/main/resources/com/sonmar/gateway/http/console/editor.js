@@ -1,0 +1,87 @@
+import {formatValue, quoteIdentifier, runQuery} from './api.js';
+import {createChart} from './chart.js';
+import {addPanel} from './dashboard.js';
+import {createButton, createElement, createErrorMessage, createTable} from './elements.js';
+
+const form = document.getElementById('query-form');
+const sqlInput = document.getElementById('sql');
+const cutInput = document.getElementById('cut');
+const runButton = document.getElementById('run');
+const answer = document.getElementById('answer');
+
+form.onsubmit = event => {
+  event.preventDefault();
+  showAnswer(sqlInput.value, cutInput.value.trim(), null);
+};
+sqlInput.onkeydown = event => {
+  if (event.key === 'Enter' && (event.ctrlKey || event.metaKey)) {
+    form.requestSubmit();
+  }
+};
+
+export async function refreshTableList() {
+  const list = document.getElementById('table-list');
+  try {
+    const {rows} = await runQuery('SELECT table_name FROM sonmar.tables ORDER BY 1');
+    list.replaceChildren(...rows.map(([name]) => createElement('li', {}, createButton(name, () => {
+      sqlInput.value = `SELECT * FROM ${quoteIdentifier(name)} LIMIT 100`;
+      form.requestSubmit();
+    }))));
+  } catch (error) {
+    list.replaceChildren(createErrorMessage(error));
+  }
+}
+
+/** Runs `sql` and shows its result. On a rerun, `previousResult` is what the rows are compared with. */
+async function showAnswer(sql, cut, previousResult) {
+  if (runButton.disabled) {
+    return;
+  }
+  runButton.disabled = true;
+  answer.hidden = false;
+  answer.replaceChildren(createElement('p', {className: 'muted'}, 'Running…'));
+  try {
+    const result = await runQuery(sql, cut);
+    const summary = result.tag ?? `${result.rows.length} ${result.rows.length === 1 ? 'row' : 'rows'}`;
+    const comparison = previousResult === null ? ''
+        : JSON.stringify(previousResult.rows) === JSON.stringify(result.rows) ? ', identical to the previous run' : ', different from the previous run';
+    const toolbar = createElement('div', {className: 'toolbar'},
+        createElement('strong', {className: 'status'}, `${summary} in ${result.elapsedMillis.toFixed(0)} ms${comparison}`));
+    answer.replaceChildren(toolbar);
+    if (result.tag) {
+      await refreshTableList();
+      return;
+    }
+    answer.append(createChart(result, answer.clientWidth) ?? '', createTable(result));
+    if (result.cut) {
+      toolbar.append(
+          createButton('Rerun at this cut', () => showAnswer(sql, result.cut, result)),
+          createButton('Add to dashboard', () => addPanel(sql)));
+      toolbar.after(await describeCut(result));
+    }
+  } catch (error) {
+    answer.replaceChildren(createErrorMessage(error));
+  } finally {
+    runButton.disabled = false;
+  }
+}
+
+/** Returns the cut's token and, for each table that the query read, its rows in each tier at that cut. */
+async function describeCut({cut, tables}) {
+  const list = createElement('dl', {className: 'tiers'},
+      createElement('dt', {}, 'Cut'), createElement('dd', {}, createElement('code', {}, cut)));
+  if (tables.length === 0) {
+    return list;
+  }
+  try {
+    const {rows} = await runQuery('SELECT table_name, archive_rows, tail_rows FROM sonmar.tiering ORDER BY 1', cut);
+    const formatCount = count => Number(formatValue(count)).toLocaleString('en');
+    for (const [name, archiveRowCount, tailRowCount] of rows.filter(([name]) => tables.includes(name))) {
+      list.append(createElement('dt', {}, name), createElement('dd', {},
+          `${formatCount(archiveRowCount)} rows in the archive, ${formatCount(tailRowCount)} changes in the log`));
+    }
+  } catch (error) {
+    list.append(createElement('dt', {}, 'Tiers'), createElement('dd', {}, createErrorMessage(error)));
+  }
+  return list;
+}

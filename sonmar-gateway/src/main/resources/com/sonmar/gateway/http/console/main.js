@@ -1,0 +1,34 @@
+import {refreshCluster} from './cluster.js';
+import {refreshDashboard} from './dashboard.js';
+import {refreshTableList} from './editor.js';
+
+const VIEWS = [
+  {name: 'query', refreshView: refreshTableList, intervalMillis: Infinity},
+  {name: 'dashboard', refreshView: refreshDashboard, intervalMillis: 1000},
+  {name: 'cluster', refreshView: refreshCluster, intervalMillis: 3000},
+];
+
+let navigationCount = 0;
+
+/** Shows the view that the URL names and refreshes it, one refresh at a time, until the next navigation. */
+async function showView() {
+  const navigation = ++navigationCount;
+  const view = VIEWS.find(({name}) => location.hash === `#${name}`) ?? VIEWS[0];
+  for (const {name} of VIEWS) {
+    document.getElementById(`${name}-view`).hidden = name !== view.name;
+    document.querySelector(`nav a[href="#${name}"]`).ariaCurrent = name === view.name ? 'page' : null;
+  }
+  await view.refreshView();
+  while (Number.isFinite(view.intervalMillis)) {
+    await new Promise(resolve => setTimeout(resolve, view.intervalMillis));
+    if (navigation !== navigationCount) {
+      return;
+    }
+    if (!document.hidden) {
+      await view.refreshView();
+    }
+  }
+}
+
+addEventListener('hashchange', showView);
+showView();
