@@ -36,7 +36,8 @@ import java.util.stream.Stream;
 
 /** A Sonmar cluster, through its public interfaces. Connections and requests take turns among the gateways. */
 public final class SonmarTarget implements Target, AutoCloseable {
-    private static final int MAX_CONNECTION_COUNT = 1024;
+    private static final String ARROW_CONTENT_TYPE = "application/vnd.apache.arrow.stream";
+private static final int MAX_CONNECTION_COUNT = 1024;
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(60);
 
     private final List<NodeStatus> gateways;
@@ -91,11 +92,14 @@ public final class SonmarTarget implements Target, AutoCloseable {
     }
 
     public void createTable(Table table) {
+createTable(table, table.getSqlName());
+}
+
+/** Creates a table called {@code name} with the columns of {@code table}. */
+public void createTable(Table table, String name) {
         String key = table.getKeyField().getColumnName();
         runStatement("CREATE TABLE %s (%s%s) WITH (buckets = %d, %stime_column = '%s')"
-                .formatted(
-                        table.getSqlName(),
-                        table.getFields().stream()
+                .formatted(name, table.getFields().stream()
                                 .map(field -> field.getColumnName() + " "
                                         + field.getType().getSqlName())
                                 .collect(Collectors.joining(", ")),
@@ -113,8 +117,12 @@ public final class SonmarTarget implements Target, AutoCloseable {
 
     @Override
     public void writeRows(Rows rows, String requestId) {
-        prepareWrite(rows, WriteFormat.ARROW, requestId).run();
-    }
+        writeRows(rows.getTable().getSqlName(), rows, requestId);
+}
+
+public void writeRows(String tableName, Rows rows, String requestId) {
+postEvents(tableName, ARROW_CONTENT_TYPE, ArrowEncoder.encodeRows(rows), requestId);
+}
 
     /** Encodes {@code rows}, and returns the action that sends them and waits for the acknowledgement. */
     public Runnable prepareWrite(Rows rows, WriteFormat format, String requestId) {
@@ -125,8 +133,8 @@ public final class SonmarTarget implements Target, AutoCloseable {
             case COPY -> TextEncoder.encodeCsv(rows);
         };
         return switch (format) {
-            case ARROW -> () -> postEvents(table, "application/vnd.apache.arrow.stream", body, requestId);
-            case JSON -> () -> postEvents(table, "application/x-ndjson", body, requestId);
+            case ARROW -> () -> postEvents(table.getSqlName(), ARROW_CONTENT_TYPE, body, requestId);
+            case JSON -> () -> postEvents(table.getSqlName(), "application/x-ndjson", body, requestId);
             case COPY ->
                 () -> {
                     try (SonmarSession session =
@@ -188,8 +196,8 @@ public final class SonmarTarget implements Target, AutoCloseable {
         return gateways.get(Math.floorMod(gatewayCounter.getAndIncrement(), gateways.size()));
     }
 
-    private void postEvents(Table table, String contentType, byte[] body, String requestId) {
-        sendRequest(HttpRequest.newBuilder(selectGateway().getHttpUri("/v1/tables/" + table.getSqlName() + "/events"))
+    private void postEvents(String tableName, String contentType, byte[] body, String requestId) {
+        sendRequest(HttpRequest.newBuilder(selectGateway().getHttpUri("/v1/tables/" + tableName + "/events"))
                 .timeout(REQUEST_TIMEOUT)
                 .header("Content-Type", contentType)
                 .header("Idempotency-Key", requestId)
