@@ -26,7 +26,8 @@ import picocli.CommandLine.Spec;
             DashboardCommands.Dashboards.class,
             DashboardCommands.FailoverCommand.class,
             DashboardCommands.LongTailCommand.class,
-            BenchCommand.Ingest.class, ScanCommand.class,
+            BenchCommand.Ingest.class,
+            ScanCommand.class,
             ChaosCommand.class
         })
 final class BenchCommand {

@@ -1,16 +1,22 @@
 package com.sonmar.cli;
 
-import picocli.CommandLine.Command;
 import com.sonmar.benchmark.DashboardBenchmark;
-import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.Option;
+import com.sonmar.benchmark.load.Console;
 import com.sonmar.benchmark.scan.ScanBenchmark;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
-import com.sonmar.benchmark.load.Console;
-@Command(name = "scan", description = "Run uncached queries on each tier beside DuckDB. The figure is the ratio of rows per CPU second.")
+@Command(
+        name = "scan",
+        description =
+                "Run uncached queries on each tier beside DuckDB. The figure is the ratio of rows per CPU second.")
 final class ScanCommand extends BenchCommand.Workload {
-    @Option(names = "--scale", paramLabel = "FACTOR", description = "Multiplies the history of the dashboards workload (default 0.05).")
+    @Option(
+            names = "--scale",
+            paramLabel = "FACTOR",
+            description = "Multiplies the history of the dashboards workload (default 0.05).")
     double scale = 0.05;
 
     @Option(names = "--tier", paramLabel = "TIER", description = "tail or archive (default: both).")

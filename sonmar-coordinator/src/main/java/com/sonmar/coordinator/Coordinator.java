@@ -11,6 +11,9 @@ import com.sonmar.coordinator.protocol.WorkerProtocol;
 import com.sonmar.execution.ExecutionSettings;
 import com.sonmar.execution.PlanExecutor;
 import com.sonmar.execution.TableFunctionResolver;
+import com.sonmar.execution.fragment.FragmentRunner;
+import com.sonmar.execution.memory.MemoryBudget;
+import com.sonmar.execution.memory.MemoryPool;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.functions.expression.EvaluationContext;
 import com.sonmar.log.LogClient;
@@ -40,7 +43,8 @@ public final class Coordinator implements AutoCloseable {
     private final LogCutResolver cuts;
     private final WorkerClient workers;
     private final TableFunctionResolver tableFunctions;
-    private final long memoryLimitBytes;
+    private final TableScanner scanner;
+    private final MemoryPool memory;
     private final AsyncCache<Long, Long> tailRowCounts =
             Caffeine.newBuilder().expireAfterWrite(ESTIMATE_LIFETIME).buildAsync();
 
@@ -49,7 +53,13 @@ public final class Coordinator implements AutoCloseable {
             Thread.ofVirtual().name("catalog-adoption").unstarted(this::adoptCatalogVersions);
     private final Subscription subscription;
 
-    private Coordinator(MetadataClient metadata, RpcClient rpc, LogClient log, Archive archive, Settings settings) {
+    private Coordinator(
+            MetadataClient metadata,
+            RpcClient rpc,
+            LogClient log,
+            Archive archive,
+            MemoryPool memory,
+            Settings settings) {
         this.archive = archive;
         catalogStore = metadata.getCatalogStore();
         cuts = new LogCutResolver(
@@ -60,14 +70,20 @@ public final class Coordinator implements AutoCloseable {
                 settings.get(MetadataSettings.CUT_RETENTION));
         workers = new WorkerClient(rpc, metadata.getMembership(), settings);
         tableFunctions = new CutOffsetsFunction(cuts, archive, workers);
-        memoryLimitBytes = settings.get(ExecutionSettings.QUERY_MEMORY_LIMIT);
+        this.memory = memory;
+        scanner = new TableScanner(archive, workers, memory);
         subscription = catalogStore.addListener(_ -> catalogChanges.release());
     }
 
     /** Returns without waiting for other nodes. The caller closes {@code log} and {@code archive}. */
     public static Coordinator start(
-            MetadataClient metadata, RpcClient rpc, LogClient log, Archive archive, Settings settings) {
-        Coordinator coordinator = new Coordinator(metadata, rpc, log, archive, settings);
+            MetadataClient metadata,
+            RpcClient rpc,
+            LogClient log,
+            Archive archive,
+            MemoryPool memory,
+            Settings settings) {
+        Coordinator coordinator = new Coordinator(metadata, rpc, log, archive, memory, settings);
         coordinator.adoptionThread.start();
         return coordinator;
     }
@@ -96,12 +112,17 @@ public final class Coordinator implements AutoCloseable {
     private BatchStream runPlan(PlanNode plan, PinnedCut cut, QueryOptions options) {
         EvaluationContext context = new EvaluationContext(
                 cut.getCut().timestampMicros(), options.timeZone(), cut.getCut().toToken());
-        return new PlanExecutor(
-                        new CutFragmentRunner(cut, options, archive, workers, tailRowCounts),
-                        tableFunctions,
-                        context,
-                        memoryLimitBytes)
-                .execute(plan);
+        MemoryBudget budget = memory.createBudget();
+        try {
+            FragmentRunner runner =
+                    new CutFragmentRunner(cut, options, archive, workers, scanner, budget, tailRowCounts);
+            return new PlanExecutor(runner, tableFunctions, context, budget)
+                    .execute(plan)
+                    .onClose(budget::close);
+        } catch (RuntimeException | Error e) {
+            budget.close();
+            throw e;
+        }
     }
 
     @Override

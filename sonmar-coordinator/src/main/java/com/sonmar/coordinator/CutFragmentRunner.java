@@ -4,7 +4,6 @@ import com.github.benmanes.caffeine.cache.AsyncCache;
 import com.sonmar.archive.Archive;
 import com.sonmar.archive.ArchiveFile;
 import com.sonmar.archive.ArchiveSnapshot;
-import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BatchStream;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SqlState;
@@ -15,6 +14,7 @@ import com.sonmar.coordinator.protocol.WorkerProtocol.CacheRequest;
 import com.sonmar.execution.fragment.Fragment;
 import com.sonmar.execution.fragment.FragmentOutput;
 import com.sonmar.execution.fragment.FragmentRunner;
+import com.sonmar.execution.memory.MemoryBudget;
 import com.sonmar.metadata.TableEntry;
 import com.sonmar.union.LogRange;
 import com.sonmar.union.SplitPlanner;
@@ -33,6 +33,8 @@ record CutFragmentRunner(
         QueryOptions options,
         Archive archive,
         WorkerClient workers,
+        TableScanner scanner,
+        MemoryBudget budget,
         AsyncCache<Long, Long> tailRowCounts)
         implements FragmentRunner {
     /** A worker keeps a whole copy of a table with at most this many rows. */
@@ -42,13 +44,10 @@ record CutFragmentRunner(
 
     @Override
     public BatchStream run(Fragment fragment) {
-        TableEntry table = getPlannedTable(fragment.table());
-        List<Batch> batches = options.cacheEnabled() ? runOnCache(table, fragment) : null;
-        return BatchStream.of(
-                batches != null
-                        ? batches
-                        : new TableScanner(archive, workers)
-                                .runFragment(table, cut.getCut().positions(), fragment));
+        TableEntry table = getPlannedTable(fragment.table()); BatchStream batches = options.cacheEnabled() ? runOnCache(table, fragment) : null;
+        return batches != null
+                ? batches
+                : scanner.streamFragment(table, cut.getCut().positions(), fragment, budget);
     }
 
     @Override
@@ -63,7 +62,7 @@ record CutFragmentRunner(
         return archivedRowCount + (archivedRowCount > LARGE_TABLE_ROW_COUNT ? 0 : estimateTailRowCount(table));
     }
 
-    private @Nullable List<Batch> runOnCache(TableEntry table, Fragment fragment) {
+    private @Nullable BatchStream runOnCache(TableEntry table, Fragment fragment) {
         ArchiveSnapshot snapshot = archive.loadSnapshot(table);
         boolean isAggregate = fragment.output() instanceof FragmentOutput.PartialAggregate;
         if (!isAggregate
@@ -71,14 +70,16 @@ record CutFragmentRunner(
                         || estimateTailRowCount(table) > SMALL_TABLE_ROW_COUNT)) {
             return null;
         }
-        return workers.readCache(new CacheRequest(
-                ThreadLocalRandom.current().nextLong(),
-                table,
-                snapshot.findLedgerLocation().orElse(""),
-                archive.loadCoverage(table).positions(),
-                snapshot.getRowCount(),
-                cut.getCut().positions(),
-                fragment));
+        return workers.readCache(
+                new CacheRequest(
+                        ThreadLocalRandom.current().nextLong(),
+                        table,
+                        snapshot.findLedgerLocation().orElse(""),
+                        archive.loadCoverage(table).positions(),
+                        snapshot.getRowCount(),
+                        cut.getCut().positions(),
+                        fragment),
+                budget);
     }
 
     private long estimateTailRowCount(TableEntry table) {

@@ -2,28 +2,35 @@ package com.sonmar.coordinator;
 
 import com.sonmar.archive.Archive;
 import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.BatchStream;
 import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.common.settings.Settings;
+import com.sonmar.coordinator.protocol.WorkerProtocol;
 import com.sonmar.execution.fragment.Fragment;
+import com.sonmar.execution.memory.MemoryBudget;
+import com.sonmar.execution.memory.MemoryPool;
 import com.sonmar.metadata.Membership;
 import com.sonmar.metadata.TableEntry;
 import com.sonmar.rpc.RpcClient;
 import com.sonmar.union.Split;
 import com.sonmar.union.SplitPlanner;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Scans both tiers of a table across the workers, without any cache of results. Thread-safe. */
 public final class TableScanner {
     private final Archive archive;
     private final WorkerClient workers;
+    private final MemoryPool memory;
 
-    public TableScanner(Archive archive, RpcClient rpc, Membership membership, Settings settings) {
-        this(archive, new WorkerClient(rpc, membership, settings));
+    public TableScanner(Archive archive, RpcClient rpc, Membership membership, MemoryPool memory, Settings settings) {
+        this(archive, new WorkerClient(rpc, membership, settings), memory);
     }
 
-    TableScanner(Archive archive, WorkerClient workers) {
+    TableScanner(Archive archive, WorkerClient workers, MemoryPool memory) {
         this.archive = archive;
         this.workers = workers;
+        this.memory = memory;
     }
 
     /** Returns the splits of the table's snapshot, and of the log from there to {@code positions}. */
@@ -32,7 +39,31 @@ public final class TableScanner {
                 table.definition(), archive.loadSnapshot(table), archive.loadCoverage(table), positions, bounds);
     }
 
+    /** Returns the output of a scan for the cache, which has to fit in memory. */
     public List<Batch> runFragment(TableEntry table, List<Long> positions, Fragment fragment) {
-        return workers.scan(table, fragment, planSplits(table, positions, fragment.bounds()));
+        try (MemoryBudget budget = memory.createBudget()) {
+            MemoryBudget.Reservation reservation = budget.createReservation();
+            List<Batch> batches = new ArrayList<>();
+            workers.scan(
+                            table,
+                            fragment,
+                            planSplits(table, positions, fragment.bounds()),
+                            WorkerProtocol.ScanPurpose.CACHE_FILL,
+                            budget)
+                    .forEach(batch -> {
+                        reservation.grow(batch.getSizeInBytes());
+                        batches.add(batch);
+                    });
+            return batches;
+        }
+    }
+
+    BatchStream streamFragment(TableEntry table, List<Long> positions, Fragment fragment, MemoryBudget budget) {
+        return workers.scan(
+                table,
+                fragment,
+                planSplits(table, positions, fragment.bounds()),
+                WorkerProtocol.ScanPurpose.QUERY,
+                budget);
     }
 }

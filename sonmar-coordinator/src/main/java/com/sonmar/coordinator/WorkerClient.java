@@ -1,9 +1,7 @@
 package com.sonmar.coordinator;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.collect.Lists;
-import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.BatchStream;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.concurrent.TaskGroup;
 import com.sonmar.common.error.SonmarException;
@@ -15,8 +13,9 @@ import com.sonmar.coordinator.protocol.WorkerProtocol.CacheRequest;
 import com.sonmar.coordinator.protocol.WorkerProtocol.CountRequest;
 import com.sonmar.coordinator.protocol.WorkerProtocol.ScanPage;
 import com.sonmar.coordinator.protocol.WorkerProtocol.ScanRequest;
-import com.sonmar.execution.ExecutionSettings;
 import com.sonmar.execution.fragment.Fragment;
+import com.sonmar.execution.memory.MemoryBudget;
+import com.sonmar.execution.memory.SpillBuffer;
 import com.sonmar.metadata.Member;
 import com.sonmar.metadata.Membership;
 import com.sonmar.metadata.TableEntry;
@@ -27,14 +26,13 @@ import com.sonmar.union.Split;
 import com.sonmar.union.SplitReceipt;
 import com.sonmar.union.TilingCheck;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -49,14 +47,14 @@ final class WorkerClient {
     private final WorkerDirectory directory;
     private final Duration workerTimeout;
     private final Duration retryTimeout;
-    private final long memoryLimitBytes;
+
     private final int cacheWorkerCount;
 
     WorkerClient(RpcClient rpc, Membership membership, Settings settings) {
         this.rpc = rpc;
         workerTimeout = settings.get(CoordinatorSettings.WORKER_TIMEOUT);
         retryTimeout = settings.get(CoordinatorSettings.RETRY_TIMEOUT);
-        memoryLimitBytes = settings.get(ExecutionSettings.QUERY_MEMORY_LIMIT);
+
         cacheWorkerCount = settings.get(CoordinatorSettings.CACHE_WORKERS);
         directory = new WorkerDirectory(membership, retryTimeout);
     }
@@ -71,28 +69,35 @@ final class WorkerClient {
     }
 
     /** Returns the outputs of all workers, once their receipts tile {@code splits}. */
-    List<Batch> scan(TableEntry table, Fragment fragment, List<Split> splits) {
+    BatchStream scan(
+            TableEntry table,
+            Fragment fragment,
+            List<Split> splits,
+            WorkerProtocol.ScanPurpose purpose,
+            MemoryBudget budget) {
         if (splits.isEmpty()) {
-            return List.of();
+            return BatchStream.of(List.of());
         }
         try (TaskGroup tasks = new TaskGroup(MAX_CONCURRENT_REQUESTS)) {
-            Scan scan = new Scan(table, fragment, new TilingCheck(splits), tasks);
+            Scan scan = new Scan(table, fragment, purpose, budget, new TilingCheck(splits), tasks);
             scan.dispatch(splits, Attempt.FIRST);
             tasks.awaitCompletion();
             scan.tiling.checkComplete();
-            return List.copyOf(scan.outputs);
+            return BatchStream.concatenate(scan.outputs.stream()
+                    .<Supplier<BatchStream>>map(rows -> rows::takeRows)
+                    .toList());
         }
     }
 
     /** Returns a fragment's output from a worker's cache, or null if it has to be scanned. */
     @Nullable
-    List<Batch> readCache(CacheRequest request) {
-        ScanPage result = retryOnWorkers(
+    BatchStream readCache(CacheRequest request, MemoryBudget budget) {
+        ScanOutput result = retryOnWorkers(
                 assignment -> assignment.findCacheOwner(request.fragment(), cacheWorkerCount, directory::isAvailable),
-                (worker, attempt) -> readPages(
-                        worker, WorkerProtocol.READ_CACHE, request, request.scanId(), attempt, new AtomicLong()));
+                (worker, attempt) ->
+                        readPages(worker, WorkerProtocol.READ_CACHE, request, request.scanId(), attempt, budget));
         return List.of(new SplitReceipt.WholeTable(request.positions())).equals(result.receipts())
-                ? result.batches()
+                ? result.rows().takeRows()
                 : null;
     }
 
@@ -115,34 +120,29 @@ final class WorkerClient {
         }
     }
 
+    private record ScanOutput(SpillBuffer rows, List<SplitReceipt> receipts) {}
+
     /** Returns all pages as one. A worker's output is used only once it is complete, so a retry cannot count a row twice. */
-    private <Q> ScanPage readPages(
+    private <Q> ScanOutput readPages(
             Member worker,
             RpcMethod<Q, ScanPage> method,
             Q request,
             long scanId,
             Attempt attempt,
-            AtomicLong receivedBytes) {
-        List<Batch> batches = new ArrayList<>();
+            MemoryBudget budget) {
+        SpillBuffer rows = new SpillBuffer(budget);
         try {
             for (ScanPage page = call(worker, method, request, attempt);
                     ;
                     page = call(worker, WorkerProtocol.POLL, scanId, attempt)) {
-                for (Batch batch : page.batches()) {
-                    batches.add(batch);
-                    if (receivedBytes.addAndGet(batch.getSizeInBytes()) > memoryLimitBytes) {
-                        throw SqlState.OUT_OF_MEMORY.toException(
-                                "a scan returned more than %s (%d bytes)",
-                                ExecutionSettings.QUERY_MEMORY_LIMIT.key(), memoryLimitBytes);
-                    }
-                }
+                page.batches().forEach(rows::addRows);
                 if (page.receipts() != null) {
-                    return new ScanPage(batches, page.receipts());
+                    return new ScanOutput(rows, page.receipts());
                 }
             }
         } catch (SonmarException e) {
             rpc.call(worker.rpcAddress(), WorkerProtocol.CANCEL, scanId, workerTimeout);
-            batches.forEach(batch -> receivedBytes.addAndGet(-batch.getSizeInBytes()));
+            rows.close();
             throw e;
         }
     }
@@ -172,10 +172,19 @@ final class WorkerClient {
         private final Fragment fragment;
         private final TilingCheck tiling;
         private final TaskGroup tasks;
-        private final Queue<Batch> outputs = new ConcurrentLinkedQueue<>();
-        private final AtomicLong receivedBytes = new AtomicLong();
+        private final WorkerProtocol.ScanPurpose purpose;
+        private final MemoryBudget budget;
+        private final Queue<SpillBuffer> outputs = new ConcurrentLinkedQueue<>();
 
-        Scan(TableEntry table, Fragment fragment, TilingCheck tiling, TaskGroup tasks) {
+        Scan(
+                TableEntry table,
+                Fragment fragment,
+                WorkerProtocol.ScanPurpose purpose,
+                MemoryBudget budget,
+                TilingCheck tiling,
+                TaskGroup tasks) {
+            this.purpose = purpose;
+            this.budget = budget;
             this.table = table;
             this.fragment = fragment;
             this.tiling = tiling;
@@ -196,15 +205,15 @@ final class WorkerClient {
         private void runOnWorker(Member worker, List<Split> splits, Attempt attempt) {
             long scanId = ThreadLocalRandom.current().nextLong();
             try {
-                ScanPage result = readPages(
+                ScanOutput result = readPages(
                         worker,
                         WorkerProtocol.START,
-                        new ScanRequest(scanId, table, fragment, splits),
+                        new ScanRequest(scanId, table, fragment, splits, purpose),
                         scanId,
                         attempt,
-                        receivedBytes);
-                tiling.addReceipts(requireNonNull(result.receipts()));
-                outputs.addAll(result.batches());
+                        budget);
+                tiling.addReceipts(result.receipts());
+                outputs.add(result.rows());
             } catch (SonmarException e) {
                 dispatch(splits, prepareRetry(worker, attempt, e));
             }

@@ -6,15 +6,16 @@ import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.TypeKind;
 import com.sonmar.common.type.Value;
 import com.sonmar.execution.aggregate.AggregateFunction;
-import com.sonmar.execution.aggregate.GroupTable;
 import com.sonmar.execution.aggregate.Percentiles;
+import com.sonmar.execution.aggregate.SpillingGroupTable;
 import com.sonmar.execution.batch.Batches;
 import com.sonmar.execution.fragment.FragmentOutput;
 import com.sonmar.execution.memory.MemoryBudget;
+import com.sonmar.execution.memory.SpillBuffer;
 import com.sonmar.execution.plan.AggregateCall;
 import com.sonmar.execution.plan.ColumnMapping;
 import com.sonmar.execution.plan.Plans;
-import com.sonmar.execution.sort.RowSorter;
+import com.sonmar.execution.sort.TopNBuffer;
 import com.sonmar.functions.expression.EvaluationContext;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
@@ -52,51 +53,64 @@ final class AggregateExecutor {
         if (passes.isEmpty()) {
             passes.put(List.of(), List.of());
         }
-        List<Batch> results = Lists.mapConcurrently(List.copyOf(passes.entrySet()), pass -> {
-            Batch groups = pass.getKey().isEmpty()
-                    ? mergePartials(input, keys, pass.getValue())
-                    : aggregateDistinctValues(input, keys, pass.getKey().getFirst(), pass.getValue());
-            // All passes find the same groups, so sorting aligns their rows.
-            return passes.size() == 1 ? groups : sortByKeys(groups, keys.size());
-        });
+        List<Relation> passResults = Lists.mapConcurrently(
+                List.copyOf(passes.entrySet()),
+                pass -> pass.getKey().isEmpty()
+                        ? mergePartials(input, keys, pass.getValue())
+                        : aggregateDistinctValues(input, keys, pass.getKey().getFirst(), pass.getValue()));
+        if (passResults.size() == 1) {
+            return passResults.getFirst();
+        }
+
+        // All passes find the same groups, so sorting aligns their rows.
+        List<Batch> results = passResults.stream().map(this::collectGroups).toList();
         List<Vector> columns = new ArrayList<>(results.getFirst().columns().subList(0, keys.size()));
-        List<DataType> types = new ArrayList<>(ColumnMapping.getTypes(keys));
+
         List<List<AggregateCall>> callsByPass = List.copyOf(passes.values());
         for (AggregateCall call : calls) {
             int pass = callsByPass.indexOf(passes.get(findGroupedArgument(call)));
             columns.add(results.get(pass)
                     .getColumn(keys.size() + callsByPass.get(pass).indexOf(call)));
-            types.add(call.type());
         }
-        return Relation.of(new Batch(columns, results.getFirst().rowCount()), types)
-                .mapBranches(branch -> keys.isEmpty()
-                        ? branch
-                        : branch.withOrder(branch.outputs().subList(0, keys.size()).stream()
-                                .map(OrderKey::createAscending)
-                                .toList()));
+        return Relation.of(new Batch(columns, results.getFirst().rowCount()), getResultTypes(keys, calls));
     }
 
-    /** Returns each distinct value of {@code keys} with its row count, in no particular order. */
-    Batch countRows(Relation input, List<Expression> keys) {
+    /** Returns each distinct value of {@code keys} with its row count. */
+    Relation countRows(Relation input, List<Expression> keys) {
         return mergePartials(input, keys, List.of(COUNT_ROWS));
     }
 
-    private Batch mergePartials(Relation input, List<Expression> keys, List<AggregateCall> calls) {
+    /** Returns the keys and then the results of {@code calls}, ordered by key. */
+    private Relation mergePartials(Relation input, List<Expression> keys, List<AggregateCall> calls) {
         ConditionalSums sums = new ConditionalSums(input, calls, context);
-        return sums.combineResults(mergeParts(sums.getInput(), keys, sums.getParts()));
+        List<AggregateCall> parts = sums.getParts().stream()
+                .map(call -> narrowArgument(sums.getInput(), call))
+                .toList();
+        SpillingGroupTable table = new SpillingGroupTable(ColumnMapping.getTypes(keys), parts, budget);
+        runner.runBranchesInParallel(
+                sums.getInput(), branch -> createPartialAggregate(branch, keys, parts), table::mergeStates);
+
+        SpillBuffer groups = new SpillBuffer(budget);
+        table.takeResults(
+                results -> Batches.splitRows(sums.combineResults(results)).forEach(groups::addRows));
+        List<DataType> types = getResultTypes(keys, calls);
+        Source source = new Source.Streamed(
+                (columns, consumer) -> PipelineRunner.consumeInParallel(
+                        groups.readRows(), rows -> consumer.accept(rows.selectColumns(columns))),
+                types.size(),
+                groups.getRowCount());
+        List<Expression> outputs = ColumnMapping.createReferences(types, 0);
+        List<Expression> order =
+                keys.isEmpty() ? List.of(new Expression.Constant(Value.ofBigint(0))) : outputs.subList(0, keys.size());
+        return Relation.of(new Pipeline(
+                source,
+                List.of(),
+                outputs,
+                order.stream().map(OrderKey::createAscending).toList()));
     }
 
-    private Batch mergeParts(Relation input, List<Expression> keys, List<AggregateCall> calls) {
-        List<AggregateCall> narrowedCalls =
-                calls.stream().map(call -> narrowArgument(input, call)).toList();
-        GroupTable table = new GroupTable(ColumnMapping.getTypes(keys), narrowedCalls);
-        try (MemoryBudget.Reservation memory = budget.createReservation()) {
-            runner.runBranches(input, branch -> createPartialAggregate(branch, keys, narrowedCalls), states -> {
-                table.mergeStates(states);
-                memory.resize(table.getSizeInBytes());
-            });
-        }
-        return runner.retainRows(table.getResults());
+    private Batch collectGroups(Relation groups) {
+        return runner.collectRows(groups, TopNBuffer.UNLIMITED);
     }
 
     private FragmentOutput createPartialAggregate(Pipeline branch, List<Expression> keys, List<AggregateCall> calls) {
@@ -128,10 +142,10 @@ final class AggregateExecutor {
                 call.function(), List.of(Expressions.cast(argument, narrowType)), false, call.filter(), call.type());
     }
 
-    private Batch aggregateDistinctValues(
+    private Relation aggregateDistinctValues(
             Relation input, List<Expression> keys, Expression argument, List<AggregateCall> calls) {
         List<Expression> extendedKeys = Lists.concatenate(keys, List.of(argument));
-        Batch valueCounts = countRows(input, extendedKeys);
+        Relation valueCounts = countRows(input, extendedKeys);
         List<DataType> types = ColumnMapping.getTypes(extendedKeys);
         List<Expression> references = ColumnMapping.createReferences(types, 0);
         List<AggregateCall> distinctCalls = new ArrayList<>();
@@ -142,21 +156,19 @@ final class AggregateExecutor {
                 distinctCalls.add(new AggregateCall(call.function(), arguments, false, null, call.type()));
             }
         }
-        Batch groups = mergePartials(
-                Relation.of(Batches.sliceColumns(valueCounts, 0, types.size()), types),
-                references.subList(0, keys.size()),
-                distinctCalls);
+        Relation groups = mergePartials(valueCounts, references.subList(0, keys.size()), distinctCalls);
         if (distinctCalls.size() == calls.size()) {
             return groups;
         }
-        Batch sortedCounts = sortByKeys(valueCounts, types.size());
-        List<Vector> columns = new ArrayList<>(sortByKeys(groups, keys.size()).columns());
+        Batch sortedCounts = collectGroups(valueCounts);
+        Batch sortedGroups = collectGroups(groups);
+        List<Vector> columns = new ArrayList<>(sortedGroups.columns());
         for (int index = 0; index < calls.size(); index++) {
             if (isOrderedSet(calls.get(index))) {
                 columns.add(keys.size() + index, Percentiles.computeResults(calls.get(index), sortedCounts));
             }
         }
-        return new Batch(columns, groups.rowCount());
+        return Relation.of(new Batch(columns, sortedGroups.rowCount()), getResultTypes(keys, calls));
     }
 
     /** Returns the expression by which {@code call} must group, if any. It is NULL where the filter rejects a row. */
@@ -174,7 +186,9 @@ final class AggregateExecutor {
         return AggregateFunction.forCall(call).isOrderedSet();
     }
 
-    private static Batch sortByKeys(Batch batch, int keyCount) {
-        return batch.select(RowSorter.sortRows(batch, RowSorter.createAscendingKeys(keyCount)), batch.rowCount());
+    private static List<DataType> getResultTypes(List<Expression> keys, List<AggregateCall> calls) {
+        return Lists.concatenate(
+                ColumnMapping.getTypes(keys),
+                calls.stream().map(AggregateCall::type).toList());
     }
 }

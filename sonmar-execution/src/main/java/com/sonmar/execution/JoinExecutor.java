@@ -5,10 +5,11 @@ import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Value;
 import com.sonmar.execution.batch.Batches;
+import com.sonmar.execution.batch.HashPartitioner;
 import com.sonmar.execution.join.BroadcastJoin;
 import com.sonmar.execution.plan.ColumnMapping;
+import com.sonmar.execution.plan.Comparison;
 import com.sonmar.execution.plan.JoinType;
-import com.sonmar.execution.sort.TopNBuffer;
 import com.sonmar.functions.expression.EvaluationContext;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
@@ -25,6 +26,9 @@ import java.util.stream.IntStream;
 final class JoinExecutor {
     /** A larger build side is not sent to workers; the probe side is brought to the gateway instead. */
     private static final long MAX_BROADCAST_BYTES = 32L << 20;
+    /** A build side above this fraction of the memory limit makes an equality join a {@link PartitionedJoin}. */
+    private static final double MAX_BUILD_FRACTION = 1.0 / 16;
+
     /** Rows on the gateway, up to this many, are built rather than a table, so that they can prune its scan. */
     private static final long PREFERRED_LOCAL_ROW_COUNT = 10_000;
 
@@ -32,13 +36,19 @@ final class JoinExecutor {
     private final AggregateExecutor aggregateExecutor;
     private final EvaluationContext context;
     private final boolean usesEstimates;
+    private final int partitionLevel;
 
-    /** Without estimates, the build side depends only on the plan and its data, as the input of {@code random()} must. */
+    /**
+     * @param usesEstimates if false, the build side depends only on the plan and its data, as the input of {@code random()} must
+     * @param partitionLevel how often the sides have been partitioned already
+     */
     JoinExecutor(
             PipelineRunner runner,
             AggregateExecutor aggregateExecutor,
             EvaluationContext context,
-            boolean usesEstimates) {
+            boolean usesEstimates,
+            int partitionLevel) {
+        this.partitionLevel = partitionLevel;
         this.runner = runner;
         this.aggregateExecutor = aggregateExecutor;
         this.context = context;
@@ -56,9 +66,29 @@ final class JoinExecutor {
         boolean buildsLeft = isSmaller(left, right);
         Relation buildSide = buildsLeft ? left : right;
         Relation probe = buildsLeft ? right : left;
-        Batch build = runner.collectRows(buildSide, TopNBuffer.UNLIMITED);
+        BufferedRelation buffered = runner.bufferRows(buildSide);
+        if (buffered.rows().getSizeInBytes()
+                        > MAX_BUILD_FRACTION * runner.getBudget().getLimitBytes()
+                && usesEstimates
+                && partitionLevel <= HashPartitioner.MAX_LEVEL) {
+            List<Comparison> keys =
+                    BroadcastJoin.findKeys(condition, left.getTypes().size());
+            if (!keys.isEmpty()) {
+                return new PartitionedJoin(
+                                runner,
+                                context,
+                                partitionLevel,
+                                joinType,
+                                buildsLeft ? buffered.toRelation() : left,
+                                buildsLeft ? right : buffered.toRelation(),
+                                condition,
+                                keys)
+                        .createRelation();
+            }
+        }
+        Batch build = runner.collectRows(buffered);
         if (!probe.isLocal() && build.getSizeInBytes() > MAX_BROADCAST_BYTES) {
-            probe = Relation.of(runner.collectRows(probe, TopNBuffer.UNLIMITED), probe.getTypes());
+            probe = runner.moveToGateway(probe);
         }
         if (joinType != JoinType.INNER) {
             // A leading constant key makes NULL-extended rows sort last even if the probe side sorts NULL first.
@@ -139,13 +169,15 @@ final class JoinExecutor {
                 Expression buildRow = getBuildOrder(probe.branches().get(index)).value();
                 branches.add(joined.get(index).withOutputs(List.of(buildRow)));
             }
-            Batch counts = aggregateExecutor.countRows(
+            Relation counts = aggregateExecutor.countRows(
                     new Relation(branches), ColumnMapping.createReferences(List.of(DataType.BIGINT), 0));
-            long[] buildRows = ((LongVector) counts.getColumn(0)).values();
             long[] matchCounts = new long[build.rowCount()];
-            for (int row = 0; row < counts.rowCount(); row++) {
-                matchCounts[(int) buildRows[row]] = ((LongVector) counts.getColumn(1)).values()[row];
-            }
+            runner.readRows(counts, Pipeline::outputs, rows -> {
+                long[] buildRows = ((LongVector) rows.getColumn(0)).values();
+                for (int row = 0; row < rows.rowCount(); row++) {
+                    matchCounts[(int) buildRows[row]] = ((LongVector) rows.getColumn(1)).values()[row];
+                }
+            });
             return matchCounts;
         }
 

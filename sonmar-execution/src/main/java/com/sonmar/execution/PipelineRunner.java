@@ -2,6 +2,7 @@ package com.sonmar.execution;
 
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BatchStream;
+import com.sonmar.common.concurrent.TaskGroup;
 import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.execution.batch.Batches;
 import com.sonmar.execution.bounds.ScanBoundsBuilder;
@@ -11,15 +12,21 @@ import com.sonmar.execution.fragment.FragmentOutput;
 import com.sonmar.execution.fragment.FragmentRunner;
 import com.sonmar.execution.memory.Cancellation;
 import com.sonmar.execution.memory.MemoryBudget;
+import com.sonmar.execution.memory.SpillBuffer;
 import com.sonmar.execution.plan.SortKey;
 import com.sonmar.execution.sort.TopNBuffer;
 import com.sonmar.functions.expression.EvaluationContext;
+import com.sonmar.functions.expression.Expression;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /** Runs the pipelines of one query: those over a table as fragments, and the others on the calling thread. */
 final class PipelineRunner {
+    private static final int MIN_PARALLEL_ROW_COUNT = 1 << 17;
+    private static final int MAX_THREAD_COUNT = 16;
+
     private final FragmentRunner fragmentRunner;
     private final EvaluationContext context;
     private final MemoryBudget budget;
@@ -30,32 +37,119 @@ final class PipelineRunner {
         this.budget = budget;
     }
 
+    MemoryBudget getBudget() {
+        return budget;
+    }
+
+    PipelineRunner withBudget(MemoryBudget newBudget) {
+        return new PipelineRunner(fragmentRunner, context, newBudget);
+    }
+
     /** Runs the branches concurrently, and passes their outputs to {@code consumer}, one batch at a time. */
     void runBranches(Relation relation, Function<Pipeline, FragmentOutput> outputFactory, Consumer<Batch> consumer) {
         Object lock = new Object();
         Lists.mapConcurrently(relation.branches(), branch -> {
-            try (BatchStream stream = runPipeline(branch, outputFactory.apply(branch))) {
-                for (Batch batch = stream.readNext(); batch != null; batch = stream.readNext()) {
-                    Cancellation.checkInterrupted();
-                    synchronized (lock) {
-                        consumer.accept(batch);
-                    }
+            runPipeline(branch, outputFactory.apply(branch)).forEach(batch -> {
+                Cancellation.checkInterrupted();
+                synchronized (lock) {
+                    consumer.accept(batch);
                 }
-            }
+            });
             return branch;
         });
     }
 
-    /** Returns the first {@code limit} rows of {@code relation}, in its order. */
+    /** Like {@link #runBranches}, for a thread-safe {@code consumer}, which several threads call if there are many rows. */
+    void runBranchesInParallel(
+            Relation relation, Function<Pipeline, FragmentOutput> outputFactory, Consumer<Batch> consumer) {
+        Lists.mapConcurrently(relation.branches(), branch -> {
+            consumeInParallel(runPipeline(branch, outputFactory.apply(branch)), consumer);
+            return branch;
+        });
+    }
+
+    /** Passes the values of some expressions, in no particular order, to a thread-safe {@code consumer}. */
+    void readRows(Relation relation, Function<Pipeline, List<Expression>> expressions, Consumer<Batch> consumer) {
+        runBranchesInParallel(relation, branch -> new FragmentOutput.Rows(expressions.apply(branch)), consumer);
+    }
+
+    /** Returns the first {@code limit} rows of {@code relation}, in its order. They have to fit in memory. */
     Batch collectRows(Relation relation, long limit) {
+        return retainSortedRows(fillBuffer(relation, limit), relation.getTypes().size());
+    }
+
+    /** Returns the rows of {@code relation} in its order, in bounded memory. */
+    BatchStream streamRows(Relation relation) {
+        int columnCount = relation.getTypes().size();
+        return fillBuffer(relation, TopNBuffer.UNLIMITED)
+                .takeSortedRows()
+                .flatMap(rows -> BatchStream.of(List.of(Batches.sliceColumns(rows, 0, columnCount))));
+    }
+
+    BufferedRelation bufferRows(Relation relation) {
+        BufferedRelation buffered = new BufferedRelation(RowLayout.create(relation), new SpillBuffer(budget));
+        readRows(relation, buffered.layout()::getExpressions, buffered.rows()::addRows);
+        return buffered;
+    }
+
+    /** Returns the rows in their order, and closes the buffer. */
+    Batch collectRows(BufferedRelation buffered) {
+        RowLayout layout = buffered.layout();
+        TopNBuffer buffer = new TopNBuffer(layout.getTypes(), layout.keys(), TopNBuffer.UNLIMITED, budget);
+        buffered.rows().takeRows().forEach(buffer::addRows);
+        return retainSortedRows(buffer, layout.firstBranch().outputs().size());
+    }
+
+    /** Returns {@code relation} with further steps on the gateway. Only the columns that they read are transferred. */
+    Relation moveToGateway(Relation relation) {
         RowLayout layout = RowLayout.create(relation);
-        Batch rows;
-        try (TopNBuffer buffer = new TopNBuffer(layout.getTypes(), layout.keys(), limit, budget)) {
-            if (limit > 0) {
-                runBranches(relation, branch -> layout.createOutput(branch, limit), buffer::addRows);
+        Source.RowProducer producer = (columns, consumer) -> readRows(
+                relation,
+                branch ->
+                        columns.stream().map(layout.getExpressions(branch)::get).toList(),
+                consumer);
+        return Relation.of(layout.createPipeline(
+                new Source.Streamed(producer, layout.getTypes().size(), estimateRowCount(relation))));
+    }
+
+    /** Passes the batches to a thread-safe {@code consumer}: the first on this thread, and the rest on all cores. */
+    static void consumeInParallel(BatchStream batches, Consumer<Batch> consumer) {
+        BatchStream sharedBatches = () -> {
+            Cancellation.checkInterrupted();
+            synchronized (batches) {
+                return batches.readNext();
             }
-            rows = Batches.sliceColumns(
-                    buffer.getSortedRows(), 0, relation.getTypes().size());
+        };
+        try (batches) {
+            for (long rowCount = 0; rowCount < MIN_PARALLEL_ROW_COUNT; ) {
+                Batch batch = sharedBatches.readNext();
+                if (batch == null) {
+                    return;
+                }
+                consumer.accept(batch);
+                rowCount += batch.rowCount();
+            }
+            int threadCount = Math.min(MAX_THREAD_COUNT, Runtime.getRuntime().availableProcessors());
+            try (TaskGroup tasks = new TaskGroup(threadCount)) {
+                IntStream.range(0, threadCount).forEach(_ -> tasks.submit(() -> sharedBatches.forEach(consumer)));
+                tasks.awaitCompletion();
+            }
+        }
+    }
+
+    private TopNBuffer fillBuffer(Relation relation, long limit) {
+        RowLayout layout = RowLayout.create(relation);
+        TopNBuffer buffer = new TopNBuffer(layout.getTypes(), layout.keys(), limit, budget);
+        if (limit > 0) {
+            runBranches(relation, branch -> layout.createOutput(branch, limit), buffer::addRows);
+        }
+        return buffer;
+    }
+
+    private Batch retainSortedRows(TopNBuffer buffer, int columnCount) {
+        Batch rows;
+        try (buffer) {
+            rows = Batches.sliceColumns(buffer.takeAllRows(), 0, columnCount);
         }
         return retainRows(rows);
     }
@@ -72,6 +166,7 @@ final class PipelineRunner {
         for (Pipeline branch : relation.branches()) {
             rowCount += switch (branch.source()) {
                 case Source.Local local -> local.estimatedRowCount();
+                case Source.Streamed streamed -> streamed.estimatedRowCount();
                 case Source.Table table -> fragmentRunner.estimateRowCount(table.table(), deriveBounds(branch, table));
             };
         }
@@ -84,7 +179,13 @@ final class PipelineRunner {
         }
         PrunedPipeline pruned = PrunedPipeline.create(pipeline, output);
         return switch (pipeline.source()) {
-            case Source.Local local -> BatchStream.of(runLocally(local, pruned, isInSourceOrder(local, output)));
+            case Source.Local local -> runLocally(local, pruned, isInSourceOrder(local, output));
+            case Source.Streamed streamed -> {
+                FragmentExecutor executor = new FragmentExecutor(pruned.stages(), pruned.output(), context, budget);
+                streamed.producer()
+                        .readRows(pruned.sourceColumns(), batch -> executor.borrowSink(sink -> sink.accept(batch)));
+                yield executor.finish(Runnable::run);
+            }
             case Source.Table table -> {
                 ScanBounds bounds = deriveBounds(pipeline, table);
                 List<Integer> columns = pruned.sourceColumns().stream()
@@ -98,7 +199,7 @@ final class PipelineRunner {
         };
     }
 
-    private List<Batch> runLocally(Source.Local source, PrunedPipeline pruned, boolean isInSourceOrder) {
+    private BatchStream runLocally(Source.Local source, PrunedPipeline pruned, boolean isInSourceOrder) {
         FragmentExecutor executor = new FragmentExecutor(pruned.stages(), pruned.output(), context, budget);
         Consumer<Batch> sink = executor.createSink();
         long rowNumber = 0;
@@ -111,7 +212,7 @@ final class PipelineRunner {
                 }
             }
         }
-        return executor.finish();
+        return executor.finish(Runnable::run);
     }
 
     /** Returns whether {@code output} takes the first rows in the order in which {@code source} supplies them. */

@@ -8,7 +8,6 @@ import com.sonmar.common.batch.VectorBuilder;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.type.DataType;
-import com.sonmar.execution.batch.Batches;
 import com.sonmar.execution.fragment.FragmentRunner;
 import com.sonmar.execution.memory.MemoryBudget;
 import com.sonmar.execution.plan.PlanNode;
@@ -43,9 +42,18 @@ public final class PlanExecutor {
             TableFunctionResolver tableFunctions,
             EvaluationContext context,
             long memoryLimitBytes) {
+        this(fragmentRunner, tableFunctions, context, new MemoryBudget(memoryLimitBytes));
+    }
+
+    /** The caller closes {@code budget} after the result. */
+    public PlanExecutor(
+            FragmentRunner fragmentRunner,
+            TableFunctionResolver tableFunctions,
+            EvaluationContext context,
+            MemoryBudget budget) {
         this.tableFunctions = tableFunctions;
         this.context = context;
-        MemoryBudget budget = new MemoryBudget(memoryLimitBytes);
+
         runner = new PipelineRunner(fragmentRunner, context, budget);
         aggregateExecutor = new AggregateExecutor(runner, context, budget);
     }
@@ -55,7 +63,7 @@ public final class PlanExecutor {
         PlanNode folded = Plans.rewriteExpressions(
                 plan, expression -> ConstantFolder.fold(randomCalls.numberCallSites(expression), context));
         Relation result = executeNode(PredicatePushdown.pushPredicates(folded));
-        return Batches.splitRows(runner.collectRows(result, TopNBuffer.UNLIMITED));
+        return runner.streamRows(result);
     }
 
     private Relation executeNode(PlanNode plan) {
@@ -79,7 +87,7 @@ public final class PlanExecutor {
             case PlanNode.UnionAll union -> Relation.concatenate(executeInputs(union.inputs()));
             case PlanNode.Join join -> {
                 List<Relation> sides = executeInputs(List.of(join.left(), join.right()));
-                yield new JoinExecutor(runner, aggregateExecutor, context, !randomCalls.hasCalls())
+                yield new JoinExecutor(runner, aggregateExecutor, context, !randomCalls.hasCalls(), 0)
                         .executeJoin(join.joinType(), sides.getFirst(), sides.getLast(), join.condition());
             }
         };

@@ -47,7 +47,7 @@ record Relation(List<Pipeline> branches) {
     }
 
     boolean isLocal() {
-        return branches.stream().allMatch(branch -> branch.source() instanceof Source.Local);
+        return branches.stream().allMatch(branch -> !(branch.source() instanceof Source.Table));
     }
 
     Relation mapBranches(UnaryOperator<Pipeline> mapper) {

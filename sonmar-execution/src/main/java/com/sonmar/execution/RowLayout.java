@@ -54,7 +54,17 @@ record RowLayout(Pipeline firstBranch, List<Integer> hiddenKeys, List<SortKey> k
         return new FragmentOutput.TopN(expressions, varyingKeys, limit, orderedByTime);
     }
 
-    private List<Expression> getExpressions(Pipeline branch) {
+    /** Returns the relation's rows and order over a source whose columns have this layout. */
+    Pipeline createPipeline(Source source) {
+        List<Expression> columns = ColumnMapping.createReferences(getTypes(), 0);
+        List<OrderKey> order = keys.stream()
+                .map(key -> new OrderKey(columns.get(key.column()), key.descending(), key.nullsFirst()))
+                .toList();
+        return new Pipeline(
+                source, List.of(), columns.subList(0, firstBranch.outputs().size()), order);
+    }
+
+    List<Expression> getExpressions(Pipeline branch) {
         return Lists.concatenate(
                 branch.outputs(),
                 hiddenKeys.stream()

@@ -5,6 +5,7 @@ import com.sonmar.common.batch.BatchStream;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.execution.batch.Batches;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** The input of a {@link Pipeline}. */
@@ -17,6 +18,20 @@ sealed interface Source {
         public int getColumnCount() {
             return columns.size();
         }
+    }
+
+    /** Rows that are computed on the gateway, by several threads, each time that they are read. They have no row number. */
+    record Streamed(RowProducer producer, int columnCount, long estimatedRowCount) implements Source {
+        @Override
+        public int getColumnCount() {
+            return columnCount;
+        }
+    }
+
+    @FunctionalInterface
+    interface RowProducer {
+        /** Passes {@code columns} of every row to {@code consumer}, which is thread-safe. */
+        void readRows(List<Integer> columns, Consumer<Batch> consumer);
     }
 
     /** Rows on the gateway, which can be read repeatedly. A row number follows the columns of the stream. */

@@ -25,12 +25,16 @@ import com.sonmar.common.type.ByteString;
 import com.sonmar.common.type.DataType;
 import com.sonmar.execution.fragment.Fragment;
 import com.sonmar.execution.fragment.FragmentRunner;
+import com.sonmar.execution.memory.MemoryBudget;
+import com.sonmar.execution.memory.MemoryPool;
+import com.sonmar.execution.memory.SpillSpace;
 import com.sonmar.execution.plan.AggregateCall;
 import com.sonmar.execution.plan.JoinType;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.execution.plan.SortKey;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +42,7 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Compares the rows and the order of random plans with the reference, under random splits and row estimates. */
 class RandomPlanTest {
@@ -49,6 +54,14 @@ class RandomPlanTest {
 
     private static final int COMPARABLE_COLUMN_COUNT = 4;
     private static final List<String> OPERATORS = List.of("=", "=", "<", "<=", ">", ">=", "<>");
+
+    private static final int PARTITIONED_PLAN_PERIOD = 3;
+
+    /** A sixteenth of it, the largest build side, is a few rows. */
+    private static final long SMALL_LIMIT_BYTES = 12 << 10;
+
+    @TempDir
+    Path directory;
 
     private Random random;
 
@@ -63,6 +76,11 @@ class RandomPlanTest {
             for (int division = 0; division < 2; division++) {
                 assertThat(executePlan(plan, createRunner(tables)))
                         .as("seed %d", seed)
+                        .isEqualTo(expected);
+            }
+            if (seed % PARTITIONED_PLAN_PERIOD == 0) {
+                assertThat(executePartitioned(plan, tables))
+                        .as("seed %d, partitioned", seed)
                         .isEqualTo(expected);
             }
             nonEmptyCount += expected.isEmpty() ? 0 : 1;
@@ -83,6 +101,13 @@ class RandomPlanTest {
             assertThat(rows.stream().flatMap(List::stream).toList())
                     .as("seed %d", seed)
                     .doesNotHaveDuplicates();
+        }
+    }
+
+    private List<List<Object>> executePartitioned(PlanNode plan, Map<Long, List<Batch>> tables) {
+        try (MemoryBudget budget =
+                new MemoryPool(1L << 30, SMALL_LIMIT_BYTES, new SpillSpace(directory, 1L << 30)).createBudget()) {
+            return executePlan(plan, createRunner(tables), CONTEXT, budget);
         }
     }
 

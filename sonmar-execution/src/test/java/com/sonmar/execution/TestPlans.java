@@ -10,6 +10,7 @@ import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Value;
 import com.sonmar.execution.aggregate.AggregateResolver;
 import com.sonmar.execution.fragment.FragmentRunner;
+import com.sonmar.execution.memory.MemoryBudget;
 import com.sonmar.execution.plan.AggregateCall;
 import com.sonmar.execution.plan.ColumnMapping;
 import com.sonmar.execution.plan.JoinType;
@@ -125,8 +126,13 @@ public final class TestPlans {
     }
 
     public static List<List<Object>> executePlan(PlanNode plan, FragmentRunner runner, EvaluationContext context) {
+        return executePlan(plan, runner, context, new MemoryBudget(MEMORY_LIMIT_BYTES));
+    }
+
+    public static List<List<Object>> executePlan(
+            PlanNode plan, FragmentRunner runner, EvaluationContext context, MemoryBudget budget) {
         TableFunctionResolver resolver = (_, arguments) -> List.of(Batch.of(LongVector.of(arguments.size())));
-        return toRows(new PlanExecutor(runner, resolver, context, MEMORY_LIMIT_BYTES)
+        return toRows(new PlanExecutor(runner, resolver, context, budget)
                 .execute(plan)
                 .readAll());
     }

@@ -3,6 +3,7 @@ package com.sonmar.worker;
 import static java.util.Objects.requireNonNull;
 
 import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.BatchStream;
 import com.sonmar.common.concurrent.TaskGroup;
 import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.common.schema.TableDefinition;
@@ -31,8 +32,8 @@ record CacheScan(CacheRequest request, TableScanner scanner, SplitReader reader)
                 ? cache.runAggregate(fragment, this, request.positions())
                 : cache.runOnSmallTable(fragment, this, request.positions());
         return batches == null
-                ? new ScanResult(List.of(), List.of())
-                : ScanResult.of(batches, List.of(new SplitReceipt.WholeTable(request.positions())));
+                ? new ScanResult(BatchStream.of(List.of()), List.of())
+                : ScanResult.of(BatchStream.of(batches), List.of(new SplitReceipt.WholeTable(request.positions())));
     }
 
     @Override

@@ -5,13 +5,16 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Lists;
 import com.google.common.math.LongMath;
 import com.sonmar.archive.ArchiveFile;
-import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.BatchStream;
 import com.sonmar.common.concurrent.TaskGroup;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.Interval;
 import com.sonmar.common.type.TypeKind;
+import com.sonmar.coordinator.protocol.WorkerProtocol.ScanPurpose;
 import com.sonmar.coordinator.protocol.WorkerProtocol.ScanRequest;
+import com.sonmar.execution.fragment.Fragment;
 import com.sonmar.execution.fragment.FragmentExecutor;
+import com.sonmar.execution.memory.MemoryBudget;
 import com.sonmar.union.LogRange;
 import com.sonmar.union.RowRun;
 import com.sonmar.union.Split;
@@ -19,10 +22,8 @@ import com.sonmar.union.SplitReader;
 import com.sonmar.union.SplitReceipt;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.function.Consumer;
 
 /** Runs one fragment over its splits, on all cores. */
 final class FragmentScan {
@@ -34,26 +35,40 @@ final class FragmentScan {
     private final ScanRequest request;
     private final SplitReader reader;
     private final ScanScheduler.Account account;
+    private final ScanAdmission.Ticket ticket;
     private final FragmentExecutor executor;
-    private final Queue<Consumer<Batch>> idleSinks = new ConcurrentLinkedQueue<>();
     private final Queue<SplitReceipt> receipts = new ConcurrentLinkedQueue<>();
 
-    FragmentScan(ScanRequest request, SplitReader reader, ScanScheduler scheduler, long memoryLimitBytes) {
-        account = scheduler.new Account();
+    private FragmentScan(ScanRequest request, ScanResources resources, MemoryBudget budget) {
+        Fragment fragment = request.fragment();
         this.request = request;
-        this.reader = reader;
-        executor = new FragmentExecutor(request.fragment(), memoryLimitBytes);
+        reader = resources.reader();
+        account = resources.scheduler().new Account();
+        ticket = resources.admission().new Ticket();
+        executor = new FragmentExecutor(fragment.stages(), fragment.output(), fragment.context(), budget);
+    }
+
+    static ScanResult runScan(ScanRequest request, ScanResources resources) {
+        MemoryBudget budget = resources.memory().createBudget();
+        try {
+            FragmentScan scan = new FragmentScan(request, resources, budget);
+            return ScanResult.of(scan.scanSplits().onClose(budget::close), List.copyOf(scan.receipts));
+        } catch (RuntimeException | Error e) {
+            budget.close();
+            throw e;
+        }
     }
 
     /** Reads the newest rows first, so that a LIMIT by time can skip the rest. */
-    ScanResult run() {
-        try (TaskGroup tasks = new TaskGroup(MAX_THREAD_COUNT)) {
+    private BatchStream scanSplits() {
+        try (ticket;
+                TaskGroup tasks = new TaskGroup(MAX_THREAD_COUNT)) {
             request.splits().stream()
                     .sorted(Comparator.comparingLong(this::getMaxTime).reversed())
                     .forEach(split -> tasks.submit(() -> scanSplit(split, tasks)));
             tasks.awaitCompletion();
+            return executor.finish(account::runStep);
         }
-        return ScanResult.of(executor.finish(), List.copyOf(receipts));
     }
 
     private void scanSplit(Split split, TaskGroup tasks) {
@@ -78,20 +93,17 @@ final class FragmentScan {
     }
 
     private void scanRuns(List<? extends RowRun> runs) {
+        if (request.purpose() == ScanPurpose.QUERY) {
+            ticket.awaitAdmission(account.getUsedNanos());
+        }
         List<Runnable> steps = runs.reversed().stream()
                 .filter(run -> run.getMaxTime() >= executor.getMinRequiredTime())
-                .map(run -> run.fetchRows(request.fragment().columns(), this::processBatch))
+                .map(run -> run.fetchRows(
+                        request.fragment().columns(), batch -> executor.borrowSink(sink -> sink.accept(batch))))
                 .toList();
         if (!steps.isEmpty()) {
             account.runStep(() -> steps.forEach(Runnable::run));
         }
-    }
-
-    /** Borrows a sink only while it computes, so that there are no more sinks than cores. */
-    private void processBatch(Batch batch) {
-        Consumer<Batch> sink = Objects.requireNonNullElseGet(idleSinks.poll(), executor::createSink);
-        sink.accept(batch);
-        idleSinks.add(sink);
     }
 
     private long getMaxTime(Split split) {

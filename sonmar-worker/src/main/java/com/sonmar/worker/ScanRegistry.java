@@ -6,6 +6,7 @@ import com.sonmar.common.error.SqlState;
 import com.sonmar.coordinator.protocol.WorkerProtocol;
 import com.sonmar.coordinator.protocol.WorkerProtocol.ScanPage;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -30,7 +31,7 @@ final class ScanRegistry implements AutoCloseable {
         private final CompletableFuture<ScanResult> result = new CompletableFuture<>();
         private final Thread thread;
         private volatile long lastPollNanos = System.nanoTime();
-        private int nextBatch;
+        private boolean isReleased;
 
         Scan(long id, Supplier<ScanResult> work) {
             this.id = id;
@@ -57,18 +58,35 @@ final class ScanRegistry implements AutoCloseable {
                     .whenComplete((page, failure) -> {
                         if (failure != null || page.receipts() != null) {
                             scans.remove(id, this);
+                            releaseResult();
                         }
                     });
         }
 
+        /** Closes the result, now or when the scan ends. */
+        void releaseResult() {
+            result.thenAccept(finished -> {
+                synchronized (this) {
+                    isReleased = true;
+                    finished.batches().close();
+                }
+            });
+        }
+
         private synchronized ScanPage takePage(ScanResult finished) {
-            List<Batch> batches = finished.batches();
-            int first = nextBatch;
-            for (long size = 0; nextBatch < batches.size() && size < MAX_PAGE_BYTES; ) {
-                size += batches.get(nextBatch++).getSizeInBytes();
+            if (isReleased) {
+                throw toMissingScan(id);
             }
-            return new ScanPage(
-                    batches.subList(first, nextBatch), nextBatch == batches.size() ? finished.receipts() : null);
+            List<Batch> batches = new ArrayList<>();
+            for (long size = 0; size < MAX_PAGE_BYTES; ) {
+                Batch batch = finished.batches().readNext();
+                if (batch == null) {
+                    return new ScanPage(batches, finished.receipts());
+                }
+                batches.add(batch);
+                size += batch.getSizeInBytes();
+            }
+            return new ScanPage(batches, null);
         }
     }
 
@@ -82,10 +100,15 @@ final class ScanRegistry implements AutoCloseable {
 
     CompletableFuture<ScanPage> poll(long scanId) {
         Scan scan = scans.get(scanId);
+        // A page may come from a spill file, which the network thread must not wait for.
         return scan != null
-                ? scan.poll()
-                : CompletableFuture.failedFuture(
-                        SqlState.SYSTEM_ERROR.toException("scan %d is not running on this worker", scanId));
+                ? CompletableFuture.supplyAsync(scan::poll, Thread::startVirtualThread)
+                        .thenCompose(page -> page)
+                : CompletableFuture.failedFuture(toMissingScan(scanId));
+    }
+
+    private static SonmarException toMissingScan(long scanId) {
+        return SqlState.SYSTEM_ERROR.toException("scan %d is not running on this worker", scanId);
     }
 
     /** Returns whether the scan existed. */
@@ -93,6 +116,7 @@ final class ScanRegistry implements AutoCloseable {
         Scan scan = scans.remove(scanId);
         if (scan != null) {
             scan.thread.interrupt();
+            scan.releaseResult();
         }
         return scan != null;
     }

@@ -2,8 +2,12 @@ package com.sonmar.worker;
 
 import com.sonmar.common.concurrent.Futures;
 import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.PriorityBlockingQueue;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -19,6 +23,14 @@ final class ScanScheduler implements AutoCloseable {
     /** Beyond this, scans take turns, so that a long one is not starved by a stream of medium ones. */
     private static final long MAX_RANKED_NANOS = Duration.ofSeconds(1).toNanos();
 
+    /** A step that runs this long, such as a cross join, stops counting towards the pool's size. */
+    private static final Duration OVERLONG_STEP_TIME = Duration.ofMillis(100);
+
+    private static final int MAX_OVERLONG_STEP_COUNT = 1024;
+
+    private final Set<RankedStep> runningSteps = ConcurrentHashMap.newKeySet();
+    private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("scan-timer").daemon().factory());
     private final AtomicLong nextSequence = new AtomicLong();
     private final ThreadPoolExecutor pool;
 
@@ -35,12 +47,33 @@ final class ScanScheduler implements AutoCloseable {
                         .priority(Thread.MIN_PRIORITY)
                         .factory());
         pool.allowCoreThreadTimeOut(true);
+        long periodMillis = OVERLONG_STEP_TIME.toMillis() / 2;
+        timer.scheduleWithFixedDelay(() -> resizePool(threadCount), periodMillis, periodMillis, TimeUnit.MILLISECONDS);
+    }
+
+    private void resizePool(int threadCount) {
+        long now = System.nanoTime();
+        long overlongCount = runningSteps.stream()
+                .filter(step -> now - step.startNanos > OVERLONG_STEP_TIME.toNanos())
+                .count();
+        int size = threadCount + (int) Math.min(overlongCount, MAX_OVERLONG_STEP_COUNT);
+        if (size > pool.getCorePoolSize()) {
+            pool.setMaximumPoolSize(size);
+            pool.setCorePoolSize(size);
+        } else if (size < pool.getCorePoolSize()) {
+            pool.setCorePoolSize(size);
+            pool.setMaximumPoolSize(size);
+        }
     }
 
     /** The processor time of one scan. */
     final class Account {
         private final AtomicLong usedNanos = new AtomicLong();
         private final AtomicBoolean isInlineRunning = new AtomicBoolean();
+
+        long getUsedNanos() {
+            return usedNanos.get();
+        }
 
         /** Runs a step of a few milliseconds that does not block, and waits for it. */
         void runStep(Runnable step) {
@@ -65,14 +98,23 @@ final class ScanScheduler implements AutoCloseable {
         }
     }
 
-    private static final class RankedStep extends FutureTask<Boolean> implements Comparable<RankedStep> {
+    private final class RankedStep extends FutureTask<Boolean> implements Comparable<RankedStep> {
         private final long rank;
         private final long sequence;
+        private long startNanos;
 
         RankedStep(Runnable step, long rank, long sequence) {
             super(step, true);
             this.rank = rank;
             this.sequence = sequence;
+        }
+
+        @Override
+        public void run() {
+            startNanos = System.nanoTime();
+            runningSteps.add(this);
+            super.run();
+            runningSteps.remove(this);
         }
 
         @Override
@@ -83,6 +125,7 @@ final class ScanScheduler implements AutoCloseable {
 
     @Override
     public void close() {
+        timer.shutdownNow();
         pool.shutdownNow();
     }
 }

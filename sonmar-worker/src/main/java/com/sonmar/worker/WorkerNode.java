@@ -10,7 +10,7 @@ import com.sonmar.coordinator.TableScanner;
 import com.sonmar.coordinator.protocol.WorkerAssignment;
 import com.sonmar.coordinator.protocol.WorkerProtocol;
 import com.sonmar.coordinator.protocol.WorkerProtocol.CountRequest;
-import com.sonmar.execution.ExecutionSettings;
+import com.sonmar.execution.memory.MemoryPool;
 import com.sonmar.incremental.FragmentCache;
 import com.sonmar.keyed.KeyLocator;
 import com.sonmar.log.LogClient;
@@ -60,6 +60,7 @@ public final class WorkerNode implements RoleService {
     private final FragmentCache cache;
     private final ScanScheduler scheduler =
             new ScanScheduler(Runtime.getRuntime().availableProcessors());
+    private final ScanResources resources;
     private final ScanRegistry scans = new ScanRegistry();
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
     private final Map<TableShard, Future<?>> followers = new HashMap<>();
@@ -81,7 +82,17 @@ public final class WorkerNode implements RoleService {
         reader = new SplitReader(tails, archiveReader, new KeyLocator(archiveReader, memory));
         cache = new FragmentCache(log, memory, settings);
 
+        resources = new ScanResources(
+                reader,
+                scheduler,
+                new ScanAdmission(
+                        settings.get(WorkerSettings.MAX_LONG_SCANS), settings.get(WorkerSettings.QUEUE_TIMEOUT)),
+                MemoryPool.create(settings, context.dataDirectory()));
+
         MeterRegistry meters = context.meterRegistry();
+        meters.gauge("sonmar.query.memory.bytes", resources.memory(), MemoryPool::getReservedBytes);
+        meters.gauge("sonmar.query.spilled.bytes", resources.memory(), MemoryPool::getSpilledBytes);
+        meters.gauge("sonmar.worker.queued.scans", resources.admission(), ScanAdmission::getQueuedCount);
         meters.gauge("sonmar.worker.native.bytes", memory, SpillableMemory::getNativeBytes);
         meters.gauge("sonmar.worker.spilled.bytes", memory, SpillableMemory::getSpilledBytes);
         meters.gauge("sonmar.worker.cache.bytes", cache, FragmentCache::getSizeInBytes);
@@ -91,14 +102,16 @@ public final class WorkerNode implements RoleService {
     public static WorkerNode start(NodeContext context) {
         WorkerNode node = new WorkerNode(context);
         RpcServer server = context.rpcServer();
-        long memoryLimitBytes = context.settings().get(ExecutionSettings.QUERY_MEMORY_LIMIT);
+
         TableScanner scanner = new TableScanner(
-                node.archive, context.rpcClient(), context.metadata().getMembership(), context.settings());
+                node.archive,
+                context.rpcClient(),
+                context.metadata().getMembership(),
+                node.resources.memory(),
+                context.settings());
         server.register(
                 WorkerProtocol.START,
-                request -> node.scans.start(
-                        request.scanId(),
-                        () -> new FragmentScan(request, node.reader, node.scheduler, memoryLimitBytes).run()));
+                request -> node.scans.start(request.scanId(), () -> FragmentScan.runScan(request, node.resources)));
         server.register(
                 WorkerProtocol.READ_CACHE,
                 request -> node.scans.start(

@@ -1,28 +1,26 @@
 package com.sonmar.benchmark.scan;
-import java.util.function.ToDoubleFunction;
 
-import java.util.ArrayList;
-import java.util.stream.Collectors;
 import com.sonmar.benchmark.data.Dataset;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Locale;
 import com.sonmar.benchmark.data.Micros;
+import com.sonmar.benchmark.data.RowChunk;
+import com.sonmar.benchmark.data.Table;
+import com.sonmar.benchmark.load.Console;
 import com.sonmar.benchmark.query.Panel;
 import com.sonmar.benchmark.query.PanelTemplates;
-import com.sonmar.metadata.Role;
-import com.sonmar.benchmark.data.RowChunk;
-import java.util.Set;
-import com.sonmar.benchmark.target.SonmarTarget;
-import java.util.stream.Stream;
-import com.sonmar.benchmark.target.TemporaryCluster;
-
-import com.sonmar.benchmark.data.Table;
 import com.sonmar.benchmark.query.Query;
-import com.sonmar.benchmark.query.Filter;
-import com.sonmar.benchmark.data.Field;
+import com.sonmar.benchmark.target.SonmarTarget;
+import com.sonmar.benchmark.target.TemporaryCluster;
 import com.sonmar.common.concurrent.TaskGroup;
-import com.sonmar.benchmark.load.Console;
+import com.sonmar.metadata.Role;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
 /** The {@code scan} workload: uncached queries on each tier beside DuckDB, as docs/performance-scans.md describes. */
 public final class ScanBenchmark {
     private static final String TAIL_TABLE = "tail_events";
@@ -53,10 +51,12 @@ public final class ScanBenchmark {
 
     /** Runs the workload and prints its report. Returns whether both engines gave the same answers. */
     public boolean runWorkload(TemporaryCluster.Options clusterOptions) {
-        Dataset dataset = new Dataset(options.seed, Dataset.Size.FULL.multiply(options.scale), Micros.readClock(), PEAK_HOUR);
+        Dataset dataset =
+                new Dataset(options.seed, Dataset.Size.FULL.multiply(options.scale), Micros.readClock(), PEAK_HOUR);
         List<RowChunk> events = dataset.listHistory(Table.EVENTS);
         long rowCount = events.stream().mapToLong(RowChunk::rowCount).sum();
-        double bytes = BASE_BYTES + rowCount * (ARCHIVE_BYTES_PER_ROW + (options.tiers.contains(Tier.TAIL) ? TAIL_BYTES_PER_ROW : 0));
+        double bytes = BASE_BYTES
+                + rowCount * (ARCHIVE_BYTES_PER_ROW + (options.tiers.contains(Tier.TAIL) ? TAIL_BYTES_PER_ROW : 0));
         List<String> figures = new ArrayList<>();
         try (TemporaryCluster cluster = TemporaryCluster.startCluster(clusterOptions, bytes, bytes, console);
                 SonmarTarget target = new SonmarTarget(cluster, console);
@@ -66,7 +66,8 @@ public final class ScanBenchmark {
             target.runStatement("CALL sonmar.pause_tiering('events')");
             sonmar.runStatement("SET sonmar.cache = off");
             prepareDuckDb(duckDb, sonmar, cluster);
-            console.printLine("%n%,d events on %d cores", rowCount, Runtime.getRuntime().availableProcessors());
+            console.printLine(
+                    "%n%,d events on %d cores", rowCount, Runtime.getRuntime().availableProcessors());
             if (options.tiers.contains(Tier.ARCHIVE)) {
                 timeFirstExecutions(sonmar, dataset);
                 figures.add("archive " + compareEngines(sonmar, duckDb, "events", rowCount));
@@ -77,9 +78,11 @@ public final class ScanBenchmark {
                 figures.add("tail " + compareEngines(sonmar, duckDb, TAIL_TABLE, rowCount));
             }
         }
-        console.printLine("%n%s", wrongCount == 0
-                ? "rows per CPU second relative to DuckDB, geometric mean: " + String.join(", ", figures)
-                : "invalid: " + wrongCount + " answers differ from DuckDB's");
+        console.printLine(
+                "%n%s",
+                wrongCount == 0
+                        ? "rows per CPU second relative to DuckDB, geometric mean: " + String.join(", ", figures)
+                        : "invalid: " + wrongCount + " answers differ from DuckDB's");
         return wrongCount == 0;
     }
 
@@ -100,14 +103,20 @@ public final class ScanBenchmark {
         duckDb.runStatement("SET autoinstall_known_extensions = false");
         // Only the files of keyed tables name a shard.
         String files = cluster.getNodes(Role.OBJECT_STORE).stream()
-                .flatMap(node -> duckDb.runStatement("SELECT file FROM glob('%s/**/*.parquet') WHERE file NOT SIMILAR TO '.*-shard\\d+.parquet'".formatted(node.dataDirectory())).stream())
+                .flatMap(node -> duckDb
+                        .runStatement(
+                                "SELECT file FROM glob('%s/**/*.parquet') WHERE file NOT SIMILAR TO '.*-shard\\d+.parquet'"
+                                        .formatted(node.dataDirectory()))
+                        .stream())
                 .map(row -> "'" + row.getFirst() + "'")
                 .collect(Collectors.joining(", "));
         duckDb.runStatement("CREATE VIEW events AS SELECT * FROM read_parquet([" + files + "])");
         duckDb.runStatement("CREATE TABLE stores (store_id integer, district integer)");
-        duckDb.runStatement("INSERT INTO stores VALUES " + toValues(sonmar.runStatement("SELECT store_id, district FROM stores")));
+        duckDb.runStatement(
+                "INSERT INTO stores VALUES " + toValues(sonmar.runStatement("SELECT store_id, district FROM stores")));
         duckDb.runStatement("CREATE TABLE holidays (holiday_date date, time_zone text)");
-        duckDb.runStatement("INSERT INTO holidays VALUES " + toValues(sonmar.runStatement("SELECT holiday_date, time_zone FROM holidays")));
+        duckDb.runStatement("INSERT INTO holidays VALUES "
+                + toValues(sonmar.runStatement("SELECT holiday_date, time_zone FROM holidays")));
     }
 
     private static String toValues(List<List<String>> rows) {
@@ -119,7 +128,8 @@ public final class ScanBenchmark {
         target.createTable(Table.EVENTS, TAIL_TABLE);
         target.runStatement("CALL sonmar.pause_tiering('" + TAIL_TABLE + "')");
         try (TaskGroup tasks = new TaskGroup(WRITER_COUNT)) {
-            events.forEach(chunk -> tasks.submit(() -> target.writeRows(TAIL_TABLE, chunk.generator().get(), "scan-" + chunk.minTimeMicros())));
+            events.forEach(chunk -> tasks.submit(
+                    () -> target.writeRows(TAIL_TABLE, chunk.generator().get(), "scan-" + chunk.minTimeMicros())));
             tasks.awaitCompletion();
         }
     }
@@ -131,7 +141,8 @@ public final class ScanBenchmark {
             Panel panel = PanelTemplates.HOLIDAY_REFUNDS.withTimeStyle(Panel.TimeStyle.LITERAL);
             long startNanos = System.nanoTime();
             sonmar.runStatement(new Query(panel, hourStart, 0).toSql());
-            console.printLine("Holiday panel on unread data of hour %d: %,.0f ms", hour, (System.nanoTime() - startNanos) / 1e6);
+            console.printLine(
+                    "Holiday panel on unread data of hour %d: %,.0f ms", hour, (System.nanoTime() - startNanos) / 1e6);
         }
     }
 
@@ -142,7 +153,8 @@ public final class ScanBenchmark {
         double logRatioSum = 0;
         for (ScanQuery query : ScanQuery.values()) {
             String sql = query.toSql(table);
-            if (!sonmar.runStatement(sql).equals(duckDb.runStatement(sql))) {
+            String peerSql = query.toPeerSql(table);
+            if (!sonmar.runStatement(sql).equals(duckDb.runStatement(peerSql))) {
                 console.printLine("WRONG ANSWER: %s", sql);
                 wrongCount++;
             }
@@ -151,11 +163,16 @@ public final class ScanBenchmark {
             Samples peer = new Samples();
             for (int sample = 0; sample < options.sampleCount; sample++) {
                 own.timings.add(sonmar.timeQuery(sql));
-                peer.timings.add(duckDb.timeQuery(sql));
+                peer.timings.add(duckDb.timeQuery(peerSql));
             }
             double ratio = peer.getMedian(ScanEngine.Timing::cpuSeconds) / own.getMedian(ScanEngine.Timing::cpuSeconds);
             logRatioSum += Math.log(ratio);
-            console.printLine(ROW_FORMAT, query.getLabel(), own.formatRate(rowCount), peer.formatRate(rowCount), formatRatio(ratio),
+            console.printLine(
+                    ROW_FORMAT,
+                    query.getLabel(),
+                    own.formatRate(rowCount),
+                    peer.formatRate(rowCount),
+                    formatRatio(ratio),
                     Math.round(1000 * own.getMedian(ScanEngine.Timing::wallSeconds)),
                     Math.round(1000 * peer.getMedian(ScanEngine.Timing::wallSeconds)));
         }
@@ -174,10 +191,14 @@ public final class ScanBenchmark {
         }
 
         String formatRate(long rowCount) {
-            double maxCpuSeconds = timings.stream().mapToDouble(ScanEngine.Timing::cpuSeconds).max().orElseThrow();
-            return "%d (%d)".formatted(
-                    Math.round(rowCount / getMedian(ScanEngine.Timing::cpuSeconds) / 1e6),
-                    Math.round(rowCount / maxCpuSeconds / 1e6));
+            double maxCpuSeconds = timings.stream()
+                    .mapToDouble(ScanEngine.Timing::cpuSeconds)
+                    .max()
+                    .orElseThrow();
+            return "%d (%d)"
+                    .formatted(
+                            Math.round(rowCount / getMedian(ScanEngine.Timing::cpuSeconds) / 1e6),
+                            Math.round(rowCount / maxCpuSeconds / 1e6));
         }
     }
 }

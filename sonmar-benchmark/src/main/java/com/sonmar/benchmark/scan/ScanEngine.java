@@ -1,18 +1,17 @@
 package com.sonmar.benchmark.scan;
 
-import java.util.ArrayList;
-import java.math.BigDecimal;
-import java.sql.DriverManager;
-import java.time.Duration;
-import java.util.List;
-import java.sql.ResultSet;
-import java.sql.SQLException;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
-import java.sql.Statement;
-
+import java.math.BigDecimal;
 import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
 /**
  * A JDBC connection to an engine under test.
  *
@@ -73,7 +72,8 @@ record ScanEngine(Connection connection, List<ProcessHandle> processes) implemen
 
     private long readCpuNanos() {
         return processes.stream()
-                .mapToLong(process -> process.info().totalCpuDuration().orElseThrow().toNanos())
+                .mapToLong(process ->
+                        process.info().totalCpuDuration().orElseThrow().toNanos())
                 .sum();
     }
 
@@ -81,9 +81,12 @@ record ScanEngine(Connection connection, List<ProcessHandle> processes) implemen
         List<String> row = new ArrayList<>();
         for (int column = 1; column <= result.getMetaData().getColumnCount(); column++) {
             Object value = result.getObject(column);
-            row.add(value instanceof Number
-                    ? new BigDecimal(value.toString()).stripTrailingZeros().toPlainString()
-                    : String.valueOf(value));
+            row.add(
+                    value instanceof Number
+                            ? new BigDecimal(value.toString())
+                                    .stripTrailingZeros()
+                                    .toPlainString()
+                            : String.valueOf(value));
         }
         return row;
     }

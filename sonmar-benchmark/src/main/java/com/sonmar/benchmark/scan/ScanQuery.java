@@ -27,7 +27,17 @@ enum ScanQuery {
             SELECT h.holiday_date, channel, count(*), sum(amount) FROM %s f JOIN holidays h
               ON event_time >= (h.holiday_date + interval '12 hours') AT TIME ZONE h.time_zone
              AND event_time < (h.holiday_date + interval '14 hours') AT TIME ZONE h.time_zone
-            WHERE kind = 'sale' GROUP BY 1, 2 ORDER BY 1, 2"""),
+            WHERE kind = 'sale' GROUP BY 1, 2 ORDER BY 1, 2""") {
+        /** DuckDB takes minutes for the range join, so it gets the equivalent equality join. */
+        @Override
+        String toPeerSql(String table) {
+            return """
+                    SELECT h.holiday_date, channel, count(*), sum(amount) FROM %s f JOIN (
+                      SELECT holiday_date, epoch_us((holiday_date + to_hours(hour)) AT TIME ZONE time_zone) // 3600000000 AS hour
+                      FROM holidays, range(12, 14) hours(hour)) h ON epoch_us(event_time) // 3600000000 = h.hour
+                    WHERE kind = 'sale' GROUP BY 1, 2 ORDER BY 1, 2""".formatted(table);
+        }
+    },
     HOLIDAY_LOCAL_DATE("""
             SELECT h.holiday_date, kind, count(*) FROM %s f JOIN holidays h
               ON (event_time AT TIME ZONE 'America/New_York')::date = h.holiday_date
@@ -45,6 +55,10 @@ enum ScanQuery {
 
     String toSql(String table) {
         return sqlFormat.formatted(table);
+    }
+
+    String toPeerSql(String table) {
+        return toSql(table);
     }
 
     String getLabel() {

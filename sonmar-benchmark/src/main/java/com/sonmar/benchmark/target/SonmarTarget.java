@@ -37,7 +37,7 @@ import java.util.stream.Stream;
 /** A Sonmar cluster, through its public interfaces. Connections and requests take turns among the gateways. */
 public final class SonmarTarget implements Target, AutoCloseable {
     private static final String ARROW_CONTENT_TYPE = "application/vnd.apache.arrow.stream";
-private static final int MAX_CONNECTION_COUNT = 1024;
+    private static final int MAX_CONNECTION_COUNT = 1024;
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(60);
 
     private final List<NodeStatus> gateways;
@@ -92,14 +92,16 @@ private static final int MAX_CONNECTION_COUNT = 1024;
     }
 
     public void createTable(Table table) {
-createTable(table, table.getSqlName());
-}
+        createTable(table, table.getSqlName());
+    }
 
-/** Creates a table called {@code name} with the columns of {@code table}. */
-public void createTable(Table table, String name) {
+    /** Creates a table called {@code name} with the columns of {@code table}. */
+    public void createTable(Table table, String name) {
         String key = table.getKeyField().getColumnName();
         runStatement("CREATE TABLE %s (%s%s) WITH (buckets = %d, %stime_column = '%s')"
-                .formatted(name, table.getFields().stream()
+                .formatted(
+                        name,
+                        table.getFields().stream()
                                 .map(field -> field.getColumnName() + " "
                                         + field.getType().getSqlName())
                                 .collect(Collectors.joining(", ")),
@@ -118,11 +120,11 @@ public void createTable(Table table, String name) {
     @Override
     public void writeRows(Rows rows, String requestId) {
         writeRows(rows.getTable().getSqlName(), rows, requestId);
-}
+    }
 
-public void writeRows(String tableName, Rows rows, String requestId) {
-postEvents(tableName, ARROW_CONTENT_TYPE, ArrowEncoder.encodeRows(rows), requestId);
-}
+    public void writeRows(String tableName, Rows rows, String requestId) {
+        postEvents(tableName, ARROW_CONTENT_TYPE, ArrowEncoder.encodeRows(rows), requestId);
+    }
 
     /** Encodes {@code rows}, and returns the action that sends them and waits for the acknowledgement. */
     public Runnable prepareWrite(Rows rows, WriteFormat format, String requestId) {

@@ -43,7 +43,15 @@ public final class WorkerProtocol {
      * @param scanId random; names the scan in POLL and CANCEL
      * @param table the table in the cut's catalog version
      */
-    public record ScanRequest(long scanId, TableEntry table, Fragment fragment, List<Split> splits) {}
+    public record ScanRequest(
+            long scanId, TableEntry table, Fragment fragment, List<Split> splits, ScanPurpose purpose) {}
+
+    public enum ScanPurpose {
+        QUERY,
+
+        /** Dashboards wait for it, so it bypasses the queue of long scans. */
+        CACHE_FILL
+    }
 
     /**
      * Carries what the cache needs of the snapshot, so that a hit never waits for the object store.

@@ -1,57 +1,141 @@
 package com.sonmar.execution.fragment;
 
 import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.BatchStream;
 import com.sonmar.execution.aggregate.GroupTable;
 import com.sonmar.execution.aggregate.PartialAggregator;
+import com.sonmar.execution.aggregate.SpillingGroupTable;
 import com.sonmar.execution.batch.Batches;
 import com.sonmar.execution.memory.Cancellation;
 import com.sonmar.execution.memory.MemoryBudget;
+import com.sonmar.execution.plan.ColumnMapping;
 import com.sonmar.functions.expression.EvaluationContext;
+import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** Collects partial aggregate states in one table per sink. */
+/**
+ * Collects partial aggregate states in one table per sink. A sink whose table does not fit the budget empties it into a
+ * table that all sinks share, which can spill.
+ */
 final class AggregateCollector implements OutputCollector {
+    private static final double MAX_LIMIT_FRACTION = 0.5;
+
+    /** Each sink may keep its part of this fraction of the limit, so that frequent keys are still combined. */
+    private static final double GUARANTEED_FRACTION = 1.0 / 16;
+
+    /** Merging this many groups takes about as long as handing the work to another thread. */
+    private static final int MIN_PARALLEL_GROUP_COUNT = 1 << 15;
+
+    private final FragmentOutput.PartialAggregate output;
     private final PartialAggregator aggregator;
     private final MemoryBudget budget;
-    private final Queue<Sink> sinks = new ConcurrentLinkedQueue<>();
-
-    private record Sink(GroupTable table, MemoryBudget.Reservation memory) {
-        void updateReservation() {
-            memory.resize(table.getSizeInBytes());
-        }
-    }
+    private final Deque<Sink> sinks = new ConcurrentLinkedDeque<>();
+    private @Nullable SpillingGroupTable sharedTable;
 
     AggregateCollector(FragmentOutput.PartialAggregate output, EvaluationContext context, MemoryBudget budget) {
+        this.output = output;
         this.budget = budget;
         aggregator = new PartialAggregator(output.groupKeys(), output.aggregates(), context);
     }
 
     @Override
     public Consumer<Batch> createSink() {
-        Sink sink = new Sink(aggregator.createTable(), budget.createReservation());
+        Sink sink = new Sink();
         sinks.add(sink);
         return batch -> {
-            aggregator.addRows(sink.table(), batch);
+            aggregator.addRows(sink.table, batch);
             sink.updateReservation();
         };
     }
 
     @Override
-    public List<Batch> finish() {
+    public List<Runnable> planMergeSteps() {
+        List<Runnable> steps = new ArrayList<>();
+        if (sinks.stream().mapToLong(sink -> sink.table.getGroupCount()).sum() < MIN_PARALLEL_GROUP_COUNT) {
+            return steps;
+        }
+        if (hasSharedTable()) {
+            for (Sink sink = sinks.poll(); sink != null; sink = sinks.poll()) {
+                steps.add(sink::flushTable);
+            }
+            return steps;
+        }
+        for (int pairCount = sinks.size() / 2; pairCount > 0; pairCount--) {
+            Sink target = sinks.removeFirst();
+            Sink source = sinks.removeFirst();
+            sinks.addLast(target);
+            steps.add(() -> target.mergeSink(source));
+        }
+        return steps;
+    }
+
+    @Override
+    public BatchStream finish() {
         Sink merged = sinks.poll();
-        if (merged == null) {
-            return List.of();
+        List<Supplier<BatchStream>> streams = new ArrayList<>();
+        if (merged != null) {
+            for (Sink sink = sinks.poll(); sink != null; sink = sinks.poll()) {
+                merged.mergeSink(sink);
+            }
+            streams.add(() -> Batches.splitRows(merged.table.getStates()).onClose(merged.memory::close));
         }
-        for (Sink sink = sinks.poll(); sink != null; sink = sinks.poll()) {
+        if (hasSharedTable()) {
+            streams.add(getSharedTable()::takeStates);
+        }
+        return BatchStream.concatenate(streams);
+    }
+
+    private synchronized boolean hasSharedTable() {
+        return sharedTable != null;
+    }
+
+    private synchronized SpillingGroupTable getSharedTable() {
+        if (sharedTable == null) {
+            sharedTable =
+                    new SpillingGroupTable(ColumnMapping.getTypes(output.groupKeys()), output.aggregates(), budget);
+        }
+        return sharedTable;
+    }
+
+    private final class Sink {
+        private final MemoryBudget.Reservation memory = budget.createReservation();
+        private GroupTable table = aggregator.createTable();
+
+        void mergeSink(Sink other) {
             Cancellation.checkInterrupted();
-            merged.table().mergeStates(sink.table().getStates());
-            sink.memory().close();
-            merged.updateReservation();
+            table.mergeStates(other.takeStates());
+            updateReservation();
         }
-        merged.memory().close();
-        return Batches.splitRows(merged.table().getStates()).readAll();
+
+        void updateReservation() {
+            long sizeInBytes = table.getSizeInBytes();
+            if (sizeInBytes == memory.getSizeInBytes()) {
+                return;
+            }
+            if (sizeInBytes
+                    < GUARANTEED_FRACTION
+                            * budget.getLimitBytes()
+                            / Runtime.getRuntime().availableProcessors()) {
+                memory.resize(sizeInBytes);
+            } else if (!memory.tryResize(sizeInBytes, MAX_LIMIT_FRACTION)) {
+                flushTable();
+            }
+        }
+
+        void flushTable() {
+            getSharedTable().mergeStates(takeStates());
+        }
+
+        private Batch takeStates() {
+            Batch states = table.getStates();
+            table = aggregator.createTable();
+            memory.close();
+            return states;
+        }
     }
 }

@@ -1,6 +1,8 @@
 package com.sonmar.execution.fragment;
 
 import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.BatchStream;
+import com.sonmar.common.concurrent.TaskGroup;
 import com.sonmar.execution.join.BroadcastJoin;
 import com.sonmar.execution.memory.Cancellation;
 import com.sonmar.execution.memory.MemoryBudget;
@@ -8,7 +10,10 @@ import com.sonmar.functions.evaluate.ExpressionCompiler;
 import com.sonmar.functions.evaluate.RowFilter;
 import com.sonmar.functions.expression.EvaluationContext;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -19,6 +24,7 @@ public final class FragmentExecutor {
 
     private final OutputCollector collector;
     private final MemoryBudget.Reservation indexMemory;
+    private final Deque<Consumer<Batch>> idleSinks = new ConcurrentLinkedDeque<>();
 
     public FragmentExecutor(Fragment fragment, long memoryLimitBytes) {
         this(fragment.stages(), fragment.output(), fragment.context(), new MemoryBudget(memoryLimitBytes));
@@ -74,8 +80,27 @@ public final class FragmentExecutor {
         return collector.isLimitReached();
     }
 
+    /** Lends {@code action} the sink that was used last, so that there are no more sinks than concurrent calls. */
+    public void borrowSink(Consumer<Consumer<Batch>> action) {
+        Consumer<Batch> sink = Objects.requireNonNullElseGet(idleSinks.pollFirst(), this::createSink);
+        action.accept(sink);
+        idleSinks.addFirst(sink);
+    }
+
     /** Merges the outputs of all sinks. Call it once, after the last batch has been consumed. */
     public List<Batch> finish() {
+        return finish(Runnable::run).readAll();
+    }
+
+    /** Like {@link #finish()}. A large merge passes steps to {@code stepRunner} concurrently, which waits for each. */
+    public BatchStream finish(Consumer<Runnable> stepRunner) {
+        idleSinks.clear();
+        for (List<Runnable> steps = collector.planMergeSteps(); !steps.isEmpty(); steps = collector.planMergeSteps()) {
+            try (TaskGroup tasks = new TaskGroup(steps.size())) {
+                steps.forEach(step -> tasks.submit(() -> stepRunner.accept(step)));
+                tasks.awaitCompletion();
+            }
+        }
         indexMemory.close();
         return collector.finish();
     }

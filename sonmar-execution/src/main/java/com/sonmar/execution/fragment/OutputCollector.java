@@ -1,6 +1,7 @@
 package com.sonmar.execution.fragment;
 
 import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.BatchStream;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -16,6 +17,11 @@ interface OutputCollector {
         return false;
     }
 
-    /** Returns the merged output, and releases the memory of the sinks. */
-    List<Batch> finish();
+    /** Returns the next round of independent steps that merge sinks, or none if {@link #finish} should follow. */
+    default List<Runnable> planMergeSteps() {
+        return List.of();
+    }
+
+    /** Returns the merged output. Closing it releases the memory of the sinks. */
+    BatchStream finish();
 }

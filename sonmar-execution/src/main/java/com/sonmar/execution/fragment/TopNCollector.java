@@ -1,13 +1,12 @@
 package com.sonmar.execution.fragment;
 
 import com.sonmar.common.batch.Batch;
-import com.sonmar.execution.batch.Batches;
+import com.sonmar.common.batch.BatchStream;
 import com.sonmar.execution.batch.Projection;
 import com.sonmar.execution.memory.MemoryBudget;
 import com.sonmar.execution.plan.ColumnMapping;
 import com.sonmar.execution.sort.TopNBuffer;
 import com.sonmar.functions.expression.EvaluationContext;
-import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
@@ -57,15 +56,12 @@ final class TopNCollector implements OutputCollector {
     }
 
     @Override
-    public List<Batch> finish() {
-        try (TopNBuffer merged = createBuffer()) {
-            for (TopNBuffer buffer = buffers.poll(); buffer != null; buffer = buffers.poll()) {
-                Batch rows = buffer.getSortedRows();
-                buffer.close();
-                merged.addRows(rows);
-            }
-            return Batches.splitRows(merged.getSortedRows()).readAll();
+    public BatchStream finish() {
+        TopNBuffer merged = createBuffer();
+        for (TopNBuffer buffer = buffers.poll(); buffer != null; buffer = buffers.poll()) {
+            buffer.takeSortedRows().forEach(merged::addRows);
         }
+        return merged.takeSortedRows();
     }
 
     private TopNBuffer createBuffer() {

@@ -17,6 +17,7 @@ import com.sonmar.functions.evaluate.RowFilter;
 import com.sonmar.functions.expression.EvaluationContext;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +55,11 @@ public final class BroadcastJoin {
     public static SonmarException createCardinalityError() {
         return new SonmarException(
                 SqlState.CARDINALITY_VIOLATION, "more than one row returned by a subquery used as an expression");
+    }
+
+    /** Returns the equalities between the sides, with each operand over its own side's columns and in one encoding. */
+    public static List<Comparison> findKeys(Expression condition, int leftColumnCount) {
+        return JoinCondition.analyze(condition, leftColumnCount).keys();
     }
 
     public long getSizeInBytes() {

@@ -1,15 +1,26 @@
 package com.sonmar.execution.memory;
 
 import com.sonmar.common.concurrent.Futures;
+import java.util.concurrent.ThreadLocalRandom;
 
 /** The cancellation check of loops that do not block. */
 public final class Cancellation {
+    /** Loops check about once a batch, so this gives time slices of a few milliseconds. */
+    private static final int MEAN_CHECKS_PER_YIELD = 64;
+
     private Cancellation() {}
 
-    /** Throws SQLSTATE 57014 if the current thread is interrupted. */
+    /**
+     * Throws SQLSTATE 57014 if the current thread is interrupted. A virtual thread also yields now and then, since
+     * nothing else stops long queries from occupying every carrier thread.
+     */
     public static void checkInterrupted() {
-        if (Thread.currentThread().isInterrupted()) {
+        Thread thread = Thread.currentThread();
+        if (thread.isInterrupted()) {
             throw Futures.toCancellation(new InterruptedException());
+        }
+        if (thread.isVirtual() && ThreadLocalRandom.current().nextInt(MEAN_CHECKS_PER_YIELD) == 0) {
+            Thread.yield();
         }
     }
 }

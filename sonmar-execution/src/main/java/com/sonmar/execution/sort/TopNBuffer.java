@@ -1,15 +1,20 @@
 package com.sonmar.execution.sort;
 
 import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.BatchStream;
 import com.sonmar.common.type.DataType;
 import com.sonmar.execution.batch.Batches;
 import com.sonmar.execution.memory.MemoryBudget;
+import com.sonmar.execution.memory.SpillBuffer;
 import com.sonmar.execution.plan.SortKey;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps the first {@code limit} rows by the sort keys, within a memory budget. Used by one thread at a time. */
+/**
+ * Keeps the first {@code limit} rows by the sort keys. What does not fit the memory budget goes to disk as sorted runs.
+ * Used by one thread at a time.
+ */
 public final class TopNBuffer implements AutoCloseable {
     /** The limit that keeps every row. */
     public static final long UNLIMITED = Long.MAX_VALUE;
@@ -17,11 +22,18 @@ public final class TopNBuffer implements AutoCloseable {
     /** Sorting holds the rows, their concatenation and the sorted result at once. */
     private static final int COPY_COUNT = 3;
 
+    private static final double MAX_LIMIT_FRACTION = 0.7;
+
+    /** A merge holds one batch of each run. */
+    private static final int MAX_MERGED_RUN_COUNT = 16;
+
     private final List<DataType> types;
     private final List<SortKey> keys;
     private final long limit;
     private final MemoryBudget.Reservation reservation;
     private final List<Batch> batches = new ArrayList<>();
+    private final MemoryBudget budget;
+    private final List<SpillBuffer> runs = new ArrayList<>();
     private long rowCount;
     private @Nullable Batch lastKeptRow;
 
@@ -29,6 +41,7 @@ public final class TopNBuffer implements AutoCloseable {
         this.types = types;
         this.keys = keys;
         this.limit = limit;
+        this.budget = budget;
         reservation = budget.createReservation();
     }
 
@@ -37,16 +50,19 @@ public final class TopNBuffer implements AutoCloseable {
         if (candidates.rowCount() == 0 || limit == 0) {
             return;
         }
-        reservation.grow(COPY_COUNT * Batches.getFlatSizeInBytes(candidates));
+        long sizeInBytes = reservation.getSizeInBytes() + COPY_COUNT * Batches.getFlatSizeInBytes(candidates);
         batches.add(candidates);
         rowCount += candidates.rowCount();
         if (lastKeptRow == null ? rowCount >= limit : rowCount / 2 >= limit) {
-            Batch kept = getSortedRows();
-            batches.clear();
+            Batch kept = takeRowsInMemory();
             batches.add(kept);
             rowCount = kept.rowCount();
             lastKeptRow = kept.slice(kept.rowCount() - 1, kept.rowCount());
-            reservation.resize(COPY_COUNT * Batches.getFlatSizeInBytes(kept));
+            sizeInBytes = COPY_COUNT * Batches.getFlatSizeInBytes(kept);
+        }
+        if (!reservation.tryResize(sizeInBytes, MAX_LIMIT_FRACTION)) {
+            spillRun(Batches.splitRows(takeRowsInMemory()));
+            reservation.close();
         }
     }
 
@@ -55,14 +71,59 @@ public final class TopNBuffer implements AutoCloseable {
         return lastKeptRow;
     }
 
-    public Batch getSortedRows() {
-        Batch rows = Batch.concatenate(types, batches);
-        return rows.select(RowSorter.sortRows(rows, keys), (int) Math.min(limit, rows.rowCount()));
+    /** Returns the rows in order. Closing the stream closes this buffer. */
+    public BatchStream takeSortedRows() {
+        return (runs.isEmpty() ? Batches.splitRows(takeAllRows()) : mergeRuns()).onClose(this::close);
+    }
+
+    /** Returns the rows in order as one batch, which has to fit in memory. */
+    public Batch takeAllRows() {
+        if (runs.isEmpty()) {
+            Batch rows = takeRowsInMemory();
+            reservation.resize(reservation.getSizeInBytes() / COPY_COUNT);
+            return rows;
+        }
+        List<Batch> merged = new ArrayList<>();
+        mergeRuns().forEach(rows -> {
+            reservation.grow(2 * Batches.getFlatSizeInBytes(rows));
+            merged.add(rows);
+        });
+        return Batch.concatenate(types, merged);
     }
 
     @Override
     public void close() {
         reservation.close();
+    }
+
+    private Batch takeRowsInMemory() {
+        Batch rows = Batch.concatenate(types, batches);
+        batches.clear();
+        rowCount = 0;
+        return rows.select(RowSorter.sortRows(rows, keys), (int) Math.min(limit, rows.rowCount()));
+    }
+
+    private void spillRun(BatchStream sortedRows) {
+        SpillBuffer run = new SpillBuffer(budget);
+        run.spillRows(sortedRows);
+        runs.add(run);
+    }
+
+    private BatchStream mergeRuns() {
+        spillRun(Batches.splitRows(takeRowsInMemory()));
+        reservation.close();
+        while (runs.size() > MAX_MERGED_RUN_COUNT) {
+            spillRun(mergeFirstRuns(Math.min(MAX_MERGED_RUN_COUNT, runs.size() - MAX_MERGED_RUN_COUNT + 1)));
+        }
+        return mergeFirstRuns(runs.size());
+    }
+
+    private BatchStream mergeFirstRuns(int runCount) {
+        List<SpillBuffer> merged = runs.subList(0, runCount);
+        BatchStream rows = new RunMerger(
+                types, keys, merged.stream().map(SpillBuffer::readRows).toList(), limit);
+        merged.clear();
+        return rows.flatMap(Batches::splitRows);
     }
 
     private Batch selectRowsBefore(Batch batch, Batch threshold) {

@@ -13,6 +13,7 @@ import com.sonmar.coordinator.Coordinator;
 import com.sonmar.coordinator.CutResolver;
 import com.sonmar.coordinator.PinnedCut;
 import com.sonmar.coordinator.QueryOptions;
+import com.sonmar.execution.memory.MemoryPool;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.keyed.KeyLocator;
 import com.sonmar.log.LogClient;
@@ -346,6 +347,7 @@ class CommitDuringPlanningTest {
                 interceptor.wrap(RpcClient.class, database.node.rpcClient()),
                 interceptor.wrap(LogClient.class, database.log),
                 database.archive,
+                new MemoryPool(1L << 28, 1L << 28, null),
                 database.node.settings());
     }
 }

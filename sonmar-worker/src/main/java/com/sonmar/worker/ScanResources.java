@@ -1,0 +1,7 @@
+package com.sonmar.worker;
+
+import com.sonmar.execution.memory.MemoryPool;
+import com.sonmar.union.SplitReader;
+
+/** What the uncached scans of a worker share. */
+record ScanResources(SplitReader reader, ScanScheduler scheduler, ScanAdmission admission, MemoryPool memory) {}

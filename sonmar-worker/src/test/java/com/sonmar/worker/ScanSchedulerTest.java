@@ -1,0 +1,41 @@
+package com.sonmar.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sonmar.common.concurrent.Futures;
+import com.sonmar.common.concurrent.TaskGroup;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ScanSchedulerTest {
+    @Test
+    void runsShortScanWhileEveryThreadHasAnEndlessStep() throws InterruptedException {
+        try (ScanScheduler scheduler = new ScanScheduler(2);
+                TaskGroup endlessSteps = new TaskGroup(3);
+                TaskGroup shortSteps = new TaskGroup(1)) {
+            ScanScheduler.Account runaway = scheduler.new Account();
+            CountDownLatch started = new CountDownLatch(3);
+            IntStream.range(0, 3)
+                    .forEach(_ -> endlessSteps.submit(() -> runaway.runStep(() -> {
+                        started.countDown();
+                        Futures.sleep(Duration.ofHours(1));
+                    })));
+            started.await();
+
+            ScanScheduler.Account shortScan = scheduler.new Account();
+            CompletableFuture<String> threadName = new CompletableFuture<>();
+            shortSteps.submit(() -> {
+                shortScan.runStep(() -> Futures.sleep(Duration.ofMillis(10)));
+                shortScan.runStep(
+                        () -> threadName.complete(Thread.currentThread().getName()));
+            });
+            assertThat(threadName)
+                    .succeedsWithin(Duration.ofMinutes(1))
+                    .asString()
+                    .startsWith("scan-");
+        }
+    }
+}
