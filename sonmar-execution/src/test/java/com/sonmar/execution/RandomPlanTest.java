@@ -19,6 +19,8 @@ import com.sonmar.common.batch.BatchStream;
 import com.sonmar.common.batch.BytesVector;
 import com.sonmar.common.batch.DictionaryVector;
 import com.sonmar.common.batch.Vector;
+import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.ByteString;
@@ -55,7 +57,7 @@ class RandomPlanTest {
     private static final int COMPARABLE_COLUMN_COUNT = 4;
     private static final List<String> OPERATORS = List.of("=", "=", "<", "<=", ">", ">=", "<>");
 
-    private static final int PARTITIONED_PLAN_PERIOD = 3;
+    private static final int SMALL_LIMIT_PLAN_PERIOD = 3;
 
     /** A sixteenth of it, the largest build side, is a few rows. */
     private static final long SMALL_LIMIT_BYTES = 12 << 10;
@@ -68,6 +70,7 @@ class RandomPlanTest {
     @Test
     void matchesReferenceForEveryDivision() {
         int nonEmptyCount = 0;
+        int spilledCount = 0;
         for (long seed = 0; seed < PLAN_COUNT; seed++) {
             random = new Random(seed * 7919);
             Map<Long, List<Batch>> tables = Map.of(0L, createBatches(30), 1L, createBatches(6));
@@ -78,14 +81,13 @@ class RandomPlanTest {
                         .as("seed %d", seed)
                         .isEqualTo(expected);
             }
-            if (seed % PARTITIONED_PLAN_PERIOD == 0) {
-                assertThat(executePartitioned(plan, tables))
-                        .as("seed %d, partitioned", seed)
-                        .isEqualTo(expected);
+            if (seed % SMALL_LIMIT_PLAN_PERIOD == 0) {
+                spilledCount += checkWithSmallLimit(plan, tables, expected, seed) ? 1 : 0;
             }
             nonEmptyCount += expected.isEmpty() ? 0 : 1;
         }
         assertThat(nonEmptyCount).isGreaterThan(PLAN_COUNT / 2);
+        assertThat(spilledCount).isGreaterThan(PLAN_COUNT / SMALL_LIMIT_PLAN_PERIOD / 10);
     }
 
     @Test
@@ -104,10 +106,18 @@ class RandomPlanTest {
         }
     }
 
-    private List<List<Object>> executePartitioned(PlanNode plan, Map<Long, List<Batch>> tables) {
-        try (MemoryBudget budget =
-                new MemoryPool(1L << 30, SMALL_LIMIT_BYTES, new SpillSpace(directory, 1L << 30)).createBudget()) {
-            return executePlan(plan, createRunner(tables), CONTEXT, budget);
+    /** Returns whether the plan spilled and finished. An operator that cannot spill may refuse so small a limit. */
+    private boolean checkWithSmallLimit(
+            PlanNode plan, Map<Long, List<Batch>> tables, List<List<Object>> expected, long seed) {
+        MemoryPool pool = new MemoryPool(1L << 30, SMALL_LIMIT_BYTES, new SpillSpace(directory, 1L << 30));
+        try (MemoryBudget budget = pool.createBudget()) {
+            assertThat(executePlan(plan, createRunner(tables), CONTEXT, budget))
+                    .as("seed %d with a small limit", seed)
+                    .isEqualTo(expected);
+            return pool.getSpilledBytes() > 0;
+        } catch (SonmarException e) {
+            assertThat(e.getState()).as("seed %d: %s", seed, e).isEqualTo(SqlState.OUT_OF_MEMORY);
+            return false;
         }
     }
 

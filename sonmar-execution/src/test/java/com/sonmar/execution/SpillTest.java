@@ -2,11 +2,11 @@ package com.sonmar.execution;
 
 import static com.sonmar.execution.TestPlans.CONTEXT;
 import static com.sonmar.execution.TestPlans.createAggregate;
-import static com.sonmar.execution.TestPlans.toBatch;
 import static com.sonmar.execution.TestPlans.createCall;
 import static com.sonmar.execution.TestPlans.createScan;
 import static com.sonmar.execution.TestPlans.executePlan;
 import static com.sonmar.execution.TestPlans.getColumn;
+import static com.sonmar.execution.TestPlans.toBatch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
