@@ -8,7 +8,6 @@ import com.sonmar.common.batch.BatchStream;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.settings.Settings;
 import com.sonmar.coordinator.protocol.WorkerProtocol;
-import com.sonmar.execution.ExecutionSettings;
 import com.sonmar.execution.PlanExecutor;
 import com.sonmar.execution.TableFunctionResolver;
 import com.sonmar.execution.fragment.FragmentRunner;

@@ -44,7 +44,8 @@ record CutFragmentRunner(
 
     @Override
     public BatchStream run(Fragment fragment) {
-        TableEntry table = getPlannedTable(fragment.table()); BatchStream batches = options.cacheEnabled() ? runOnCache(table, fragment) : null;
+        TableEntry table = getPlannedTable(fragment.table());
+        BatchStream batches = options.cacheEnabled() ? runOnCache(table, fragment) : null;
         return batches != null
                 ? batches
                 : scanner.streamFragment(table, cut.getCut().positions(), fragment, budget);

@@ -56,7 +56,7 @@ public final class GatewayNode implements RoleService {
         context.meterRegistry().gauge("sonmar.query.memory.bytes", queryMemory, MemoryPool::getReservedBytes);
         context.meterRegistry().gauge("sonmar.query.spilled.bytes", queryMemory, MemoryPool::getSpilledBytes);
         Archive archive = new Archive(objectStore);
-coordinator = Coordinator.start(metadata, context.rpcClient(), log, archive, queryMemory, settings);
+        coordinator = Coordinator.start(metadata, context.rpcClient(), log, archive, queryMemory, settings);
         writeService = new LogWriteService(log, coordinator.getCutResolver(), coordinator.getQueryRunner(), settings);
         readinessProbe = new ReadinessProbe(coordinator.getCutResolver(), metadata.getMembership());
         SystemTables systemTables = new SystemTables();
