@@ -22,11 +22,15 @@ final class BufferedTransaction implements WriteTransaction {
     private final MemoryBudget.Reservation memory;
     private final WriteOutcome outcome = new WriteOutcome();
     private final List<BufferedWrite> writes = new ArrayList<>();
+private final List<TableDefinition> writtenTables = new ArrayList<>();
     private final Map<Long, TableWrites> writesByTableId = new HashMap<>();
     private boolean usable = true;
 
+/** The number of writes before the last savepoint, to which no rows may be added. */
+private int sealedWriteCount;
+
     /** A table's writes, whose rows are indexed by key only when a later statement reads them. */
-    private record TableWrites(BufferedRows indexedRows, Deque<BufferedWrite> unindexedWrites) {}
+    private record TableWrites(TableDefinition firstDefinition, BufferedRows indexedRows, Deque<BufferedWrite> unindexedWrites) {}
 
     BufferedTransaction(WriteContext context, MemoryBudget.Reservation memory) {
         this.context = context;
@@ -56,7 +60,24 @@ final class BufferedTransaction implements WriteTransaction {
     }
 
     @Override
-    public List<Long> commit() {
+public int createSavepoint() {
+sealedWriteCount = writes.size();
+return sealedWriteCount;
+}
+
+@Override
+public void rollBackTo(int savepoint) {
+List<BufferedWrite> retainedWrites = List.copyOf(writes.subList(0, savepoint));
+List<TableDefinition> retainedTables = List.copyOf(writtenTables.subList(0, savepoint));
+writes.clear();
+writtenTables.clear();
+writesByTableId.clear();
+for (int index = 0; index < savepoint; index++) { addWrite(retainedTables.get(index), retainedWrites.get(index)); }
+sealedWriteCount = savepoint;
+usable = true;
+}
+
+@Override public List<Long> commit() {
         return appendWrites(BufferedWrite.CountChange.ACCEPT);
     }
 
@@ -126,7 +147,7 @@ final class BufferedTransaction implements WriteTransaction {
     private long addRows(TableDefinition table, @Nullable IdempotentRequest request, StatementRows.Source source) {
         UnconditionalWrite write;
         if (request == null
-                && !writes.isEmpty()
+                && writes.size() > sealedWriteCount
                 && writes.getLast() instanceof UnconditionalWrite last
                 && last.acceptsRowsOf(table)) {
             write = last;
@@ -179,9 +200,8 @@ final class BufferedTransaction implements WriteTransaction {
     }
 
     private void addWrite(TableDefinition table, BufferedWrite write) {
-        writes.add(write);
-        writesByTableId
-                .computeIfAbsent(table.id(), _ -> new TableWrites(new BufferedRows(table), new ArrayDeque<>()))
+        writes.add(write); writtenTables.add(table); writesByTableId
+                .computeIfAbsent(table.id(), _ -> new TableWrites(table, new BufferedRows(table), new ArrayDeque<>()))
                 .unindexedWrites()
                 .add(write);
     }
@@ -191,7 +211,10 @@ final class BufferedTransaction implements WriteTransaction {
         if (tableWrites == null) {
             return new BufferedRows(table);
         }
-        while (!tableWrites.unindexedWrites().isEmpty()) {
+        if (!tableWrites.firstDefinition().hasSameLayout(table)) {
+throw SqlState.SERIALIZATION_FAILURE.toException("relation \"%s\" was altered after this transaction wrote to it", table.name());
+}
+while (!tableWrites.unindexedWrites().isEmpty()) {
             tableWrites
                     .unindexedWrites()
                     .remove()

@@ -20,7 +20,9 @@ public record TableEntry(
         return new TableEntry(definition, startPositions, newArchive, tieringPaused);
     }
 
-    public TableEntry withTieringPaused(boolean paused) {
+    public TableEntry withDefinition(TableDefinition newDefinition) { return new TableEntry(newDefinition, startPositions, archive, tieringPaused); }
+
+public TableEntry withTieringPaused(boolean paused) {
         return new TableEntry(definition, startPositions, archive, paused);
     }
 }

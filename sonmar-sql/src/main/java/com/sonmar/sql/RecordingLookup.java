@@ -1,23 +1,38 @@
 package com.sonmar.sql;
 
-import com.sonmar.common.schema.Column;
-import com.sonmar.common.schema.TableDefinition;
-import com.sonmar.sql.statement.TableLookup;
+import java.util.ArrayList;
+import java.util.stream.Collectors;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.sql.statement.TableLookup;
 
-/** Records the relations that binding one statement resolves, on which its cached plan depends. */
+import com.sonmar.common.schema.Column;
+import com.sonmar.common.schema.CatalogObject.View;
+import com.sonmar.common.schema.CatalogObject.Source;
+import java.util.function.Function;
+
+/** Records the relations that binding one statement resolves. System relations are left out, because they never change. */
 final class RecordingLookup implements TableLookup {
     private final TableLookup lookup;
-    private final Map<String, Optional<TableDefinition>> tablesByName = new HashMap<>();
+    private final List<Resolution> resolutions = new ArrayList<>();
+    private final Map<String, Source> sourcesByName = new HashMap<>();
 
-    /** System tables are left out, because they never change. */
-    record UsedRelations(List<TableDefinition> tables) {
+    private record Resolution(Function<TableLookup, Optional<?>> request, Object relation) {}
+
+    /** What a cached plan depends on. */
+    static final class UsedRelations {
+        private final List<Resolution> resolutions;
+
+        private UsedRelations(List<Resolution> resolutions) {
+            this.resolutions = resolutions;
+        }
+
         boolean areUnchanged(TableLookup current) {
-            for (TableDefinition table : tables) {
-                if (!table.equals(current.findTable(table.name()).orElse(null))) {
+            for (Resolution resolution : resolutions) {
+                if (!resolution.relation().equals(resolution.request().apply(current).orElse(null))) {
                     return false;
                 }
             }
@@ -31,7 +46,26 @@ final class RecordingLookup implements TableLookup {
 
     @Override
     public Optional<TableDefinition> findTable(String name) {
-        return tablesByName.computeIfAbsent(name, lookup::findTable);
+        Optional<TableDefinition> table = recordRequest(tables -> tables.findTable(name));
+        table.ifPresent(found -> addSource(name, found.id(), found.columns()));
+        return table;
+    }
+
+    @Override
+    public Optional<TableDefinition> findTableById(long id) {
+        return recordRequest(tables -> tables.findTableById(id));
+    }
+
+    @Override
+    public Optional<View> findView(String name) {
+        Optional<View> view = recordRequest(tables -> tables.findView(name));
+        view.ifPresent(found -> addSource(name, found.id(), found.columns()));
+        return view;
+    }
+
+    @Override
+    public Optional<View> findViewById(long id) {
+        return recordRequest(tables -> tables.findViewById(id));
     }
 
     @Override
@@ -39,8 +73,27 @@ final class RecordingLookup implements TableLookup {
         return lookup.findSystemTable(qualifiedName);
     }
 
+    @Override
+    public Optional<String> findSystemView(String qualifiedName) {
+        return lookup.findSystemView(qualifiedName);
+    }
+
     UsedRelations getUsedRelations() {
-        return new UsedRelations(
-                tablesByName.values().stream().flatMap(Optional::stream).toList());
+        return new UsedRelations(List.copyOf(resolutions));
+    }
+
+    /** Returns the relations that the statement's own text names. */
+    Map<String, Source> getSources() {
+        return Map.copyOf(sourcesByName);
+    }
+
+    private <T> Optional<T> recordRequest(Function<TableLookup, Optional<T>> request) {
+        Optional<T> relation = request.apply(lookup);
+        relation.ifPresent(found -> resolutions.add(new Resolution(request::apply, found)));
+        return relation;
+    }
+
+    private void addSource(String name, long relationId, List<Column> columns) {
+        sourcesByName.put(name, new Source(relationId, columns.stream().collect(Collectors.toMap(Column::id, Column::name))));
     }
 }

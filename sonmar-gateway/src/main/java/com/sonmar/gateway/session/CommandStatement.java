@@ -1,5 +1,8 @@
 package com.sonmar.gateway.session;
 
+import com.sonmar.pgwire.SessionStatement.Description;
+import com.sonmar.sql.statement.SchemaCommand;
+
 import static java.util.Objects.requireNonNull;
 
 import com.sonmar.common.batch.Batch;
@@ -22,7 +25,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A statement that needs no plan: settings, transaction control and DROP TABLE. */
+/** A statement that needs no plan: settings, transaction control and DDL other than CREATE TABLE. */
 record CommandStatement(GatewaySession session, Command command) implements SessionStatement {
     @Override
     public Description describe(List<DataType> declaredTypes) {
@@ -59,7 +62,10 @@ record CommandStatement(GatewaySession session, Command command) implements Sess
             case Command.Deallocate deallocate -> deallocateStatements(deallocate.name());
             case Command.Discard discard ->
                 complete("DISCARD " + discard.target(), () -> discardState(discard.target()));
-            case Command.DropTable drop -> complete("DROP TABLE", () -> new CatalogChanges(session).dropTables(drop));
+            case Command.Savepoint savepoint -> complete("SAVEPOINT", () -> session.getTransaction().createSavepoint(savepoint.name()));
+case Command.ReleaseSavepoint release -> complete("RELEASE", () -> session.getTransaction().releaseSavepoint(release.name()));
+case Command.RollbackToSavepoint rollback -> complete("ROLLBACK", () -> session.getTransaction().rollBackToSavepoint(rollback.name()));
+case SchemaCommand change -> complete(change.getTag(), () -> new SchemaStatements(session).runCommand(change));
         };
     }
 
@@ -69,7 +75,7 @@ record CommandStatement(GatewaySession session, Command command) implements Sess
     }
 
     private void checkTransactionState() {
-        if (!(command instanceof Command.Commit || command instanceof Command.Rollback)) {
+        if (!(command instanceof Command.Commit || command instanceof Command.Rollback || command instanceof Command.RollbackToSavepoint)) {
             session.checkNotFailed();
         }
     }

@@ -1,5 +1,7 @@
 package com.sonmar.gateway.session;
 
+import com.sonmar.gateway.schema.CatalogLookup;
+
 import com.sonmar.common.batch.BatchStream;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
@@ -38,7 +40,7 @@ final class PlannedStatement implements SessionStatement {
     private List<DataType> parameterTypes = List.of();
     private @Nullable CachedPlan cachedPlan;
 
-    private record CachedPlan(long catalogVersion, BoundStatement bound) {}
+    private record CachedPlan(Catalog catalog, BoundStatement bound) {}
 
     PlannedStatement(GatewaySession session, DataStatement statement, String sql) {
         this.session = session;
@@ -105,10 +107,7 @@ final class PlannedStatement implements SessionStatement {
         List<Value> values = collectParameterValues(bound.parameters(), parameters);
         return new StatementResult.Completion(
                 switch (bound) {
-                    case BoundStatement.CreateTable create -> {
-                        new CatalogChanges(session).createTable(create);
-                        yield "CREATE TABLE";
-                    }
+                    case BoundStatement.CreateTable create -> new SchemaStatements(session).createTable(create, create.query() == null ? null : new WriteStatements(session).bindTableSource(create.query(), values));
                     case BoundStatement.Call call -> {
                         new Procedures(session).callProcedure(call, values);
                         yield "CALL";
@@ -162,9 +161,7 @@ final class PlannedStatement implements SessionStatement {
         if (!isRead()) {
             return freshCut.get();
         }
-        String token = statement.cutHint() != null
-                ? statement.cutHint()
-                : session.getVariables().getValueIfSet(SessionVariable.CUT);
+        String token = findCutToken();
         if (token != null) {
             return new Lease(session.getServices().cutResolver().resolveCut(Cut.parseToken(token)), true);
         }
@@ -173,14 +170,16 @@ final class PlannedStatement implements SessionStatement {
                 : freshCut.get();
     }
 
-    private BoundStatement planStatement(PinnedCut cut) {
-        Catalog catalog = cut.getCatalog();
-        if (cachedPlan == null || cachedPlan.catalogVersion() != catalog.getVersion()) {
+    private @Nullable String findCutToken() { return statement.cutHint() != null ? statement.cutHint() : session.getVariables().getValueIfSet(SessionVariable.CUT); }
+
+private BoundStatement planStatement(PinnedCut cut) {
+        boolean isAtGivenCut = isRead() && findCutToken() != null;
+Catalog catalog = isAtGivenCut ? cut.getCatalog() : session.getTransaction().getSchemaChanges().getCatalog(cut);
+if (cachedPlan == null || !cachedPlan.catalog().equals(catalog)) {
             TableLookup tables =
                     new CatalogLookup(catalog, session.getServices().systemTables());
             try {
-                cachedPlan = new CachedPlan(
-                        catalog.getVersion(), session.getServices().planner().plan(statement, tables, parameterTypes));
+                cachedPlan = new CachedPlan(catalog, session.getServices().planner().plan(statement, tables, parameterTypes));
             } catch (SqlException e) {
                 throw new PositionedException(e, e.getPosition(sql));
             }

@@ -1,5 +1,7 @@
 package com.sonmar.gateway.session;
 
+import com.sonmar.gateway.schema.PendingSchemaChanges;
+
 import com.sonmar.archive.maintenance.MaintenanceClient;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.error.SonmarException;
@@ -33,7 +35,7 @@ record Procedures(GatewaySession session) {
             case "sonmar.compact" ->
                 (tableId, _) -> {
                     maintenance.compact(tableId);
-                    new CatalogChanges(session).publishSnapshots();
+                    publishSnapshots();
                 };
             case "sonmar.expire" -> (tableId, _) -> maintenance.expire(tableId);
             case "sonmar.pause_tiering" -> (tableId, _) -> store.setTieringPaused(tableId, true);
@@ -64,10 +66,15 @@ record Procedures(GatewaySession session) {
                     table.definition().name());
         }
         session.getServices().maintenanceClient().tier(tableId, cut.positions());
-        new CatalogChanges(session).publishSnapshots();
+        publishSnapshots();
     }
 
-    private String evaluateTableName(BoundStatement.Call call, List<Value> values, PinnedCut cut) {
+    /** Makes the archive snapshots that are committed so far visible on every gateway. */
+private void publishSnapshots() {
+PendingSchemaChanges.publishChange(session.getServices().cutResolver(), session.getServices().catalogStore().addContentVersion());
+}
+
+private String evaluateTableName(BoundStatement.Call call, List<Value> values, PinnedCut cut) {
         List<DataType> types = call.arguments().stream().map(Expression::type).toList();
         if (types.size() != 1
                 || !Set.of(TypeKind.TEXT, TypeKind.VARCHAR)

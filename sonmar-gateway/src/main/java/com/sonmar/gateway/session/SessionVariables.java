@@ -127,7 +127,19 @@ final class SessionVariables {
         }
     }
 
-    void commitChanges() {
+    /** The changes of a transaction up to a savepoint. */
+record Changes(Map<SessionVariable, String> uncommittedValues, Map<SessionVariable, String> localValues) {}
+
+Changes copyChanges() { return new Changes(Map.copyOf(uncommittedValues), Map.copyOf(localValues)); }
+
+void restoreChanges(Changes changes) {
+discardChanges();
+uncommittedValues.putAll(changes.uncommittedValues());
+localValues.putAll(changes.localValues());
+reportedValues = null;
+}
+
+void commitChanges() {
         committedValues.putAll(uncommittedValues);
         discardChanges();
     }

@@ -1,5 +1,10 @@
 package com.sonmar.gateway.session;
 
+import java.util.HashSet;
+import com.sonmar.gateway.schema.PendingSchemaChanges;
+import java.util.Set;
+import com.sonmar.common.error.SonmarException;
+
 import static java.util.Objects.requireNonNull;
 
 import com.sonmar.common.error.SqlState;
@@ -19,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * IDLE --BEGIN--> IN_TRANSACTION --error--> FAILED;  COMMIT and ROLLBACK return to IDLE
+ * FAILED --ROLLBACK TO SAVEPOINT--> IN_TRANSACTION
  * </pre>
  *
  * Writes are buffered in both IDLE and IN_TRANSACTION. In IDLE they are the write group, which the connection commits
@@ -31,12 +37,19 @@ final class Transaction {
     /** The command tag of each buffered write, without its row count. */
     private final List<String> tagPrefixes = new ArrayList<>();
 
-    private @Nullable WriteTransaction writes;
+    private final Set<Long> writtenTableIds = new HashSet<>();
+private final PendingSchemaChanges schemaChanges;
+private final List<Savepoint> savepoints = new ArrayList<>();
+
+private @Nullable WriteTransaction writes;
     private long provisionalRowCount;
     private TransactionStatus status = TransactionStatus.IDLE;
     private boolean hasRunQuery;
 
-    Transaction(SessionServices services, SessionVariables variables, SessionCuts cuts) {
+    private record Savepoint(String name, int writeMarker, int statementCount, long rowCount, int schemaStepCount, SessionVariables.Changes variableChanges) {}
+
+Transaction(SessionServices services, SessionVariables variables, SessionCuts cuts) {
+schemaChanges = new PendingSchemaChanges(services.catalogStore(), services.cutResolver(), services.systemTables());
         this.services = services;
         this.variables = variables;
         this.cuts = cuts;
@@ -64,7 +77,28 @@ final class Transaction {
         return !isInBlock() && !tagPrefixes.isEmpty();
     }
 
-    void beginBlock() {
+    boolean hasWrites(long tableId) { return writes != null && writes.hasWrites(tableId); }
+
+PendingSchemaChanges getSchemaChanges() { return schemaChanges; }
+
+void createSavepoint(String name) {
+checkInBlock("SAVEPOINT");
+savepoints.add(new Savepoint(name, writes == null ? 0 : writes.createSavepoint(), tagPrefixes.size(), provisionalRowCount, schemaChanges.getStepCount(), variables.copyChanges()));
+}
+
+void releaseSavepoint(String name) {
+checkInBlock("RELEASE SAVEPOINT");
+savepoints.subList(getSavepointIndex(name), savepoints.size()).clear();
+}
+
+void rollBackToSavepoint(String name) {
+checkInBlock("ROLLBACK TO SAVEPOINT");
+savepoints.subList(getSavepointIndex(name) + 1, savepoints.size()).clear();
+restoreSavepoint(savepoints.getLast());
+status = TransactionStatus.IN_TRANSACTION;
+}
+
+void beginBlock() {
         // A later change of the defaults must not change this transaction's modes.
         for (SessionVariable mode :
                 List.of(SessionVariable.TRANSACTION_ISOLATION, SessionVariable.TRANSACTION_READ_ONLY)) {
@@ -112,7 +146,7 @@ final class Transaction {
         }
         long rowCount = writes.add(command, options);
         provisionalRowCount += rowCount;
-        tagPrefixes.add(tagPrefix);
+        tagPrefixes.add(tagPrefix); writtenTableIds.add(command.table().id());
         return tagPrefix + rowCount;
     }
 
@@ -135,13 +169,28 @@ final class Transaction {
     /** Ends the transaction, also if appending its writes fails. */
     void commit() {
         status = TransactionStatus.IDLE;
-        if (writes != null) {
-            long startNanos = System.nanoTime();
-            writes.commitReportedCounts();
-            services.metrics().recordWrite(startNanos, provisionalRowCount);
-        }
+        savepoints.clear();
+        commitChanges();
         variables.commitChanges();
         releaseResources();
+    }
+
+    /** Commits the DDL and the buffered writes. New tables get their rows before their names, so they appear whole. */
+    void commitChanges() {
+        if (schemaChanges.getStepCount() == 0) {
+            commitWrites();
+            return;
+        }
+        cuts.releaseSharedCut();
+        if (schemaChanges.canFollowWrites(writtenTableIds)) {
+            commitWrites();
+        }
+        schemaChanges.commitChanges(writes != null);
+        try {
+            commitWrites();
+        } catch (SonmarException e) {
+            throw PendingSchemaChanges.toUnknownOutcome(e);
+        }
     }
 
     void rollBack() {
@@ -151,20 +200,47 @@ final class Transaction {
 
     void abort() {
         if (isInBlock()) {
-            status = TransactionStatus.FAILED;
-        }
-        releaseResources();
-    }
+            status = TransactionStatus.FAILED; }
+if (savepoints.isEmpty()) { releaseResources(); } else { restoreSavepoint(savepoints.getLast()); }
+}
+
+private void commitWrites() {
+if (writes != null) {
+long startNanos = System.nanoTime();
+writes.commitReportedCounts();
+services.metrics().recordWrite(startNanos, provisionalRowCount);
+closeWrites();
+}
+}
+
+private void restoreSavepoint(Savepoint savepoint) {
+if (writes != null) { writes.rollBackTo(savepoint.writeMarker()); }
+tagPrefixes.subList(savepoint.statementCount(), tagPrefixes.size()).clear();
+provisionalRowCount = savepoint.rowCount();
+schemaChanges.rollBackTo(savepoint.schemaStepCount());
+variables.restoreChanges(savepoint.variableChanges());
+cuts.releaseSharedCut();
+}
+
+private int getSavepointIndex(String name) {
+int index = savepoints.stream().map(Savepoint::name).toList().lastIndexOf(name);
+if (index < 0) { throw SqlState.INVALID_SAVEPOINT_SPECIFICATION.toException("savepoint \"%s\" does not exist", name); }
+return index;
+}
+
+private void checkInBlock(String statementName) {
+if (!isInBlock()) { throw SqlState.NO_ACTIVE_SQL_TRANSACTION.toException("%s can only be used in transaction blocks", statementName); }
+}
 
     private void releaseResources() {
-        hasRunQuery = false;
+        hasRunQuery = false; savepoints.clear(); schemaChanges.rollBackTo(0);
         variables.discardChanges();
         cuts.releaseAll();
         closeWrites();
     }
 
     private void closeWrites() {
-        tagPrefixes.clear();
+        tagPrefixes.clear(); writtenTableIds.clear();
         provisionalRowCount = 0;
         if (writes != null) {
             writes.close();

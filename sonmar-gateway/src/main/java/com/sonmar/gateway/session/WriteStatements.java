@@ -26,12 +26,12 @@ record WriteStatements(GatewaySession session) {
             case BoundStatement.Insert insert ->
                 transaction.addWrite("INSERT 0 ", createInsert(insert, values), options);
             case BoundStatement.Update update -> {
-                checkNoTransactionCut("UPDATE");
+                session.getCuts().checkNoTransactionCut("UPDATE");
                 yield transaction.addWrite(
                         "UPDATE ", new WriteCommand.Update(update.table(), bindPlan(update.source(), values)), options);
             }
             case BoundStatement.Delete delete -> {
-                checkNoTransactionCut("DELETE");
+                session.getCuts().checkNoTransactionCut("DELETE");
                 yield transaction.addWrite(
                         "DELETE ", new WriteCommand.Delete(delete.table(), bindPlan(delete.source(), values)), options);
             }
@@ -42,14 +42,23 @@ record WriteStatements(GatewaySession session) {
         };
     }
 
-    private WriteCommand createInsert(BoundStatement.Insert insert, List<Value> values) {
-        if (!PlannedStatement.findScannedTables(insert.source()).isEmpty()) {
-            checkNoTransactionCut("INSERT ... SELECT");
-            if (session.getVariables().getValueIfSet(SessionVariable.CUT) != null) {
-                throw SqlState.FEATURE_NOT_SUPPORTED.toException(
-                        "INSERT ... SELECT is not supported while sonmar.cut is set");
-            }
-        }
+    /** Returns the plan of the rows of CREATE TABLE AS. */
+PlanNode bindTableSource(BoundStatement.Query query, List<Value> values) {
+checkSource(query.plan(), "CREATE TABLE AS");
+return bindPlan(query.plan(), values);
+}
+
+private void checkSource(PlanNode source, String statementName) {
+if (!PlannedStatement.findScannedTables(source).isEmpty()) {
+session.getCuts().checkNoTransactionCut(statementName);
+if (session.getVariables().getValueIfSet(SessionVariable.CUT) != null) {
+throw SqlState.FEATURE_NOT_SUPPORTED.toException("%s is not supported while sonmar.cut is set", statementName);
+}
+}
+}
+
+private WriteCommand createInsert(BoundStatement.Insert insert, List<Value> values) {
+        checkSource(insert.source(), "INSERT ... SELECT");
         ConflictAction action = switch (insert.onConflict()) {
             case null -> null;
             case OnConflict.DoNothing _ -> new ConflictAction.DoNothing();
@@ -61,7 +70,7 @@ record WriteStatements(GatewaySession session) {
                                 .toList());
         };
         if (action != null) {
-            checkNoTransactionCut("ON CONFLICT");
+            session.getCuts().checkNoTransactionCut("ON CONFLICT");
         }
         return new WriteCommand.Insert(insert.table(), bindPlan(insert.source(), values), action);
     }
@@ -82,14 +91,6 @@ record WriteStatements(GatewaySession session) {
                 options.nullText(),
                 (byte) options.quote(),
                 (byte) options.escape());
-    }
-
-    /** A write reads the newest rows, which would contradict the cut that the transaction has already shown. */
-    private void checkNoTransactionCut(String statementName) {
-        if (session.getCuts().hasTransactionCut()) {
-            throw SqlState.FEATURE_NOT_SUPPORTED.toException(
-                    "%s is not supported after a query in a REPEATABLE READ transaction", statementName);
-        }
     }
 
     private PlanNode bindPlan(PlanNode plan, List<Value> values) {

@@ -14,7 +14,9 @@ import org.jspecify.annotations.Nullable;
 public final class SystemTables {
     private final Map<String, SystemTable<?>> tablesByName = new ConcurrentSkipListMap<>();
 
-    public void register(SystemTable<?> table) {
+    private final Map<String, String> viewQueriesByName = new ConcurrentSkipListMap<>();
+
+public void register(SystemTable<?> table) {
         if (tablesByName.putIfAbsent(table.getQualifiedName(), table) != null) {
             throw new IllegalArgumentException("system table " + table.getQualifiedName() + " is already registered");
         }
@@ -24,7 +26,12 @@ public final class SystemTables {
         return Optional.ofNullable(tablesByName.get(qualifiedName));
     }
 
-    /** Returns the tables in order of name. */
+    /** Registers a view whose query reads only system relations. */
+public void registerView(String qualifiedName, String sql) { viewQueriesByName.put(qualifiedName, sql); }
+
+public Optional<String> findViewQuery(String qualifiedName) { return Optional.ofNullable(viewQueriesByName.get(qualifiedName)); }
+
+/** Returns the tables in order of name. */
     public Collection<SystemTable<?>> getTables() {
         return tablesByName.values();
     }

@@ -20,9 +20,9 @@ import org.jspecify.annotations.Nullable;
 final class BindContext {
     private static final int MAX_DEPTH = 300;
     private static final int MAX_COPIED_NODE_COUNT = 4_000_000;
-    private static final Set<String> SYSTEM_SCHEMAS = Set.of("pg_catalog", "information_schema");
+    
 
-    private final TableLookup tables;
+    private final NamedRelations namedRelations;
     private final ParameterTable parameters;
     private final boolean hasShape;
     private final Coercions coercions;
@@ -34,16 +34,14 @@ final class BindContext {
     private int copiedNodeCount;
 
     BindContext(DataStatement statement, TableLookup tables, List<DataType> parameterTypes) {
-        this.tables = tables;
+        namedRelations = new NamedRelations(tables);
         parameters = new ParameterTable(parameterTypes, statement.parameterCount());
         hasShape = statement.shape() != null;
 
         coercions = new Coercions(parameters);
     }
 
-    TableLookup getTables() {
-        return tables;
-    }
+    NamedRelations getNamedRelations() { return namedRelations; }
 
     ParameterTable getParameters() {
         return parameters;
@@ -75,17 +73,7 @@ final class BindContext {
     }
 
     TableDefinition getTable(TableReference reference) {
-        Optional<TableDefinition> table =
-                reference.isInPublicSchema() ? tables.findTable(reference.name()) : Optional.empty();
-        if (table.isPresent()) {
-            return table.get();
-        }
-        String schema = reference.schema();
-        String name = schema == null ? reference.name() : schema + "." + reference.name();
-        if (schema == null ? name.startsWith("pg_") : SYSTEM_SCHEMAS.contains(schema)) {
-            throw SqlException.forUnsupported(reference.offset(), "the system catalog " + name);
-        }
-        throw new SqlException(SqlState.UNDEFINED_TABLE, reference.offset(), "relation \"%s\" does not exist", name);
+        return namedRelations.getTable(reference);
     }
 
     /** Bounds the depth of trees that the parser builds in a loop, such as {@code a + b + ...}. */

@@ -1,5 +1,8 @@
 package com.sonmar.sql.binder;
 
+import com.sonmar.execution.plan.PlanNode;
+import com.sonmar.sql.syntax.StatementNode;
+
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.TableDefinition;
@@ -23,7 +26,9 @@ import java.util.stream.Stream;
 
 /** Validates a CREATE TABLE. */
 final class CreateTableBinder {
-    private static final int MAX_COLUMN_COUNT = 1600;
+    static final List<String> FIXED_OPTION_NAMES = List.of("buckets", "bucket_key", "time_column");
+
+private static final int MAX_COLUMN_COUNT = 1600;
     private static final int MAX_NUMERIC_PRECISION = 38;
     /** The field of an ingested row that marks a delete. */
     private static final String OPERATION_FIELD = "_op";
@@ -39,11 +44,27 @@ final class CreateTableBinder {
         this.node = node;
     }
 
-    BoundStatement bind() {
-        if (node.columns().size() > MAX_COLUMN_COUNT) {
-            throw SqlState.TOO_MANY_COLUMNS.toException("tables can have at most %d columns", MAX_COLUMN_COUNT);
-        }
-        node.columns().forEach(this::addColumn);
+    /** A query's {@code numeric} without a precision, such as a sum, is stored with the scale of each value. */
+static BoundStatement bindWithQuery(StatementNode.CreateTableAsNode node, BoundStatement.Query query) {
+if (node.columnNames().size() > query.columns().size()) { throw SqlState.SYNTAX_ERROR.toException("too many column names were specified"); }
+List<ColumnDefinition> columns = new ArrayList<>();
+for (BoundStatement.OutputColumn output : query.columns()) {
+Identifier name = columns.size() < node.columnNames().size() ? node.columnNames().get(columns.size()) : new Identifier(0, output.name());
+if (!output.type().equals(DataType.NUMERIC)) { checkColumnType(name, output.type()); }
+columns.add(new ColumnDefinition(name, output.type(), false));
+}
+TableDefinition table = new CreateTableBinder(new CreateTableNode(node.name(), node.ifNotExists(), columns, List.of(), node.options())).defineTable();
+return new BoundStatement.CreateTable(table, node.ifNotExists(), node.withData() ? query : new BoundStatement.Query(new PlanNode.Values(table.getColumnTypes(), List.of()), query.columns(), query.parameters(), null));
+}
+
+TableDefinition bind() {
+node.columns().forEach(column -> checkColumnType(column.name(), column.type()));
+return defineTable();
+}
+
+private TableDefinition defineTable() {
+checkColumnCount(node.columns().size());
+node.columns().forEach(this::addColumn);
         List<Integer> primaryKey = resolveKey(node.primaryKey(), "primary key");
         List<Column> columns = new ArrayList<>();
         for (ColumnDefinition column : node.columns()) {
@@ -54,6 +75,7 @@ final class CreateTableBinder {
         List<Integer> bucketKey = primaryKey;
         Integer timeColumn = null;
         Set<String> optionNames = new HashSet<>();
+List<Option> otherOptions = new ArrayList<>();
         for (Option option : node.options()) {
             if (!optionNames.add(option.name())) {
                 throw createOptionError(option, "it is specified more than once");
@@ -62,13 +84,24 @@ final class CreateTableBinder {
                 case "buckets" -> bucketCount = parseBucketCount(option);
                 case "bucket_key" -> bucketKey = resolveBucketKey(option, primaryKey);
                 case "time_column" -> timeColumn = resolveTimeColumn(option);
-                default -> throw createOptionError(option, "the options are buckets, bucket_key and time_column");
+                default -> otherOptions.add(option);
             }
         }
-        return new BoundStatement.CreateTable(
-                new TableDefinition(
-                        0, node.name(), List.copyOf(columns), primaryKey, bucketCount, bucketKey, timeColumn),
-                node.ifNotExists());
+        TableDefinition table = new TableDefinition(0, node.name(), List.copyOf(columns), primaryKey, bucketCount, bucketKey, timeColumn);
+        for (Option option : otherOptions) {
+            table = TableAlterations.setOption(table, option.name(), option.value());
+        }
+        return table;
+    }
+
+    /** Dropped columns count, because log entries keep a placeholder for each. */
+    static void checkColumnCount(int count) {
+        if (count > MAX_COLUMN_COUNT) {
+            throw SqlState.TOO_MANY_COLUMNS.toException("tables can have at most %d columns", MAX_COLUMN_COUNT);
+        }
+        if (count == 0) {
+            throw SqlState.FEATURE_NOT_SUPPORTED.toException("a table without columns is not supported");
+        }
     }
 
     static SqlException createDuplicateColumnError(Identifier name) {
@@ -78,11 +111,14 @@ final class CreateTableBinder {
 
     private void addColumn(ColumnDefinition column) {
         Identifier name = column.name();
-        DataType type = column.type();
         if (columnIndexes.putIfAbsent(name.name(), columnIndexes.size()) != null) {
             throw createDuplicateColumnError(name);
         }
-        if (FromBinder.HIDDEN_COLUMN_NAMES.contains(name.name())
+        checkColumnName(name);
+}
+
+static void checkColumnName(Identifier name) {
+if (FromBinder.HIDDEN_COLUMN_NAMES.contains(name.name())
                 || name.name().equals(OPERATION_FIELD)
                 || name.name().startsWith("_sonmar_")) {
             throw new SqlException(
@@ -91,7 +127,10 @@ final class CreateTableBinder {
                     "column name \"%s\" conflicts with a system column name",
                     name.name());
         }
-        if (QUERY_ONLY_KINDS.contains(type.kind())) {
+        }
+
+static void checkColumnType(Identifier name, DataType type) {
+if (QUERY_ONLY_KINDS.contains(type.kind())) {
             throw SqlException.forUnsupported(
                     name.offset(), "storing type " + type + " in column \"" + name.name() + "\"");
         }
@@ -115,7 +154,7 @@ final class CreateTableBinder {
                 throw createDuplicateColumnError(name);
             }
             DataType type = node.columns().get(column).type();
-            if (INEXACT_KINDS.contains(type.kind())) {
+            if (INEXACT_KINDS.contains(type.kind()) || type.equals(DataType.NUMERIC)) {
                 throw SqlException.forUnsupported(
                         name.offset(), "column \"" + name.name() + "\" of type " + type + " in the " + keyName);
             }

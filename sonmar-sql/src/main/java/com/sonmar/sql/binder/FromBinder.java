@@ -83,7 +83,7 @@ final class FromBinder {
                         IntStream.range(0, columnCount).boxed(),
                         Stream.of(HiddenColumn.BUCKET, HiddenColumn.OFFSET).map(HiddenColumn::getIndex))
                 .toList();
-        Relation scan = context.getRelations().createLeaf(new PlanNode.Scan(table, indexes));
+        Relation scan = context.getRelations().createLeaf(new PlanNode.Scan(context.getNamedRelations().getStoredTable(table), indexes));
         List<Expression> columns = scan.getColumns();
         List<String> names = new ArrayList<>(
                 applyAlias(alias, table.columns().stream().map(Column::name).toList()));
@@ -104,7 +104,7 @@ final class FromBinder {
                 BoundQuery commonTable =
                         table.schema() == null ? environment.commonTables().get(table.name()) : null;
                 if (commonTable == null) {
-                    commonTable = NamedRelations.findRelation(context, table);
+                    commonTable = context.getNamedRelations().findRelation(context, table);
                 }
                 yield commonTable == null
                         ? bindScan(context.getTable(table), table.alias())

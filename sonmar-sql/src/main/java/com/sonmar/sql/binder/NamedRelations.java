@@ -1,27 +1,121 @@
 package com.sonmar.sql.binder;
 
-import com.sonmar.common.schema.Column;
-import com.sonmar.execution.plan.PlanNode;
-import com.sonmar.sql.syntax.FromItem.TableReference;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import com.sonmar.execution.plan.PlanNode;
+import com.sonmar.sql.syntax.QueryNode;
+import java.util.Set;
+import com.sonmar.common.error.SonmarException;
+import com.sonmar.sql.syntax.SqlException;
+import com.sonmar.sql.parser.SqlParser;
+import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.sql.statement.TableLookup;
 
-/** Binds the relations that a name in FROM can denote, other than stored tables and WITH queries. */
+import com.sonmar.sql.syntax.FromItem.TableReference;
+import com.sonmar.common.schema.Column;
+import com.sonmar.common.schema.CatalogObject.View;
+import com.sonmar.common.schema.CatalogObject.Source;
+
+/** Resolves the names of relations in one statement. As in PostgreSQL, pg_catalog is searched first. */
 final class NamedRelations {
-    private NamedRelations() {}
+    private static final int MAX_VIEW_EXPANSION_COUNT = 1000;
+    private static final Set<String> SYSTEM_SCHEMAS = Set.of("pg_catalog", "information_schema");
 
-    /** Returns null if {@code reference} names no system table. As in PostgreSQL, pg_catalog is searched first. */
-    static @Nullable BoundQuery findRelation(BindContext context, TableReference reference) {
-        String name = Objects.requireNonNullElse(reference.schema(), "pg_catalog") + "." + reference.name();
-        List<Column> columns = context.getTables().findSystemTable(name).orElse(null);
-        if (columns == null) {
+    private final TableLookup tables;
+    private final Map<Long, TableDefinition> storedTablesById = new HashMap<>();
+
+    /** The sources of the view whose text is being bound. */
+    private Map<String, Source> sources = Map.of();
+
+    private int viewExpansionCount;
+
+    NamedRelations(TableLookup tables) {
+        this.tables = tables;
+    }
+
+    /** Binds a view or a system table, and returns null if {@code reference} names neither. */
+    @Nullable
+    BoundQuery findRelation(BindContext context, TableReference reference) {
+        String systemName = Objects.requireNonNullElse(reference.schema(), "pg_catalog") + "." + reference.name();
+        List<Column> columns = tables.findSystemTable(systemName).orElse(null);
+        if (columns != null) {
+            PlanNode plan = new PlanNode.TableFunction(
+                    systemName, List.of(), columns.stream().map(Column::type).toList());
+            return BoundQuery.of(context.getRelations().createLeaf(plan), getNames(columns));
+        }
+        String systemSql = tables.findSystemView(systemName).orElse(null);
+        if (systemSql != null) {
+            return bindViewText(context, systemSql, Map.of());
+        }
+        Source source = sources.get(reference.name());
+        View view = !reference.isInPublicSchema() ? null
+                : (source == null ? tables.findView(reference.name()) : tables.findViewById(source.relationId())).orElse(null);
+        if (view == null) {
             return null;
         }
-        PlanNode plan = new PlanNode.TableFunction(
-                name, List.of(), columns.stream().map(Column::type).toList());
-        return BoundQuery.of(
-                context.getRelations().createLeaf(plan),
-                columns.stream().map(Column::name).toList());
+        BoundQuery query = bindViewText(context, view.sql(), view.sources());
+        List<String> names = getNames(source == null ? view.columns() : toSourceColumns(view.columns(), source));
+        if (query.outputs().size() != view.columns().size()) { throw SqlState.UNDEFINED_COLUMN.toException("a column of view \"%s\" does not exist", view.name()); }
+return new BoundQuery(query.input(), names, query.outputs().subList(0, names.size()));
+    }
+
+    /** Inside a view, the table has the name and the columns that it had when the view was defined. */
+    TableDefinition getTable(TableReference reference) {
+        if (reference.isInPublicSchema()) {
+            Source source = sources.get(reference.name());
+            TableDefinition table = (source == null ? tables.findTable(reference.name()) : tables.findTableById(source.relationId())).orElse(null);
+            if (table != null) {
+                storedTablesById.put(table.id(), table);
+                return source == null ? table : table.withIdentity(table.id(), reference.name()).withColumns(toSourceColumns(table.columns(), source));
+            }
+            if (tables.findView(reference.name()).isPresent()) {
+                throw SqlException.forUnsupported(reference.offset(), "writing to view \"" + reference.name() + "\"");
+            }
+        }
+        String schema = reference.schema();
+        String name = schema == null ? reference.name() : schema + "." + reference.name();
+        if (schema == null ? name.startsWith("pg_") : SYSTEM_SCHEMAS.contains(schema)) {
+            throw SqlException.forUnsupported(reference.offset(), "this use of the system catalog " + name);
+        }
+        throw new SqlException(SqlState.UNDEFINED_TABLE, reference.offset(), "relation \"%s\" does not exist", name);
+    }
+
+    /** Returns the catalog's definition of a result of {@link #getTable}. Their columns have the same indexes. */
+    TableDefinition getStoredTable(TableDefinition table) {
+        return storedTablesById.getOrDefault(table.id(), table);
+    }
+
+    private BoundQuery bindViewText(BindContext context, String sql, Map<String, Source> viewSources) {
+        if (++viewExpansionCount > MAX_VIEW_EXPANSION_COUNT) {
+            throw SqlState.STATEMENT_TOO_COMPLEX.toException("statement expands more than %d views", MAX_VIEW_EXPANSION_COUNT);
+        }
+        Map<String, Source> outerSources = sources;
+        sources = viewSources;
+        context.enterNesting();
+        try {
+            return new QueryBinder(Environment.of(context)).bindResolved((QueryNode) SqlParser.parseViewQuery(sql).syntax());
+        } catch (SqlException e) {
+            // Its offset refers to the view's text.
+            throw new SonmarException(e.getState(), String.valueOf(e.getMessage()), e);
+        } finally {
+            context.leaveNesting();
+            sources = outerSources;
+        }
+    }
+
+    /** Columns are only ever added at the end, so leaving out the new ones changes no index. */
+    private static List<Column> toSourceColumns(List<Column> columns, Source source) {
+        return columns.stream()
+                .filter(column -> source.columnNames().containsKey(column.id()))
+                .map(column -> column.withName(Objects.requireNonNull(source.columnNames().get(column.id()))))
+                .toList();
+    }
+
+    private static List<String> getNames(List<Column> columns) {
+        return columns.stream().map(Column::name).toList();
     }
 }

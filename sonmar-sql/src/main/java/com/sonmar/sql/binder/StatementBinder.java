@@ -1,5 +1,7 @@
 package com.sonmar.sql.binder;
 
+import com.sonmar.sql.syntax.StatementNode;
+
 import com.sonmar.common.type.DataType;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.execution.plan.Plans;
@@ -48,7 +50,8 @@ public final class StatementBinder {
             case CopyFromNode copy -> new WriteBinder(context, List.of(), copy.table()).bindCopy(copy);
             case CopyToNode copy ->
                 new BoundStatement.CopyTo(bindQuery(copy.query()), CopyOptionsBinder.bind(copy.options()));
-            case CreateTableNode create -> new CreateTableBinder(create).bind();
+            case CreateTableNode create -> new BoundStatement.CreateTable(new CreateTableBinder(create).bind(), create.ifNotExists(), null);
+case StatementNode.CreateTableAsNode create -> CreateTableBinder.bindWithQuery(create, bindQuery(create.query()));
             case CallNode call -> bindCall(call.call());
         };
     }

@@ -22,7 +22,7 @@ import java.util.Set;
 /** Parses the statements that act on the session. */
 final class CommandParser {
     private static final Set<String> FIRST_KEYWORDS =
-            Keywords.toSet("set reset show begin start commit end rollback abort deallocate discard");
+            Keywords.toSet("set reset show begin start commit end rollback abort deallocate discard savepoint release");
 
     private final TokenStream tokens;
 
@@ -49,7 +49,9 @@ final class CommandParser {
             }
             case "commit", "end" -> parseTransactionEnd(new Commit());
             case "rollback", "abort" -> parseTransactionEnd(new Rollback());
-            case "deallocate" -> {
+            case "savepoint" -> new Command.Savepoint(tokens.parseIdentifier().name());
+case "release" -> new Command.ReleaseSavepoint(parseSavepointName());
+case "deallocate" -> {
                 tokens.accept("prepare");
                 yield new Deallocate(
                         tokens.accept("all") ? null : tokens.parseIdentifier().name());
@@ -113,14 +115,19 @@ final class CommandParser {
     private Command parseTransactionEnd(Command command) {
         tokens.refuse("prepared", "two-phase commit");
         tokens.acceptAny("work", "transaction");
-        tokens.refuse("to", "ROLLBACK TO SAVEPOINT");
+        if (command instanceof Rollback && tokens.accept("to")) { return new Command.RollbackToSavepoint(parseSavepointName()); }
         if (!tokens.acceptSequence("and", "no", "chain")) {
             tokens.refuse("and", "AND CHAIN");
         }
         return command;
     }
 
-    private TransactionModes parseRequiredTransactionModes() {
+    private String parseSavepointName() {
+if (tokens.peek(1).isLabel()) { tokens.expect("savepoint"); }
+return tokens.parseIdentifier().name();
+}
+
+private TransactionModes parseRequiredTransactionModes() {
         if (tokens.isAtStatementEnd()) {
             throw tokens.createSyntaxError();
         }

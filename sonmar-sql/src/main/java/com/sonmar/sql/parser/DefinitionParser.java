@@ -1,5 +1,8 @@
 package com.sonmar.sql.parser;
 
+import com.sonmar.sql.syntax.QueryNode;
+import com.sonmar.sql.syntax.StatementNode;
+
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.type.DataType;
 import com.sonmar.sql.statement.Command;
@@ -14,7 +17,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 
-/** Parses one CREATE TABLE or DROP TABLE after its first two keywords. */
+/** Parses one CREATE TABLE after its first two keywords, and its parts that other statements share. */
 final class DefinitionParser {
     private static final Set<String> UNSUPPORTED_TABLE_ELEMENTS = Set.of("unique", "check", "foreign", "like");
     private static final Set<String> UNSUPPORTED_COLUMN_CLAUSES =
@@ -32,10 +35,13 @@ final class DefinitionParser {
         this.queries = queries;
     }
 
-    CreateTableNode parseCreateTable() {
+    StatementNode parseCreateTable() {
         boolean ifNotExists = tokens.acceptSequence("if", "not", "exists");
         String name = parsePublicTableName();
-        refuseKeywords(UNSUPPORTED_TABLE_CLAUSES);
+if (tokens.isAt("as") || tokens.isAt("with") || (tokens.isAt("(") && (tokens.peek(2).matches(",") || tokens.peek(2).matches(")")))) {
+return parseCreateTableAs(name, ifNotExists);
+}
+refuseKeywords(UNSUPPORTED_TABLE_CLAUSES);
         tokens.expect("(");
         tokens.refuse(")", "a table without columns");
         do {
@@ -47,14 +53,24 @@ final class DefinitionParser {
         return new CreateTableNode(name, ifNotExists, columns, primaryKey, options);
     }
 
-    Command parseDropTable() {
-        boolean ifExists = tokens.acceptSequence("if", "exists");
-        List<String> names = tokens.parseList(this::parsePublicTableName);
-        tokens.acceptAny("cascade", "restrict");
-        return new Command.DropTable(names.stream().distinct().toList(), ifExists);
+    private StatementNode parseCreateTableAs(String name, boolean ifNotExists) {
+        List<Identifier> columnNames = tokens.parseOptionalIdentifierList();
+        List<Option> options = tokens.accept("with") ? tokens.parseParenthesizedList(this::parseOption) : List.of();
+        tokens.expect("as");
+        QueryNode query = queries.parseQuery(queries.parseCommonTables());
+        boolean withData = tokens.acceptSequence("with", "data") || !tokens.acceptSequence("with", "no", "data");
+        return new StatementNode.CreateTableAsNode(name, ifNotExists, columnNames, options, query, withData);
     }
 
-    private String parsePublicTableName() {
+    ColumnDefinition parseAddedColumn() {
+        parseColumn();
+        if (!primaryKey.isEmpty()) {
+            throw SqlException.forUnsupported(primaryKey.getFirst().offset(), "adding a primary key");
+        }
+        return columns.getLast();
+    }
+
+    String parsePublicTableName() {
         TableReference table = queries.parseTableName();
         if (!table.isInPublicSchema()) {
             throw new SqlException(
@@ -81,7 +97,7 @@ final class DefinitionParser {
         DataType type = new TypeParser(tokens).parseType();
         boolean notNull = false;
         boolean nullable = false;
-        while (!tokens.isAt(",") && !tokens.isAt(")")) {
+        while (!tokens.isAt(",") && !tokens.isAt(")") && !tokens.isAtStatementEnd()) {
             skipConstraintName();
             if (tokens.acceptSequence("not", "null")) {
                 notNull = true;
@@ -121,14 +137,14 @@ final class DefinitionParser {
         primaryKey = keyColumns;
     }
 
-    private Option parseOption() {
+    Option parseOption() {
         return new Option(
                 tokens.getOffset(), tokens.parseLabel(), tokens.accept("=") ? tokens.parseOptionValue() : "true");
     }
 
     private void refuseKeywords(Set<String> keywords) {
         if (tokens.peek().isKeywordIn(keywords)) {
-            throw tokens.createUnsupportedError(tokens.peek().text().toUpperCase(Locale.ROOT) + " in CREATE TABLE");
+            throw tokens.createUnsupportedError(tokens.peek().text().toUpperCase(Locale.ROOT) + " in a table definition");
         }
     }
 }

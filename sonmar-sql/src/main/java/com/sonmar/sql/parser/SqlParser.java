@@ -1,5 +1,7 @@
 package com.sonmar.sql.parser;
 
+import com.sonmar.sql.statement.SchemaCommand;
+
 import com.sonmar.common.error.SqlState;
 import com.sonmar.sql.statement.DataStatement;
 import com.sonmar.sql.statement.DataStatement.Kind;
@@ -30,7 +32,7 @@ public final class SqlParser {
     private static final Pattern CUT_HINT = Pattern.compile("(?i)\\bcut\\s*\\(\\s*'((?:[^']++|'')*+)'\\s*\\)");
     private static final Set<String> UNSUPPORTED_STATEMENTS = Keywords.toSet("""
             alter analyse analyze checkpoint close cluster comment declare do execute explain fetch grant import listen
-            load lock merge move notify prepare reassign refresh reindex release revoke savepoint security truncate
+            load lock merge move notify prepare reassign refresh reindex revoke security
             unlisten vacuum""");
     private static final Set<String> OBJECT_KEYWORDS = Keywords.toSet("""
             access aggregate cast collation constraint conversion database default domain event extension foreign
@@ -52,7 +54,15 @@ public final class SqlParser {
         return new SqlParser(text).parseStatements();
     }
 
-    private List<Statement> parseStatements() {
+    /** Parses the query of a view. It has no shape, so its literals stay constants in the statement that expands it. */
+public static DataStatement parseViewQuery(String text) {
+ShapeBuilder shape = new ShapeBuilder();
+shape.disable();
+QueryParser queries = new QueryParser(new SqlParser(text).tokens, shape);
+return new DataStatement(Kind.QUERY, null, 0, queries.parseQuery(queries.parseCommonTables()), null);
+}
+
+private List<Statement> parseStatements() {
         List<Statement> statements = new ArrayList<>();
         int startOffset = 0;
         while (tokens.peek().kind() != Token.Kind.END) {
@@ -73,11 +83,13 @@ public final class SqlParser {
         if (commands.isAtCommand()) {
             return commands.parseCommand();
         }
-        ShapeBuilder shape = new ShapeBuilder();
-        QueryParser queries = new QueryParser(tokens, shape);
-        if (tokens.acceptSequence("drop", "table")) {
-            return new DefinitionParser(tokens, queries).parseDropTable();
-        }
+        SchemaCommand schemaCommand = tokens.peek().isKeywordIn(SchemaCommandParser.FIRST_KEYWORDS) ? new SchemaCommandParser(tokens).tryParseCommand() : null;
+if (schemaCommand != null) {
+if (findCutHint(startOffset, tokens.getOffset()) != null) { throw SqlException.forUnsupported(startOffset, "a cut hint in a statement that is not a query"); }
+return schemaCommand;
+}
+ShapeBuilder shape = new ShapeBuilder(); QueryParser queries = new QueryParser(tokens, shape);
+        
         int startIndex = tokens.getIndex();
         StatementNode syntax = parseSyntax(queries, shape);
         Kind kind = getKind(syntax);
@@ -136,7 +148,7 @@ public final class SqlParser {
             case DeleteNode _ -> Kind.DELETE;
             case CopyFromNode _ -> Kind.COPY_FROM;
             case CopyToNode _ -> Kind.COPY_TO;
-            case CreateTableNode _ -> Kind.CREATE_TABLE;
+            case CreateTableNode _, StatementNode.CreateTableAsNode _ -> Kind.CREATE_TABLE;
             case CallNode _ -> Kind.CALL;
         };
     }

@@ -67,7 +67,10 @@ final class TokenStream {
         return tokens.subList(startIndex, index);
     }
 
-    int getOffset() {
+    /** Returns the text from {@code startOffset} to the end of the last consumed token. */
+String getTextSince(int startOffset) { return text.substring(startOffset, tokens.get(index - 1).end()); }
+
+int getOffset() {
         return peek().start();
     }
 

@@ -1,20 +1,39 @@
 package com.sonmar.sql.statement;
 
-import com.sonmar.common.schema.Column;
-import com.sonmar.common.schema.TableDefinition;
 import java.util.List;
 import java.util.Optional;
+import com.sonmar.common.schema.TableDefinition;
+
+import com.sonmar.common.schema.Column;
+import com.sonmar.common.schema.CatalogObject.View;
 
 /** The relations of one catalog version. */
 @FunctionalInterface
 public interface TableLookup {
     Optional<TableDefinition> findTable(String name);
 
+    default Optional<TableDefinition> findTableById(long id) {
+        return Optional.empty();
+    }
+
+    default Optional<View> findView(String name) {
+        return Optional.empty();
+    }
+
+    default Optional<View> findViewById(long id) {
+        return Optional.empty();
+    }
+
     /**
      * Returns the columns of a table whose rows the gateway computes. The plan reads it with a table function that has
-     * no arguments and {@code qualifiedName}, such as {@code pg_catalog.pg_class}, as its name.
+     * no arguments and {@code qualifiedName}, such as {@code sonmar.nodes}, as its name.
      */
     default Optional<List<Column>> findSystemTable(String qualifiedName) {
+        return Optional.empty();
+    }
+
+    /** Returns the query of a view over system tables, such as {@code pg_catalog.pg_class}. */
+    default Optional<String> findSystemView(String qualifiedName) {
         return Optional.empty();
     }
 }

@@ -11,7 +11,7 @@ public sealed interface StatementNode
                 StatementNode.InsertNode,
                 StatementNode.UpdateNode,
                 StatementNode.DeleteNode,
-                StatementNode.CreateTableNode,
+                StatementNode.CreateTableNode, StatementNode.CreateTableAsNode,
                 StatementNode.CopyFromNode,
                 StatementNode.CopyToNode,
                 StatementNode.CallNode {
@@ -44,7 +44,10 @@ public sealed interface StatementNode
             List<Option> options)
             implements StatementNode {}
 
-    record CopyFromNode(TableReference table, List<Identifier> columns, List<Option> options)
+    /** {@code columnNames} replace the first labels of {@code query}. */
+record CreateTableAsNode(String name, boolean ifNotExists, List<Identifier> columnNames, List<Option> options, QueryNode query, boolean withData) implements StatementNode {}
+
+record CopyFromNode(TableReference table, List<Identifier> columns, List<Option> options)
             implements StatementNode {}
 
     record CopyToNode(QueryNode query, List<Option> options) implements StatementNode {}

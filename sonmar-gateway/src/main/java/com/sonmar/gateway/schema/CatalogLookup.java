@@ -1,0 +1,46 @@
+package com.sonmar.gateway.schema;
+
+import com.sonmar.metadata.Catalog;
+import java.util.List;
+import java.util.Optional;
+import com.sonmar.gateway.system.SystemTable;
+import com.sonmar.gateway.system.SystemTables;
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.metadata.TableEntry;
+import com.sonmar.sql.statement.TableLookup;
+
+import com.sonmar.common.schema.Column;
+import com.sonmar.common.schema.CatalogObject.View;
+
+/** The relations that a statement can name at one catalog version. */
+public record CatalogLookup(Catalog catalog, SystemTables systemTables) implements TableLookup {
+    @Override
+    public Optional<TableDefinition> findTable(String name) {
+        return catalog.findTable(name).map(TableEntry::definition);
+    }
+
+    @Override
+    public Optional<TableDefinition> findTableById(long id) {
+        return catalog.findTable(id).map(TableEntry::definition);
+    }
+
+    @Override
+    public Optional<View> findView(String name) {
+        return catalog.findView(name);
+    }
+
+    @Override
+    public Optional<View> findViewById(long id) {
+        return catalog.findView(id);
+    }
+
+    @Override
+    public Optional<List<Column>> findSystemTable(String qualifiedName) {
+        return systemTables.findTable(qualifiedName).map(SystemTable::getColumns);
+    }
+
+    @Override
+    public Optional<String> findSystemView(String qualifiedName) {
+        return systemTables.findViewQuery(qualifiedName);
+    }
+}

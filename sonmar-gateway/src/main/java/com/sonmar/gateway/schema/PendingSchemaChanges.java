@@ -1,0 +1,202 @@
+package com.sonmar.gateway.schema;
+
+import java.util.ArrayList;
+import com.sonmar.metadata.Catalog;
+import com.sonmar.metadata.CatalogEdit;
+import com.sonmar.metadata.CatalogStore;
+import java.util.stream.Collectors;
+import java.util.function.Consumer;
+import com.sonmar.coordinator.CutResolver;
+import java.util.function.Function;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.util.Optional;
+import com.sonmar.coordinator.PinnedCut;
+import java.util.function.Predicate;
+import com.sonmar.sql.statement.SchemaCommand;
+import java.util.Set;
+import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.error.SqlState;
+import java.util.stream.Stream;
+import com.sonmar.gateway.system.SystemTables;
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.metadata.TableEntry;
+
+import java.util.function.Supplier;
+import java.util.function.LongPredicate;
+import com.google.common.base.Suppliers;
+import java.util.concurrent.ThreadLocalRandom;
+
+/**
+ * The DDL of one transaction. Its commands are replayed on each cut's catalog for the session's own statements, and on
+ * the latest catalog at the commit, which is one compare-and-set.
+ *
+ * <p>A write needs its table's ID. So a new table is created at once, under a staging name, and the transaction's
+ * command renames it. A rollback drops it.
+ */
+public final class PendingSchemaChanges {
+    private static final Logger LOGGER = LoggerFactory.getLogger(PendingSchemaChanges.class);
+
+    private final CatalogStore store;
+    private final CutResolver cuts;
+    private final SystemTables systemTables;
+    private final List<Step> steps = new ArrayList<>();
+
+    /**
+     * @param stagingName the table that the command renames, if the step creates one
+     * @param changedTables the committed definitions of the tables that the command changed when it first ran
+     */
+    private record Step(SchemaCommand command, @Nullable String stagingName, List<TableDefinition> changedTables) {}
+
+    public PendingSchemaChanges(CatalogStore store, CutResolver cuts, SystemTables systemTables) {
+        this.store = store;
+        this.cuts = cuts;
+        this.systemTables = systemTables;
+    }
+
+    public int getStepCount() {
+        return steps.size();
+    }
+
+    /** Returns whether all of {@code writtenTableIds} are staging tables that only get their names at the commit. */
+    public boolean canFollowWrites(Set<Long> writtenTableIds) {
+        Catalog catalog = store.getCached();
+        return writtenTableIds.stream().allMatch(id -> catalog.findTable(id).filter(table -> StagingNames.isStagingName(table.definition().name())).isPresent())
+                && steps.stream().noneMatch(step -> !isRename(step.command()) && step.changedTables().stream().anyMatch(table -> writtenTableIds.contains(table.id())));
+    }
+
+    private static boolean isRename(SchemaCommand command) {
+        return command instanceof SchemaCommand.Alter alter && alter.actions().getFirst() instanceof SchemaCommand.RenameRelation;
+    }
+
+    /** Returns the catalog of {@code cut} as the transaction sees it. */
+    public Catalog getCatalog(PinnedCut cut) {
+        return steps.isEmpty() ? cut.getCatalog() : replaySteps(cut.getCatalog(), cut.getCut()::positions).getCatalog();
+    }
+
+    /** Checks and records a command. {@code hasWrites} tells by ID whether the transaction has buffered writes to a table. */
+    public void addCommand(SchemaCommand command, PinnedCut cut, LongPredicate hasWrites, Consumer<String> notices) {
+        CatalogDraft draft = new CatalogDraft(getCatalog(cut), systemTables);
+        new SchemaEditor(draft, cut.getCut()::positions, notices).applyCommand(command);
+        List<TableDefinition> changedTables = new ArrayList<>();
+        for (CatalogEdit edit : draft.getEdits()) {
+            // Writes are appended after the DDL, so they would outlive a TRUNCATE and fail after a DROP.
+            if (hasWrites.test(edit.id()) && (edit.entry() == null || command instanceof SchemaCommand.Truncate)) {
+                throw SqlState.FEATURE_NOT_SUPPORTED.toException(
+                        "%s is not supported while this transaction has buffered writes to the table; COMMIT first", command.getTag());
+            }
+            cut.getCatalog().findTable(edit.id()).ifPresent(entry -> changedTables.add(entry.definition()));
+        }
+        if (!draft.getEdits().isEmpty()) {
+            steps.add(new Step(command, null, changedTables));
+        }
+    }
+
+    /**
+     * Creates {@code table} under a staging name and returns its definition, with its ID. The pin of {@code cut} keeps the
+     * log from being trimmed past the table's start positions.
+     */
+    public TableDefinition stageTable(TableDefinition table, PinnedCut cut) {
+        String stagingName = StagingNames.createName(cut.getCut().timestampMicros());
+        steps.add(new Step(
+                new SchemaCommand.Alter(SchemaCommand.RelationKind.TABLE, stagingName, false, List.of(new SchemaCommand.RenameRelation(table.name()))),
+                stagingName,
+                List.of()));
+        Catalog catalog = store.createTable(table.withIdentity(0, stagingName), cut.getCut().positions());
+        cuts.publish(catalog.getContentVersion());
+        dropStagingTables(name -> StagingNames.isAbandoned(name, cut.getCut().timestampMicros()), catalog);
+        return table.withIdentity(catalog.getTable(stagingName).definition().id(), table.name());
+    }
+
+    /** Applies all steps atomically, and returns when every gateway's next cut shows them. */
+public void commitChanges(boolean hasWrites) {
+        if (steps.isEmpty()) {
+            return;
+        }
+        Catalog catalog = store.editCatalog(latest -> {
+if (hasWrites) { checkNoConcurrentChange(latest); }
+List<CatalogEdit> edits = replaySteps(latest, Suppliers.memoize(this::readEndPositions)).getEdits();
+            return edits.isEmpty() ? List.of(CatalogEdit.NONE) : edits;
+        });
+        steps.clear();
+        publishChange(cuts, catalog);
+    }
+
+    /** Writes the barrier of a committed change. */
+    public static void publishChange(CutResolver cuts, Catalog catalog) {
+        try {
+            cuts.publish(catalog.getContentVersion());
+        } catch (SonmarException e) {
+            throw toUnknownOutcome(e);
+        }
+    }
+
+    public static SonmarException toUnknownOutcome(SonmarException cause) {
+        return new SonmarException(
+                SqlState.STATEMENT_COMPLETION_UNKNOWN,
+                "the catalog was changed, but the statement did not finish: " + cause.getMessage(),
+                cause);
+    }
+
+    /** Discards all but the first {@code stepCount} steps. */
+    public void rollBackTo(int stepCount) {
+        if (stepCount == steps.size()) {
+            return;
+        }
+        List<Step> discarded = steps.subList(stepCount, steps.size());
+        Set<String> stagingNames = discarded.stream().map(Step::stagingName).filter(Objects::nonNull).collect(Collectors.toSet());
+        discarded.clear();
+        if (!stagingNames.isEmpty()) {
+            dropStagingTables(stagingNames::contains, store.getCached());
+        }
+    }
+
+    /** Drops in the background, because no statement names these tables and the session's thread may be interrupted. */
+    private void dropStagingTables(Predicate<String> isDropped, Catalog known) {
+        Function<Catalog, List<CatalogEdit>> createEdits = catalog -> catalog.getTables().stream()
+                .map(TableEntry::definition)
+                .filter(table -> isDropped.test(table.name()))
+                .map(table -> CatalogEdit.forRemoval(table.id()))
+                .toList();
+        if (createEdits.apply(known).isEmpty()) {
+            return;
+        }
+        Thread.startVirtualThread(() -> {
+            try {
+                publishChange(cuts, store.editCatalog(latest -> Stream.concat(createEdits.apply(latest).stream(), Stream.of(CatalogEdit.NONE)).toList()));
+            } catch (SonmarException e) {
+                LOGGER.warn("Cannot drop the staging tables of a transaction that rolled back: {}", e.getMessage());
+            }
+        });
+    }
+
+    private CatalogDraft replaySteps(Catalog base, Supplier<List<Long>> endPositions) {
+        CatalogDraft draft = new CatalogDraft(base, systemTables);
+        SchemaEditor editor = new SchemaEditor(draft, endPositions, _ -> {});
+        steps.forEach(step -> editor.applyCommand(step.command()));
+        return draft;
+    }
+
+    /**
+     * Throws 40001 if another session has altered a table that this transaction alters. Its buffered writes
+ * refer to columns by ID, and a replayed ADD COLUMN could get another one.
+     */
+    private void checkNoConcurrentChange(Catalog latest) {
+        for (Step step : steps) {
+            for (TableDefinition table : step.changedTables()) {
+                if (!latest.findTable(table.id()).map(TableEntry::definition).equals(Optional.of(table))) {
+                    throw SqlState.SERIALIZATION_FAILURE.toException("relation \"%s\" was altered by a concurrent transaction", table.name());
+                }
+            }
+        }
+    }
+
+    private List<Long> readEndPositions() {
+        try (PinnedCut cut = cuts.resolveFreshCut()) {
+            return cut.getCut().positions();
+        }
+    }
+}

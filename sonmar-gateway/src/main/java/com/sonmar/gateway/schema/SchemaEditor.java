@@ -1,0 +1,238 @@
+package com.sonmar.gateway.schema;
+
+import com.sonmar.metadata.CatalogEdit;
+import java.util.function.Consumer;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import com.sonmar.execution.plan.PlanNode;
+import com.sonmar.execution.plan.Plans;
+import com.sonmar.sql.statement.SchemaCommand;
+import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.error.SqlState;
+import com.sonmar.sql.syntax.StatementNode;
+import com.sonmar.sql.binder.TableAlterations;
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.metadata.TableEntry;
+import java.util.TreeMap;
+import com.sonmar.sql.Views;
+
+import com.sonmar.common.schema.Column;
+import com.sonmar.common.schema.CatalogObject.View;
+import com.sonmar.common.schema.CatalogObject.Comments;
+import com.sonmar.sql.statement.SchemaCommand.RelationKind;
+import java.util.function.Supplier;
+
+/**
+ * Checks a {@link SchemaCommand} against a draft and adds its edits.
+ *
+ * @param endPositions returns log positions that are not below the coverage of any snapshot in the draft
+ * @param notices receives the message of each step that is skipped
+ */
+record SchemaEditor(CatalogDraft draft, Supplier<List<Long>> endPositions, Consumer<String> notices) {
+    private record NamedRelation(RelationKind kind, long id, String name, List<Column> columns) {}
+
+    void applyCommand(SchemaCommand command) {
+        switch (command) {
+            case SchemaCommand.Drop drop -> dropRelations(drop);
+            case SchemaCommand.Alter alter -> alterRelation(alter);
+            case SchemaCommand.Truncate truncate -> truncate.names().forEach(this::truncateTable);
+            case SchemaCommand.CreateView create -> createView(create);
+            case SchemaCommand.SetComment comment -> setComment(comment);
+            case SchemaCommand.CreateIndex index -> {
+                NamedRelation table = getRelation(index.table(), RelationKind.TABLE);
+                index.columnNames().forEach(name -> TableAlterations.getColumnIndex(table.name(), table.columns(), name));
+                notices.accept("Sonmar has no secondary indexes, skipping");
+            }
+        }
+    }
+
+    private void dropRelations(SchemaCommand.Drop drop) {
+        Map<Long, String> namesById = new LinkedHashMap<>();
+        String kind = drop.kind().name().toLowerCase(Locale.ROOT);
+        for (String name : drop.names()) {
+            if (draft.getCatalog().hasRelation(name)) {
+                namesById.put(getRelation(name, drop.kind()).id(), name);
+            } else {
+                skipOrFail(drop.ifExists(), SqlState.UNDEFINED_TABLE, kind + " \"" + name + "\" does not exist");
+            }
+        }
+        namesById.forEach((id, name) -> {
+            for (View view : draft.findDependentViews(id)) {
+                if (!namesById.containsKey(view.id())) {
+                    checkCascade(drop.cascade(), kind + " " + name, view);
+                }
+            }
+        });
+        namesById.keySet().forEach(draft::dropRelation);
+    }
+
+    private void truncateTable(String name) {
+        TableEntry entry = draft.getCatalog().getTable(getRelation(name, RelationKind.TABLE).id());
+        draft.applyEdit(CatalogEdit.forTable(new TableEntry(
+                entry.definition().withTruncateVersion(draft.getNextVersion()), endPositions.get(), null, entry.tieringPaused())));
+    }
+
+    private void createView(SchemaCommand.CreateView create) {
+        View view = Views.defineView(create.name(), create.columnNames(), create.sql(), draft.getLookup());
+        long id = draft.getNextVersion();
+        if (create.orReplace() && draft.getCatalog().hasRelation(create.name())) {
+            NamedRelation old = getRelation(create.name(), RelationKind.VIEW);
+            if (!old.columns().equals(view.columns().stream().limit(old.columns().size()).toList())) {
+                throw SqlState.INVALID_TABLE_DEFINITION.toException(
+                        "cannot drop, rename or change the type of a column of view \"%s\"; new columns must come last", create.name());
+            }
+            id = old.id();
+            checkNoCycle(view, id);
+        } else {
+            draft.getCatalog().checkNameIsFree(create.name());
+        }
+        draft.applyEdit(CatalogEdit.forObject(view.withIdentity(id, view.name())));
+    }
+
+    private void checkNoCycle(View view, long sourceId) {
+        if (view.dependsOn(sourceId)) {
+            throw SqlState.INVALID_OBJECT_DEFINITION.toException("view \"%s\" would depend on itself", view.name());
+        }
+        draft.findDependentViews(sourceId).forEach(dependent -> checkNoCycle(view, dependent.id()));
+    }
+
+    private void setComment(SchemaCommand.SetComment comment) {
+        NamedRelation relation = getRelation(comment.name(), comment.kind());
+        int key = comment.column() == null
+                ? Comments.RELATION
+                : relation.columns().get(TableAlterations.getColumnIndex(relation.name(), relation.columns(), comment.column())).id();
+        Map<Integer, String> texts = new TreeMap<>(draft.getCatalog().getComments(relation.id()));
+        texts.compute(key, (_, _) -> comment.text().isEmpty() ? null : comment.text());
+        Comments comments = new Comments(relation.id(), texts);
+        draft.applyEdit(texts.isEmpty() ? CatalogEdit.forRemoval(comments.id()) : CatalogEdit.forObject(comments));
+    }
+
+    private void alterRelation(SchemaCommand.Alter alter) {
+        if (!draft.getCatalog().hasRelation(alter.name())) {
+            skipOrFail(alter.ifExists(), SqlState.UNDEFINED_TABLE, "relation \"" + alter.name() + "\" does not exist");
+            return;
+        }
+        long id = getRelation(alter.name(), alter.kind() == RelationKind.VIEW ? RelationKind.VIEW : null).id();
+        for (SchemaCommand.Action action : alter.actions()) {
+            if (action instanceof SchemaCommand.RenameRelation rename) {
+                draft.getCatalog().checkNameIsFree(rename.newName());
+            }
+            View view = draft.getCatalog().findView(id).orElse(null);
+            if (view != null) {
+                draft.applyEdit(CatalogEdit.forObject(alterView(view, action)));
+            } else {
+                alterTable(draft.getCatalog().getTable(id).definition(), action);
+            }
+        }
+    }
+
+    private static View alterView(View view, SchemaCommand.Action action) {
+        return switch (action) {
+            case SchemaCommand.RenameRelation rename -> view.withIdentity(view.id(), rename.newName());
+            case SchemaCommand.RenameColumn rename -> view.withColumns(TableAlterations.renameColumn(view.name(), view.columns(), rename));
+            default -> throw SqlState.WRONG_OBJECT_TYPE.toException("\"%s\" is not a table", view.name());
+        };
+    }
+
+    private void alterTable(TableDefinition table, SchemaCommand.Action action) {
+        TableDefinition altered = table;
+        switch (action) {
+            case SchemaCommand.RenameRelation rename -> altered = table.withIdentity(table.id(), rename.newName());
+            case SchemaCommand.RenameColumn rename -> altered = table.withColumns(TableAlterations.renameColumn(table.name(), table.columns(), rename));
+            case SchemaCommand.AddColumn add when add.ifNotExists() && table.findColumn(add.column().name().name()).isPresent() ->
+                notices.accept("column \"%s\" of relation \"%s\" already exists, skipping".formatted(add.column().name().name(), table.name()));
+            case SchemaCommand.AddColumn add -> altered = TableAlterations.addColumn(table, add.column());
+            case SchemaCommand.DropColumn drop when drop.ifExists() && table.findColumn(drop.column()).isEmpty() ->
+                notices.accept("column \"%s\" of relation \"%s\" does not exist, skipping".formatted(drop.column(), table.name()));
+            case SchemaCommand.DropColumn drop -> {
+                int index = getColumnIndex(table, drop.column());
+                altered = TableAlterations.dropColumn(table, index);
+                for (View view : findViewsUsingColumn(table, index, altered)) {
+                    checkCascade(drop.cascade(), "column " + drop.column() + " of table " + table.name(), view);
+                    draft.dropRelation(view.id());
+                }
+            }
+            case SchemaCommand.SetColumnType change -> {
+                int index = getColumnIndex(table, change.column());
+                altered = TableAlterations.setColumnType(table, index, change.type());
+                List<View> views = findViewsUsingColumn(table, index, altered);
+                if (!views.isEmpty()) {
+                    throw SqlState.FEATURE_NOT_SUPPORTED.toException(
+                            "cannot alter type of column \"%s\", which view \"%s\" uses", change.column(), views.getFirst().name());
+                }
+            }
+            case SchemaCommand.DropNotNull drop -> altered = TableAlterations.dropNotNull(table, getColumnIndex(table, drop.column()));
+            case SchemaCommand.SetOptions set -> {
+                for (StatementNode.Option option : set.options()) {
+                    altered = TableAlterations.setOption(altered, option.name(), option.value());
+                }
+            }
+            case SchemaCommand.ResetOptions reset -> {
+                for (String name : reset.names()) {
+                    altered = TableAlterations.setOption(altered, name, null);
+                }
+            }
+        }
+        if (!altered.equals(table)) {
+            draft.replaceDefinition(altered);
+        }
+    }
+
+    /** Returns the views that read the column, or that name it and no longer bind with {@code altered}. */
+    private List<View> findViewsUsingColumn(TableDefinition table, int index, TableDefinition altered) {
+        CatalogLookup lookup = draft.getLookup();
+        CatalogDraft trial = new CatalogDraft(lookup.catalog(), lookup.systemTables());
+        trial.replaceDefinition(altered);
+        return draft.findDependentViews(table.id()).stream()
+                .filter(view -> Plans.containsNode(
+                                Views.planView(view, lookup),
+                                node -> node instanceof PlanNode.Scan scan && scan.table().id() == table.id() && scan.columns().contains(index))
+                        || !canBindView(view, trial))
+                .toList();
+    }
+
+    private static boolean canBindView(View view, CatalogDraft trial) {
+        try {
+            Views.planView(view, trial.getLookup());
+            return true;
+        } catch (SonmarException e) {
+            return false;
+        }
+    }
+
+    private void checkCascade(boolean cascade, String dropped, View view) {
+        if (!cascade) {
+            throw SqlState.DEPENDENT_OBJECTS_STILL_EXIST.toException(
+                    "cannot drop %s because view %s depends on it; use CASCADE to drop the view too", dropped, view.name());
+        }
+        notices.accept("drop cascades to view " + view.name());
+    }
+
+    private void skipOrFail(boolean skip, SqlState state, String message) {
+        if (!skip) {
+            throw new SonmarException(state, message);
+        }
+        notices.accept(message + ", skipping");
+    }
+
+    /** Returns the relation {@code name}, which must be of {@code expectedKind} unless that is null. */
+    private NamedRelation getRelation(String name, @Nullable RelationKind expectedKind) {
+        NamedRelation relation = draft.getCatalog().findView(name)
+                .map(view -> new NamedRelation(RelationKind.VIEW, view.id(), name, view.columns()))
+                .orElseGet(() -> {
+                    TableDefinition table = draft.getCatalog().getTable(name).definition();
+                    return new NamedRelation(RelationKind.TABLE, table.id(), name, table.columns());
+                });
+        if (expectedKind != null && expectedKind != relation.kind()) {
+            throw SqlState.WRONG_OBJECT_TYPE.toException("\"%s\" is not a %s", name, expectedKind.name().toLowerCase(Locale.ROOT));
+        }
+        return relation;
+    }
+
+    private static int getColumnIndex(TableDefinition table, String name) {
+        return TableAlterations.getColumnIndex(table.name(), table.columns(), name);
+    }
+}

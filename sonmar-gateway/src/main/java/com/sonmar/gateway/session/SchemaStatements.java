@@ -1,0 +1,72 @@
+package com.sonmar.gateway.session;
+
+import com.sonmar.sql.statement.BoundStatement;
+import org.jspecify.annotations.Nullable;
+import com.sonmar.gateway.schema.PendingSchemaChanges;
+import com.sonmar.coordinator.PinnedCut;
+import com.sonmar.execution.plan.PlanNode;
+import com.sonmar.sql.statement.SchemaCommand;
+import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.ingest.WriteCommand;
+import com.sonmar.ingest.WriteOptions;
+
+import com.sonmar.pgwire.Client;
+
+/** Runs DDL: as a part of the transaction block, or else as a transaction of its own. */
+record SchemaStatements(GatewaySession session) {
+    void runCommand(SchemaCommand command) {
+        Transaction transaction = startStatement(command.getTag());
+        transaction.getSchemaChanges().addCommand(command, session.getCuts().getSharedCut(), transaction::hasWrites, this::sendNotice);
+        finishStatement();
+    }
+
+    /** Returns the command tag. {@code rows} is the bound query of CREATE TABLE AS. */
+    String createTable(BoundStatement.CreateTable create, @Nullable PlanNode rows) {
+        Transaction transaction = startStatement("CREATE TABLE");
+        TableDefinition table = create.table();
+        // The cut's pin keeps the log from being trimmed past the start positions.
+        try (PinnedCut cut = session.getCuts().takeFreshCut()) {
+            transaction.getSchemaChanges().getCatalog(cut).checkNameIsFree(table.name());
+            if (rows == null && !transaction.isInBlock()) {
+                PendingSchemaChanges.publishChange(
+                        session.getServices().cutResolver(),
+                        session.getServices().catalogStore().createTable(table, cut.getCut().positions()));
+                return "CREATE TABLE";
+            }
+            table = transaction.getSchemaChanges().stageTable(table, cut);
+        } catch (SonmarException e) {
+            if (e.getState() != SqlState.DUPLICATE_TABLE) {
+                throw e;
+            }
+            // The table may be a concurrent statement's, whose barrier is not written yet.
+            session.getServices().cutResolver().publish(session.getServices().catalogStore().getCached().getContentVersion());
+            if (!create.ifNotExists()) {
+                throw e;
+            }
+            session.sendNotice(Client.Severity.NOTICE, e.getState(), e.getMessage() + ", skipping");
+            return rows == null ? "CREATE TABLE" : "CREATE TABLE AS";
+        }
+        String tag = rows == null ? "CREATE TABLE"
+                : transaction.addWrite("SELECT ", new WriteCommand.Insert(table, rows, null), new WriteOptions(session.getTimeZone(), null));
+        finishStatement();
+        return tag;
+    }
+
+    private Transaction startStatement(String statementName) {
+        session.getTransaction().checkWritable(statementName);
+        session.getCuts().checkNoTransactionCut(statementName);
+        return session.getTransaction();
+    }
+
+    private void finishStatement() {
+        if (!session.getTransaction().isInBlock()) {
+            session.getTransaction().commitChanges();
+        }
+    }
+
+    private void sendNotice(String message) {
+        session.sendNotice(Client.Severity.NOTICE, SqlState.SUCCESSFUL_COMPLETION, message);
+    }
+}

@@ -1,0 +1,48 @@
+package com.sonmar.sql;
+
+import java.util.ArrayList;
+import com.sonmar.sql.statement.BoundStatement;
+import java.util.HashSet;
+import java.util.List;
+import com.sonmar.execution.plan.PlanNode;
+import java.util.Set;
+import com.sonmar.sql.parser.SqlParser;
+import com.sonmar.common.error.SqlState;
+import com.sonmar.sql.binder.StatementBinder;
+import com.sonmar.sql.statement.TableLookup;
+
+import com.sonmar.common.schema.Column;
+import com.sonmar.common.schema.CatalogObject.View;
+
+/** Defines views, and finds what they read. */
+public final class Views {
+    private Views() {}
+
+    /** Binds {@code sql} and returns it as a view with the ID 0. {@code columnNames} replace the first labels. */
+    public static View defineView(String name, List<String> columnNames, String sql, TableLookup tables) {
+        RecordingLookup lookup = new RecordingLookup(tables);
+        List<BoundStatement.OutputColumn> outputs = planQuery(sql, lookup).columns();
+        if (columnNames.size() > outputs.size()) {
+            throw SqlState.SYNTAX_ERROR.toException("CREATE VIEW specifies more column names than columns");
+        }
+        List<Column> columns = new ArrayList<>();
+        Set<String> names = new HashSet<>();
+        for (BoundStatement.OutputColumn output : outputs) {
+            String columnName = columns.size() < columnNames.size() ? columnNames.get(columns.size()) : output.name();
+            if (!names.add(columnName)) {
+                throw SqlState.DUPLICATE_COLUMN.toException("column \"%s\" specified more than once", columnName);
+            }
+            columns.add(new Column(columns.size() + 1, columnName, output.type(), true));
+        }
+        return new View(0, name, sql, columns, lookup.getSources());
+    }
+
+    /** Returns the plan of all columns of a view in {@code tables}. */
+    public static PlanNode planView(View view, TableLookup tables) {
+        return planQuery("TABLE public.\"" + view.name().replace("\"", "\"\"") + "\"", tables).plan();
+    }
+
+    private static BoundStatement.Query planQuery(String sql, TableLookup tables) {
+        return (BoundStatement.Query) StatementBinder.bind(SqlParser.parseViewQuery(sql), tables, List.of());
+    }
+}

@@ -1,0 +1,195 @@
+package com.sonmar.sql.parser;
+
+import com.sonmar.common.type.DataType;
+import com.sonmar.sql.syntax.Identifier;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+import com.sonmar.sql.statement.SchemaCommand;
+import java.util.Set;
+import com.sonmar.sql.syntax.SqlException;
+import com.sonmar.common.error.SqlState;
+
+import com.sonmar.sql.statement.SchemaCommand.Action;
+import com.sonmar.sql.statement.SchemaCommand.RelationKind;
+import com.sonmar.sql.syntax.StatementNode.ColumnDefinition;
+
+/** Parses the statements that become a {@link SchemaCommand}. */
+final class SchemaCommandParser {
+    static final Set<String> FIRST_KEYWORDS = Keywords.toSet("create alter drop truncate comment");
+private static final Set<String> CONSTRAINT_STARTS = Keywords.toSet("constraint primary unique check foreign exclude");
+
+    private final TokenStream tokens;
+    private final ShapeBuilder shape = new ShapeBuilder();
+    private final QueryParser queries;
+    private final DefinitionParser definitions;
+
+    SchemaCommandParser(TokenStream tokens) {
+        this.tokens = tokens;
+        queries = new QueryParser(tokens, shape);
+        definitions = new DefinitionParser(tokens, queries);
+    }
+
+    /** Returns null, and consumes nothing, if the cursor is at another statement. */
+    @Nullable
+    SchemaCommand tryParseCommand() {
+        for (RelationKind kind : RelationKind.values()) {
+            String keyword = kind.name().toLowerCase(Locale.ROOT);
+            if (tokens.acceptSequence("drop", keyword)) {
+                boolean ifExists = tokens.acceptSequence("if", "exists");
+                return new SchemaCommand.Drop(kind, parseNames(), ifExists, parseCascade());
+            }
+            if (tokens.acceptSequence("alter", keyword)) {
+                boolean ifExists = tokens.acceptSequence("if", "exists");
+                tokens.accept("only");
+                String name = definitions.parsePublicTableName();
+                return new SchemaCommand.Alter(
+                        kind, name, ifExists, tokens.accept("rename") ? List.of(parseRename()) : tokens.parseList(this::parseAction));
+            }
+            if (tokens.acceptSequence("comment", "on", keyword)) {
+                return new SchemaCommand.SetComment(kind, definitions.parsePublicTableName(), null, parseCommentText());
+            }
+        }
+        if (tokens.acceptSequence("comment", "on", "column")) {
+            if (tokens.peek(3).matches(".")) {
+                tokens.acceptSequence("public", ".");
+            }
+            String name = parseName();
+            tokens.expect(".");
+            return new SchemaCommand.SetComment(null, name, tokens.parseLabel(), parseCommentText());
+        }
+        if (tokens.accept("truncate")) {
+            return parseTruncate();
+        }
+        if (tokens.acceptSequence("create", "index")) {
+            return parseCreateIndex();
+        }
+        boolean orReplace = tokens.acceptSequence("create", "or", "replace", "view");
+        return orReplace || tokens.acceptSequence("create", "view") ? parseCreateView(orReplace) : null;
+    }
+
+    /** No table has a sequence or a foreign key, so the clauses about them have no effect. */
+    private SchemaCommand parseTruncate() {
+        tokens.accept("table");
+        tokens.accept("only");
+        List<String> names = parseNames();
+        if (tokens.acceptAny("restart", "continue")) {
+            tokens.expect("identity");
+        }
+        parseCascade();
+        return new SchemaCommand.Truncate(names);
+    }
+
+    private SchemaCommand parseCreateIndex() {
+        tokens.accept("concurrently");
+        tokens.acceptSequence("if", "not", "exists");
+        if (!tokens.isAt("on")) {
+            parseName();
+        }
+        tokens.expect("on");
+        String table = definitions.parsePublicTableName();
+        if (tokens.accept("using")) {
+            parseName();
+        }
+        List<String> columnNames = tokens.parseParenthesizedList(() -> {
+            tokens.refuse("(", "an index on an expression");
+            String name = parseName();
+            tokens.refuse("(", "an index on an expression");
+            tokens.acceptAny("asc", "desc");
+            return name;
+        });
+        if (!tokens.isAtStatementEnd()) {
+            throw createUnsupportedClauseError("CREATE INDEX");
+        }
+        return new SchemaCommand.CreateIndex(table, columnNames);
+    }
+
+    private SchemaCommand parseCreateView(boolean orReplace) {
+        String name = definitions.parsePublicTableName();
+        List<String> columnNames = tokens.parseOptionalIdentifierList().stream().map(Identifier::name).toList();
+        tokens.refuse("with", "a view option");
+        tokens.expect("as");
+        int startOffset = tokens.getOffset();
+        queries.parseQuery(queries.parseCommonTables());
+        tokens.refuse("with", "WITH CHECK OPTION");
+        if (shape.getParameterCount() > 0) {
+            throw new SqlException(SqlState.UNDEFINED_PARAMETER, startOffset, "a view cannot have parameters");
+        }
+        return new SchemaCommand.CreateView(name, orReplace, columnNames, tokens.getTextSince(startOffset));
+    }
+
+    private Action parseRename() {
+        if (tokens.accept("to")) {
+            return new SchemaCommand.RenameRelation(parseName());
+        }
+        tokens.refuse("constraint", "RENAME CONSTRAINT");
+        tokens.accept("column");
+        String column = parseName();
+        tokens.expect("to");
+        return new SchemaCommand.RenameColumn(column, parseName());
+    }
+
+    private Action parseAction() {
+        if (tokens.peek(1).isKeywordIn(CONSTRAINT_STARTS)) {
+            throw tokens.createUnsupportedError("changing a table's constraints");
+        }
+        if (tokens.accept("add")) {
+            tokens.accept("column");
+            boolean ifNotExists = tokens.acceptSequence("if", "not", "exists");
+            return new SchemaCommand.AddColumn(definitions.parseAddedColumn(), ifNotExists);
+        }
+        if (tokens.accept("drop")) {
+            tokens.accept("column");
+            boolean ifExists = tokens.acceptSequence("if", "exists");
+            return new SchemaCommand.DropColumn(parseName(), ifExists, parseCascade());
+        }
+        if (tokens.accept("alter")) {
+            tokens.accept("column");
+            return parseColumnAction(parseName());
+        }
+        if (tokens.peek(1).matches("(")) {
+            if (tokens.accept("set")) {
+                return new SchemaCommand.SetOptions(tokens.parseParenthesizedList(definitions::parseOption));
+            }
+            tokens.expect("reset");
+            return new SchemaCommand.ResetOptions(tokens.parseParenthesizedList(tokens::parseLabel));
+        }
+        throw createUnsupportedClauseError("ALTER TABLE");
+    }
+
+    private Action parseColumnAction(String column) {
+        if (tokens.acceptSequence("drop", "not", "null")) {
+            return new SchemaCommand.DropNotNull(column);
+        }
+        if (!tokens.accept("type") && !tokens.acceptSequence("set", "data", "type")) {
+            throw createUnsupportedClauseError("ALTER COLUMN");
+        }
+        DataType type = new TypeParser(tokens).parseType();
+        tokens.refuse("using", "USING in ALTER COLUMN");
+        return new SchemaCommand.SetColumnType(column, type);
+    }
+
+    private String parseCommentText() {
+        tokens.expect("is");
+        return tokens.accept("null") ? "" : tokens.expectKind(Token.Kind.STRING).text();
+    }
+
+    private List<String> parseNames() {
+        return tokens.parseList(definitions::parsePublicTableName).stream().distinct().toList();
+    }
+
+    private String parseName() {
+        return tokens.parseIdentifier().name();
+    }
+
+    private boolean parseCascade() {
+        return !tokens.accept("restrict") && tokens.accept("cascade");
+    }
+
+    private SqlException createUnsupportedClauseError(String statement) {
+        String clause = (tokens.peek().text() + " " + tokens.peek(1).text()).strip().toUpperCase(Locale.ROOT);
+        return tokens.peek().kind() == Token.Kind.WORD
+                ? tokens.createUnsupportedError(clause + " in " + statement)
+                : tokens.createSyntaxError();
+    }
+}

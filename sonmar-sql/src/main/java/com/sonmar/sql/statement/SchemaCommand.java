@@ -1,0 +1,82 @@
+package com.sonmar.sql.statement;
+
+import com.sonmar.common.type.DataType;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+import com.sonmar.sql.syntax.StatementNode.ColumnDefinition;
+import com.sonmar.sql.syntax.StatementNode.Option;
+
+/** A statement that changes the catalog and is checked against the version that it changes. */
+public sealed interface SchemaCommand extends Command {
+    String getTag();
+
+    enum RelationKind {
+        TABLE,
+        VIEW
+    }
+
+    record Drop(RelationKind kind, List<String> names, boolean ifExists, boolean cascade) implements SchemaCommand {
+        @Override
+        public String getTag() {
+            return "DROP " + kind;
+        }
+    }
+
+    /** As in PostgreSQL, ALTER TABLE also renames a view and its columns. */
+    record Alter(RelationKind kind, String name, boolean ifExists, List<Action> actions) implements SchemaCommand {
+        @Override
+        public String getTag() {
+            return "ALTER " + kind;
+        }
+    }
+
+    record Truncate(List<String> names) implements SchemaCommand {
+        @Override
+        public String getTag() {
+            return "TRUNCATE TABLE";
+        }
+    }
+
+    record CreateView(String name, boolean orReplace, List<String> columnNames, String sql) implements SchemaCommand {
+        @Override
+        public String getTag() {
+            return "CREATE VIEW";
+        }
+    }
+
+    /** The comment of a column has a {@code column} and no {@code kind}. An empty {@code text} removes the comment. */
+    record SetComment(@Nullable RelationKind kind, String name, @Nullable String column, String text)
+            implements SchemaCommand {
+        @Override
+        public String getTag() {
+            return "COMMENT";
+        }
+    }
+
+    /** An index that is not unique. It cannot change a result, so it is checked and then ignored. */
+    record CreateIndex(String table, List<String> columnNames) implements SchemaCommand {
+        @Override
+        public String getTag() {
+            return "CREATE INDEX";
+        }
+    }
+
+    sealed interface Action {}
+
+    record RenameRelation(String newName) implements Action {}
+
+    record RenameColumn(String column, String newName) implements Action {}
+
+    record AddColumn(ColumnDefinition column, boolean ifNotExists) implements Action {}
+
+    record DropColumn(String column, boolean ifExists, boolean cascade) implements Action {}
+
+    record SetColumnType(String column, DataType type) implements Action {}
+
+    record DropNotNull(String column) implements Action {}
+
+    record SetOptions(List<Option> options) implements Action {}
+
+    record ResetOptions(List<String> names) implements Action {}
+}
