@@ -19,6 +19,12 @@
     </dependency>
     <dependency>
       <groupId>com.sonmar</groupId>
+      <artifactId>sonmar-test-support</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>com.sonmar</groupId>
       <artifactId>sonmar-node-fixture</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>

@@ -22,15 +22,16 @@ final class BufferedTransaction implements WriteTransaction {
     private final MemoryBudget.Reservation memory;
     private final WriteOutcome outcome = new WriteOutcome();
     private final List<BufferedWrite> writes = new ArrayList<>();
-private final List<TableDefinition> writtenTables = new ArrayList<>();
+    private final List<TableDefinition> writtenTables = new ArrayList<>();
     private final Map<Long, TableWrites> writesByTableId = new HashMap<>();
     private boolean usable = true;
 
-/** The number of writes before the last savepoint, to which no rows may be added. */
-private int sealedWriteCount;
+    /** The number of writes before the last savepoint, to which no rows may be added. */
+    private int sealedWriteCount;
 
     /** A table's writes, whose rows are indexed by key only when a later statement reads them. */
-    private record TableWrites(TableDefinition firstDefinition, BufferedRows indexedRows, Deque<BufferedWrite> unindexedWrites) {}
+    private record TableWrites(
+            TableDefinition firstDefinition, BufferedRows indexedRows, Deque<BufferedWrite> unindexedWrites) {}
 
     BufferedTransaction(WriteContext context, MemoryBudget.Reservation memory) {
         this.context = context;
@@ -60,24 +61,27 @@ private int sealedWriteCount;
     }
 
     @Override
-public int createSavepoint() {
-sealedWriteCount = writes.size();
-return sealedWriteCount;
-}
+    public int createSavepoint() {
+        sealedWriteCount = writes.size();
+        return sealedWriteCount;
+    }
 
-@Override
-public void rollBackTo(int savepoint) {
-List<BufferedWrite> retainedWrites = List.copyOf(writes.subList(0, savepoint));
-List<TableDefinition> retainedTables = List.copyOf(writtenTables.subList(0, savepoint));
-writes.clear();
-writtenTables.clear();
-writesByTableId.clear();
-for (int index = 0; index < savepoint; index++) { addWrite(retainedTables.get(index), retainedWrites.get(index)); }
-sealedWriteCount = savepoint;
-usable = true;
-}
+    @Override
+    public void rollBackTo(int savepoint) {
+        List<BufferedWrite> retainedWrites = List.copyOf(writes.subList(0, savepoint));
+        List<TableDefinition> retainedTables = List.copyOf(writtenTables.subList(0, savepoint));
+        writes.clear();
+        writtenTables.clear();
+        writesByTableId.clear();
+        for (int index = 0; index < savepoint; index++) {
+            addWrite(retainedTables.get(index), retainedWrites.get(index));
+        }
+        sealedWriteCount = savepoint;
+        usable = true;
+    }
 
-@Override public List<Long> commit() {
+    @Override
+    public List<Long> commit() {
         return appendWrites(BufferedWrite.CountChange.ACCEPT);
     }
 
@@ -200,7 +204,9 @@ usable = true;
     }
 
     private void addWrite(TableDefinition table, BufferedWrite write) {
-        writes.add(write); writtenTables.add(table); writesByTableId
+        writes.add(write);
+        writtenTables.add(table);
+        writesByTableId
                 .computeIfAbsent(table.id(), _ -> new TableWrites(table, new BufferedRows(table), new ArrayDeque<>()))
                 .unindexedWrites()
                 .add(write);
@@ -212,9 +218,10 @@ usable = true;
             return new BufferedRows(table);
         }
         if (!tableWrites.firstDefinition().hasSameLayout(table)) {
-throw SqlState.SERIALIZATION_FAILURE.toException("relation \"%s\" was altered after this transaction wrote to it", table.name());
-}
-while (!tableWrites.unindexedWrites().isEmpty()) {
+            throw SqlState.SERIALIZATION_FAILURE.toException(
+                    "relation \"%s\" was altered after this transaction wrote to it", table.name());
+        }
+        while (!tableWrites.unindexedWrites().isEmpty()) {
             tableWrites
                     .unindexedWrites()
                     .remove()

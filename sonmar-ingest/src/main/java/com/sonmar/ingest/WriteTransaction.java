@@ -15,11 +15,11 @@ public interface WriteTransaction extends AutoCloseable {
 
     boolean hasWrites(long tableId);
 
-/** Returns a marker of the writes so far, for {@link #rollBackTo}. The marker of no writes is 0. */
-int createSavepoint();
+    /** Returns a marker of the writes so far, for {@link #rollBackTo}. The marker of no writes is 0. */
+    int createSavepoint();
 
-/** Discards the writes after {@code savepoint}, also one whose {@link #add} failed, and accepts writes again. */
-void rollBackTo(int savepoint);
+    /** Discards the writes after {@code savepoint}, also one whose {@link #add} failed, and accepts writes again. */
+    void rollBackTo(int savepoint);
 
     /**
      * Appends the writes and returns the final row count of each, which differs from the provisional one if a

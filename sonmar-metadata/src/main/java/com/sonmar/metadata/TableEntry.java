@@ -20,9 +20,11 @@ public record TableEntry(
         return new TableEntry(definition, startPositions, newArchive, tieringPaused);
     }
 
-    public TableEntry withDefinition(TableDefinition newDefinition) { return new TableEntry(newDefinition, startPositions, archive, tieringPaused); }
+    public TableEntry withDefinition(TableDefinition newDefinition) {
+        return new TableEntry(newDefinition, startPositions, archive, tieringPaused);
+    }
 
-public TableEntry withTieringPaused(boolean paused) {
+    public TableEntry withTieringPaused(boolean paused) {
         return new TableEntry(definition, startPositions, archive, paused);
     }
 }

@@ -1,18 +1,17 @@
 package com.sonmar.sql;
 
+import com.sonmar.common.schema.CatalogObject.Source;
+import com.sonmar.common.schema.CatalogObject.View;
+import com.sonmar.common.schema.Column;
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.sql.statement.TableLookup;
 import java.util.ArrayList;
-import java.util.stream.Collectors;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import com.sonmar.common.schema.TableDefinition;
-import com.sonmar.sql.statement.TableLookup;
-
-import com.sonmar.common.schema.Column;
-import com.sonmar.common.schema.CatalogObject.View;
-import com.sonmar.common.schema.CatalogObject.Source;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /** Records the relations that binding one statement resolves. System relations are left out, because they never change. */
 final class RecordingLookup implements TableLookup {
@@ -32,7 +31,9 @@ final class RecordingLookup implements TableLookup {
 
         boolean areUnchanged(TableLookup current) {
             for (Resolution resolution : resolutions) {
-                if (!resolution.relation().equals(resolution.request().apply(current).orElse(null))) {
+                if (!resolution
+                        .relation()
+                        .equals(resolution.request().apply(current).orElse(null))) {
                     return false;
                 }
             }
@@ -94,6 +95,7 @@ final class RecordingLookup implements TableLookup {
     }
 
     private void addSource(String name, long relationId, List<Column> columns) {
-        sourcesByName.put(name, new Source(relationId, columns.stream().collect(Collectors.toMap(Column::id, Column::name))));
+        sourcesByName.put(
+                name, new Source(relationId, columns.stream().collect(Collectors.toMap(Column::id, Column::name))));
     }
 }

@@ -1,18 +1,17 @@
 package com.sonmar.sql;
 
-import java.util.ArrayList;
+import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.CatalogObject.View;
+import com.sonmar.common.schema.Column;
+import com.sonmar.execution.plan.PlanNode;
+import com.sonmar.sql.binder.StatementBinder;
+import com.sonmar.sql.parser.SqlParser;
 import com.sonmar.sql.statement.BoundStatement;
+import com.sonmar.sql.statement.TableLookup;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import com.sonmar.execution.plan.PlanNode;
 import java.util.Set;
-import com.sonmar.sql.parser.SqlParser;
-import com.sonmar.common.error.SqlState;
-import com.sonmar.sql.binder.StatementBinder;
-import com.sonmar.sql.statement.TableLookup;
-
-import com.sonmar.common.schema.Column;
-import com.sonmar.common.schema.CatalogObject.View;
 
 /** Defines views, and finds what they read. */
 public final class Views {
@@ -39,7 +38,8 @@ public final class Views {
 
     /** Returns the plan of all columns of a view in {@code tables}. */
     public static PlanNode planView(View view, TableLookup tables) {
-        return planQuery("TABLE public.\"" + view.name().replace("\"", "\"\"") + "\"", tables).plan();
+        return planQuery("TABLE public.\"" + view.name().replace("\"", "\"\"") + "\"", tables)
+                .plan();
     }
 
     private static BoundStatement.Query planQuery(String sql, TableLookup tables) {

@@ -122,8 +122,8 @@ class PlannerTest {
                 new Column(2, "b", DataType.TEXT, false),
                 new Column(3, "c", DataType.TIMESTAMPTZ, true));
         assertThat(create)
-                .isEqualTo(
-                        new CreateTable(new TableDefinition(0, "t", columns, List.of(1, 0), 8, List.of(0), 2), true, null));
+                .isEqualTo(new CreateTable(
+                        new TableDefinition(0, "t", columns, List.of(1, 0), 8, List.of(0), 2), true, null));
     }
 
     @Test

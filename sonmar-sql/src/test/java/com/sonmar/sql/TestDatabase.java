@@ -84,7 +84,7 @@ final class TestDatabase {
     /** Applies a write or a CREATE TABLE, which replaces a table of the same name. */
     void execute(String sql) {
         switch (plan(sql)) {
-            case BoundStatement.CreateTable(TableDefinition table, _, _) -> {
+            case BoundStatement.CreateTable(TableDefinition table, boolean _, BoundStatement.Query _) -> {
                 long id = rows.size();
                 rows.put(id, new LinkedHashMap<>());
                 tables.put(

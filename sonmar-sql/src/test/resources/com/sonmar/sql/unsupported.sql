@@ -33,8 +33,6 @@ CREATE TABLE t (a integer DEFAULT 1)
 CREATE TABLE t (a integer UNIQUE)
 CREATE TABLE t (a integer, CHECK (a > 0))
 CREATE TABLE t (a real PRIMARY KEY)
-CREATE TABLE t AS SELECT 1
-CREATE INDEX ON orders (status)
-ALTER TABLE orders ADD note text
+CREATE UNIQUE INDEX ON orders (status)
+ALTER TABLE orders ADD note text DEFAULT 1
 EXPLAIN SELECT 1
-SAVEPOINT a

@@ -12,6 +12,8 @@ import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.common.schema.TableOption;
+import com.sonmar.common.settings.Setting;
 import com.sonmar.metadata.LatestPins;
 import com.sonmar.metadata.MetadataSettings;
 import com.sonmar.metadata.Pin;
@@ -23,6 +25,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -45,6 +48,7 @@ import java.util.stream.IntStream;
 final class TableTask implements AutoCloseable {
     private final TieringContext context;
     private final long tableId;
+    private final Map<TableOption, String> options;
     private final TaskLease lease;
     private final ObjectLocations locations;
     private final ArchiveCommitter committer;
@@ -77,6 +81,7 @@ final class TableTask implements AutoCloseable {
         this.context = context;
         this.lease = lease;
         tableId = table.id();
+        options = table.options();
         locations = new ObjectLocations(context.getTableLocation(tableId), lease.getId());
         committer = new ArchiveCommitter(context.archive(), context.metadata().getCatalogStore(), lease, locations);
         compactor = new Compactor(context, locations);
@@ -94,7 +99,10 @@ final class TableTask implements AutoCloseable {
     }
 
     void startJobs() {
-        Duration interval = context.settings().get(TieringSettings.INTERVAL);
+        String intervalOption = options.get(TableOption.TIERING_INTERVAL);
+        Duration interval = intervalOption == null
+                ? context.settings().get(TieringSettings.INTERVAL)
+                : Setting.parseDuration(intervalOption);
         executor.execute(new PeriodicJob("Tiering of table " + tableId, interval, this::tierNewRows));
         executor.execute(new PeriodicJob("Compaction of table " + tableId, interval, this::compactIncrementally));
         executor.execute(
@@ -103,6 +111,11 @@ final class TableTask implements AutoCloseable {
                         deleteUnreferencedObjects();
                     }
                 }));
+    }
+
+    /** Returns whether the task was started with the options of {@code table}. */
+    boolean hasOptionsOf(TableEntry table) {
+        return options.equals(table.definition().options());
     }
 
     boolean isRunning() {

@@ -130,7 +130,9 @@ public final class TieringNode implements RoleService {
     private void updateTasks() {
         Catalog catalog = context.metadata().getCatalogStore().getCached();
         tasks.forEach((tableId, task) -> {
-            if (!task.isRunning() || catalog.findTable(tableId).isEmpty() || !isAssignedHere(tableId)) {
+            if (!task.isRunning()
+                    || catalog.findTable(tableId).filter(task::hasOptionsOf).isEmpty()
+                    || !isAssignedHere(tableId)) {
                 tasks.remove(tableId);
                 task.close();
             }

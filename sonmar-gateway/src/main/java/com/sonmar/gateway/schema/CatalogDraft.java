@@ -1,14 +1,13 @@
 package com.sonmar.gateway.schema;
 
-import java.util.ArrayList;
+import com.sonmar.common.schema.CatalogObject.Comments;
+import com.sonmar.common.schema.CatalogObject.View;
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.gateway.system.SystemTables;
 import com.sonmar.metadata.Catalog;
 import com.sonmar.metadata.CatalogEdit;
+import java.util.ArrayList;
 import java.util.List;
-import com.sonmar.gateway.system.SystemTables;
-import com.sonmar.common.schema.TableDefinition;
-
-import com.sonmar.common.schema.CatalogObject.View;
-import com.sonmar.common.schema.CatalogObject.Comments;
 
 /** A catalog version with edits that are not committed. Each edit counts as one version, as it will in the commit. */
 final class CatalogDraft {
@@ -48,7 +47,9 @@ final class CatalogDraft {
     }
 
     List<View> findDependentViews(long relationId) {
-        return catalog.getViews().stream().filter(view -> view.dependsOn(relationId)).toList();
+        return catalog.getViews().stream()
+                .filter(view -> view.dependsOn(relationId))
+                .toList();
     }
 
     /** Removes a table or view with its comments and all views that depend on it. */
@@ -59,7 +60,8 @@ final class CatalogDraft {
         if (!catalog.getComments(relationId).isEmpty()) {
             applyEdit(CatalogEdit.forRemoval(Comments.toObjectId(relationId)));
         }
-        if (catalog.findTable(relationId).isPresent() || catalog.findView(relationId).isPresent()) {
+        if (catalog.findTable(relationId).isPresent()
+                || catalog.findView(relationId).isPresent()) {
             applyEdit(CatalogEdit.forRemoval(relationId));
         }
     }

@@ -1,16 +1,15 @@
 package com.sonmar.gateway.schema;
 
-import com.sonmar.metadata.Catalog;
-import java.util.List;
-import java.util.Optional;
+import com.sonmar.common.schema.CatalogObject.View;
+import com.sonmar.common.schema.Column;
+import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.gateway.system.SystemTable;
 import com.sonmar.gateway.system.SystemTables;
-import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.metadata.Catalog;
 import com.sonmar.metadata.TableEntry;
 import com.sonmar.sql.statement.TableLookup;
-
-import com.sonmar.common.schema.Column;
-import com.sonmar.common.schema.CatalogObject.View;
+import java.util.List;
+import java.util.Optional;
 
 /** The relations that a statement can name at one catalog version. */
 public record CatalogLookup(Catalog catalog, SystemTables systemTables) implements TableLookup {

@@ -1,34 +1,32 @@
 package com.sonmar.gateway.schema;
 
-import java.util.ArrayList;
+import com.google.common.base.Suppliers;
+import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.coordinator.CutResolver;
+import com.sonmar.coordinator.PinnedCut;
+import com.sonmar.gateway.system.SystemTables;
 import com.sonmar.metadata.Catalog;
 import com.sonmar.metadata.CatalogEdit;
 import com.sonmar.metadata.CatalogStore;
-import java.util.stream.Collectors;
-import java.util.function.Consumer;
-import com.sonmar.coordinator.CutResolver;
-import java.util.function.Function;
+import com.sonmar.metadata.TableEntry;
+import com.sonmar.sql.statement.SchemaCommand;
+import java.util.ArrayList;
 import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import java.util.Optional;
-import com.sonmar.coordinator.PinnedCut;
-import java.util.function.Predicate;
-import com.sonmar.sql.statement.SchemaCommand;
 import java.util.Set;
-import com.sonmar.common.error.SonmarException;
-import com.sonmar.common.error.SqlState;
-import java.util.stream.Stream;
-import com.sonmar.gateway.system.SystemTables;
-import com.sonmar.common.schema.TableDefinition;
-import com.sonmar.metadata.TableEntry;
-
-import java.util.function.Supplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongPredicate;
-import com.google.common.base.Suppliers;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The DDL of one transaction. Its commands are replayed on each cut's catalog for the session's own statements, and on
@@ -64,17 +62,27 @@ public final class PendingSchemaChanges {
     /** Returns whether all of {@code writtenTableIds} are staging tables that only get their names at the commit. */
     public boolean canFollowWrites(Set<Long> writtenTableIds) {
         Catalog catalog = store.getCached();
-        return writtenTableIds.stream().allMatch(id -> catalog.findTable(id).filter(table -> StagingNames.isStagingName(table.definition().name())).isPresent())
-                && steps.stream().noneMatch(step -> !isRename(step.command()) && step.changedTables().stream().anyMatch(table -> writtenTableIds.contains(table.id())));
+        return writtenTableIds.stream()
+                        .allMatch(id -> catalog.findTable(id)
+                                .filter(table -> StagingNames.isStagingName(
+                                        table.definition().name()))
+                                .isPresent())
+                && steps.stream()
+                        .noneMatch(step -> !isRename(step.command())
+                                && step.changedTables().stream()
+                                        .anyMatch(table -> writtenTableIds.contains(table.id())));
     }
 
     private static boolean isRename(SchemaCommand command) {
-        return command instanceof SchemaCommand.Alter alter && alter.actions().getFirst() instanceof SchemaCommand.RenameRelation;
+        return command instanceof SchemaCommand.Alter alter
+                && alter.actions().getFirst() instanceof SchemaCommand.RenameRelation;
     }
 
     /** Returns the catalog of {@code cut} as the transaction sees it. */
     public Catalog getCatalog(PinnedCut cut) {
-        return steps.isEmpty() ? cut.getCatalog() : replaySteps(cut.getCatalog(), cut.getCut()::positions).getCatalog();
+        return steps.isEmpty()
+                ? cut.getCatalog()
+                : replaySteps(cut.getCatalog(), cut.getCut()::positions).getCatalog();
     }
 
     /** Checks and records a command. {@code hasWrites} tells by ID whether the transaction has buffered writes to a table. */
@@ -86,7 +94,8 @@ public final class PendingSchemaChanges {
             // Writes are appended after the DDL, so they would outlive a TRUNCATE and fail after a DROP.
             if (hasWrites.test(edit.id()) && (edit.entry() == null || command instanceof SchemaCommand.Truncate)) {
                 throw SqlState.FEATURE_NOT_SUPPORTED.toException(
-                        "%s is not supported while this transaction has buffered writes to the table; COMMIT first", command.getTag());
+                        "%s is not supported while this transaction has buffered writes to the table; COMMIT first",
+                        command.getTag());
             }
             cut.getCatalog().findTable(edit.id()).ifPresent(entry -> changedTables.add(entry.definition()));
         }
@@ -102,23 +111,31 @@ public final class PendingSchemaChanges {
     public TableDefinition stageTable(TableDefinition table, PinnedCut cut) {
         String stagingName = StagingNames.createName(cut.getCut().timestampMicros());
         steps.add(new Step(
-                new SchemaCommand.Alter(SchemaCommand.RelationKind.TABLE, stagingName, false, List.of(new SchemaCommand.RenameRelation(table.name()))),
+                new SchemaCommand.Alter(
+                        SchemaCommand.RelationKind.TABLE,
+                        stagingName,
+                        false,
+                        List.of(new SchemaCommand.RenameRelation(table.name()))),
                 stagingName,
                 List.of()));
-        Catalog catalog = store.createTable(table.withIdentity(0, stagingName), cut.getCut().positions());
+        Catalog catalog = store.createTable(
+                table.withIdentity(0, stagingName), cut.getCut().positions());
         cuts.publish(catalog.getContentVersion());
         dropStagingTables(name -> StagingNames.isAbandoned(name, cut.getCut().timestampMicros()), catalog);
         return table.withIdentity(catalog.getTable(stagingName).definition().id(), table.name());
     }
 
     /** Applies all steps atomically, and returns when every gateway's next cut shows them. */
-public void commitChanges(boolean hasWrites) {
+    public void commitChanges(boolean hasWrites) {
         if (steps.isEmpty()) {
             return;
         }
         Catalog catalog = store.editCatalog(latest -> {
-if (hasWrites) { checkNoConcurrentChange(latest); }
-List<CatalogEdit> edits = replaySteps(latest, Suppliers.memoize(this::readEndPositions)).getEdits();
+            if (hasWrites) {
+                checkNoConcurrentChange(latest);
+            }
+            List<CatalogEdit> edits = replaySteps(latest, Suppliers.memoize(this::readEndPositions))
+                    .getEdits();
             return edits.isEmpty() ? List.of(CatalogEdit.NONE) : edits;
         });
         steps.clear();
@@ -147,7 +164,10 @@ List<CatalogEdit> edits = replaySteps(latest, Suppliers.memoize(this::readEndPos
             return;
         }
         List<Step> discarded = steps.subList(stepCount, steps.size());
-        Set<String> stagingNames = discarded.stream().map(Step::stagingName).filter(Objects::nonNull).collect(Collectors.toSet());
+        Set<String> stagingNames = discarded.stream()
+                .map(Step::stagingName)
+                .filter(Objects::nonNull)
+                .collect(Collectors.toSet());
         discarded.clear();
         if (!stagingNames.isEmpty()) {
             dropStagingTables(stagingNames::contains, store.getCached());
@@ -166,7 +186,11 @@ List<CatalogEdit> edits = replaySteps(latest, Suppliers.memoize(this::readEndPos
         }
         Thread.startVirtualThread(() -> {
             try {
-                publishChange(cuts, store.editCatalog(latest -> Stream.concat(createEdits.apply(latest).stream(), Stream.of(CatalogEdit.NONE)).toList()));
+                publishChange(
+                        cuts,
+                        store.editCatalog(
+                                latest -> Stream.concat(createEdits.apply(latest).stream(), Stream.of(CatalogEdit.NONE))
+                                        .toList()));
             } catch (SonmarException e) {
                 LOGGER.warn("Cannot drop the staging tables of a transaction that rolled back: {}", e.getMessage());
             }
@@ -182,13 +206,14 @@ List<CatalogEdit> edits = replaySteps(latest, Suppliers.memoize(this::readEndPos
 
     /**
      * Throws 40001 if another session has altered a table that this transaction alters. Its buffered writes
- * refer to columns by ID, and a replayed ADD COLUMN could get another one.
+     * refer to columns by ID, and a replayed ADD COLUMN could get another one.
      */
     private void checkNoConcurrentChange(Catalog latest) {
         for (Step step : steps) {
             for (TableDefinition table : step.changedTables()) {
                 if (!latest.findTable(table.id()).map(TableEntry::definition).equals(Optional.of(table))) {
-                    throw SqlState.SERIALIZATION_FAILURE.toException("relation \"%s\" was altered by a concurrent transaction", table.name());
+                    throw SqlState.SERIALIZATION_FAILURE.toException(
+                            "relation \"%s\" was altered by a concurrent transaction", table.name());
                 }
             }
         }

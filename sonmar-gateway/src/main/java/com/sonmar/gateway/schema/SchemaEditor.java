@@ -1,29 +1,28 @@
 package com.sonmar.gateway.schema;
 
+import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.CatalogObject.Comments;
+import com.sonmar.common.schema.CatalogObject.View;
+import com.sonmar.common.schema.Column;
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.execution.plan.PlanNode;
+import com.sonmar.execution.plan.Plans;
 import com.sonmar.metadata.CatalogEdit;
-import java.util.function.Consumer;
+import com.sonmar.metadata.TableEntry;
+import com.sonmar.sql.Views;
+import com.sonmar.sql.binder.TableAlterations;
+import com.sonmar.sql.statement.SchemaCommand;
+import com.sonmar.sql.statement.SchemaCommand.RelationKind;
+import com.sonmar.sql.syntax.StatementNode;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import com.sonmar.execution.plan.PlanNode;
-import com.sonmar.execution.plan.Plans;
-import com.sonmar.sql.statement.SchemaCommand;
-import com.sonmar.common.error.SonmarException;
-import com.sonmar.common.error.SqlState;
-import com.sonmar.sql.syntax.StatementNode;
-import com.sonmar.sql.binder.TableAlterations;
-import com.sonmar.common.schema.TableDefinition;
-import com.sonmar.metadata.TableEntry;
 import java.util.TreeMap;
-import com.sonmar.sql.Views;
-
-import com.sonmar.common.schema.Column;
-import com.sonmar.common.schema.CatalogObject.View;
-import com.sonmar.common.schema.CatalogObject.Comments;
-import com.sonmar.sql.statement.SchemaCommand.RelationKind;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks a {@link SchemaCommand} against a draft and adds its edits.
@@ -43,7 +42,8 @@ record SchemaEditor(CatalogDraft draft, Supplier<List<Long>> endPositions, Consu
             case SchemaCommand.SetComment comment -> setComment(comment);
             case SchemaCommand.CreateIndex index -> {
                 NamedRelation table = getRelation(index.table(), RelationKind.TABLE);
-                index.columnNames().forEach(name -> TableAlterations.getColumnIndex(table.name(), table.columns(), name));
+                index.columnNames()
+                        .forEach(name -> TableAlterations.getColumnIndex(table.name(), table.columns(), name));
                 notices.accept("Sonmar has no secondary indexes, skipping");
             }
         }
@@ -70,9 +70,13 @@ record SchemaEditor(CatalogDraft draft, Supplier<List<Long>> endPositions, Consu
     }
 
     private void truncateTable(String name) {
-        TableEntry entry = draft.getCatalog().getTable(getRelation(name, RelationKind.TABLE).id());
+        TableEntry entry = draft.getCatalog()
+                .getTable(getRelation(name, RelationKind.TABLE).id());
         draft.applyEdit(CatalogEdit.forTable(new TableEntry(
-                entry.definition().withTruncateVersion(draft.getNextVersion()), endPositions.get(), null, entry.tieringPaused())));
+                entry.definition().withTruncateVersion(draft.getNextVersion()),
+                endPositions.get(),
+                null,
+                entry.tieringPaused())));
     }
 
     private void createView(SchemaCommand.CreateView create) {
@@ -80,9 +84,11 @@ record SchemaEditor(CatalogDraft draft, Supplier<List<Long>> endPositions, Consu
         long id = draft.getNextVersion();
         if (create.orReplace() && draft.getCatalog().hasRelation(create.name())) {
             NamedRelation old = getRelation(create.name(), RelationKind.VIEW);
-            if (!old.columns().equals(view.columns().stream().limit(old.columns().size()).toList())) {
+            if (!old.columns()
+                    .equals(view.columns().stream().limit(old.columns().size()).toList())) {
                 throw SqlState.INVALID_TABLE_DEFINITION.toException(
-                        "cannot drop, rename or change the type of a column of view \"%s\"; new columns must come last", create.name());
+                        "cannot drop, rename or change the type of a column of view \"%s\"; new columns must come last",
+                        create.name());
             }
             id = old.id();
             checkNoCycle(view, id);
@@ -103,7 +109,9 @@ record SchemaEditor(CatalogDraft draft, Supplier<List<Long>> endPositions, Consu
         NamedRelation relation = getRelation(comment.name(), comment.kind());
         int key = comment.column() == null
                 ? Comments.RELATION
-                : relation.columns().get(TableAlterations.getColumnIndex(relation.name(), relation.columns(), comment.column())).id();
+                : relation.columns()
+                        .get(TableAlterations.getColumnIndex(relation.name(), relation.columns(), comment.column()))
+                        .id();
         Map<Integer, String> texts = new TreeMap<>(draft.getCatalog().getComments(relation.id()));
         texts.compute(key, (_, _) -> comment.text().isEmpty() ? null : comment.text());
         Comments comments = new Comments(relation.id(), texts);
@@ -115,7 +123,8 @@ record SchemaEditor(CatalogDraft draft, Supplier<List<Long>> endPositions, Consu
             skipOrFail(alter.ifExists(), SqlState.UNDEFINED_TABLE, "relation \"" + alter.name() + "\" does not exist");
             return;
         }
-        long id = getRelation(alter.name(), alter.kind() == RelationKind.VIEW ? RelationKind.VIEW : null).id();
+        long id = getRelation(alter.name(), alter.kind() == RelationKind.VIEW ? RelationKind.VIEW : null)
+                .id();
         for (SchemaCommand.Action action : alter.actions()) {
             if (action instanceof SchemaCommand.RenameRelation rename) {
                 draft.getCatalog().checkNameIsFree(rename.newName());
@@ -132,7 +141,8 @@ record SchemaEditor(CatalogDraft draft, Supplier<List<Long>> endPositions, Consu
     private static View alterView(View view, SchemaCommand.Action action) {
         return switch (action) {
             case SchemaCommand.RenameRelation rename -> view.withIdentity(view.id(), rename.newName());
-            case SchemaCommand.RenameColumn rename -> view.withColumns(TableAlterations.renameColumn(view.name(), view.columns(), rename));
+            case SchemaCommand.RenameColumn rename ->
+                view.withColumns(TableAlterations.renameColumn(view.name(), view.columns(), rename));
             default -> throw SqlState.WRONG_OBJECT_TYPE.toException("\"%s\" is not a table", view.name());
         };
     }
@@ -141,12 +151,18 @@ record SchemaEditor(CatalogDraft draft, Supplier<List<Long>> endPositions, Consu
         TableDefinition altered = table;
         switch (action) {
             case SchemaCommand.RenameRelation rename -> altered = table.withIdentity(table.id(), rename.newName());
-            case SchemaCommand.RenameColumn rename -> altered = table.withColumns(TableAlterations.renameColumn(table.name(), table.columns(), rename));
-            case SchemaCommand.AddColumn add when add.ifNotExists() && table.findColumn(add.column().name().name()).isPresent() ->
-                notices.accept("column \"%s\" of relation \"%s\" already exists, skipping".formatted(add.column().name().name(), table.name()));
+            case SchemaCommand.RenameColumn rename ->
+                altered = table.withColumns(TableAlterations.renameColumn(table.name(), table.columns(), rename));
+            case SchemaCommand.AddColumn add
+            when add.ifNotExists()
+                    && table.findColumn(add.column().name().name()).isPresent() ->
+                notices.accept("column \"%s\" of relation \"%s\" already exists, skipping"
+                        .formatted(add.column().name().name(), table.name()));
             case SchemaCommand.AddColumn add -> altered = TableAlterations.addColumn(table, add.column());
-            case SchemaCommand.DropColumn drop when drop.ifExists() && table.findColumn(drop.column()).isEmpty() ->
-                notices.accept("column \"%s\" of relation \"%s\" does not exist, skipping".formatted(drop.column(), table.name()));
+            case SchemaCommand.DropColumn drop
+            when drop.ifExists() && table.findColumn(drop.column()).isEmpty() ->
+                notices.accept("column \"%s\" of relation \"%s\" does not exist, skipping"
+                        .formatted(drop.column(), table.name()));
             case SchemaCommand.DropColumn drop -> {
                 int index = getColumnIndex(table, drop.column());
                 altered = TableAlterations.dropColumn(table, index);
@@ -161,10 +177,12 @@ record SchemaEditor(CatalogDraft draft, Supplier<List<Long>> endPositions, Consu
                 List<View> views = findViewsUsingColumn(table, index, altered);
                 if (!views.isEmpty()) {
                     throw SqlState.FEATURE_NOT_SUPPORTED.toException(
-                            "cannot alter type of column \"%s\", which view \"%s\" uses", change.column(), views.getFirst().name());
+                            "cannot alter type of column \"%s\", which view \"%s\" uses",
+                            change.column(), views.getFirst().name());
                 }
             }
-            case SchemaCommand.DropNotNull drop -> altered = TableAlterations.dropNotNull(table, getColumnIndex(table, drop.column()));
+            case SchemaCommand.DropNotNull drop ->
+                altered = TableAlterations.dropNotNull(table, getColumnIndex(table, drop.column()));
             case SchemaCommand.SetOptions set -> {
                 for (StatementNode.Option option : set.options()) {
                     altered = TableAlterations.setOption(altered, option.name(), option.value());
@@ -189,7 +207,9 @@ record SchemaEditor(CatalogDraft draft, Supplier<List<Long>> endPositions, Consu
         return draft.findDependentViews(table.id()).stream()
                 .filter(view -> Plans.containsNode(
                                 Views.planView(view, lookup),
-                                node -> node instanceof PlanNode.Scan scan && scan.table().id() == table.id() && scan.columns().contains(index))
+                                node -> node instanceof PlanNode.Scan scan
+                                        && scan.table().id() == table.id()
+                                        && scan.columns().contains(index))
                         || !canBindView(view, trial))
                 .toList();
     }
@@ -206,7 +226,8 @@ record SchemaEditor(CatalogDraft draft, Supplier<List<Long>> endPositions, Consu
     private void checkCascade(boolean cascade, String dropped, View view) {
         if (!cascade) {
             throw SqlState.DEPENDENT_OBJECTS_STILL_EXIST.toException(
-                    "cannot drop %s because view %s depends on it; use CASCADE to drop the view too", dropped, view.name());
+                    "cannot drop %s because view %s depends on it; use CASCADE to drop the view too",
+                    dropped, view.name());
         }
         notices.accept("drop cascades to view " + view.name());
     }
@@ -220,14 +241,16 @@ record SchemaEditor(CatalogDraft draft, Supplier<List<Long>> endPositions, Consu
 
     /** Returns the relation {@code name}, which must be of {@code expectedKind} unless that is null. */
     private NamedRelation getRelation(String name, @Nullable RelationKind expectedKind) {
-        NamedRelation relation = draft.getCatalog().findView(name)
+        NamedRelation relation = draft.getCatalog()
+                .findView(name)
                 .map(view -> new NamedRelation(RelationKind.VIEW, view.id(), name, view.columns()))
                 .orElseGet(() -> {
                     TableDefinition table = draft.getCatalog().getTable(name).definition();
                     return new NamedRelation(RelationKind.TABLE, table.id(), name, table.columns());
                 });
         if (expectedKind != null && expectedKind != relation.kind()) {
-            throw SqlState.WRONG_OBJECT_TYPE.toException("\"%s\" is not a %s", name, expectedKind.name().toLowerCase(Locale.ROOT));
+            throw SqlState.WRONG_OBJECT_TYPE.toException(
+                    "\"%s\" is not a %s", name, expectedKind.name().toLowerCase(Locale.ROOT));
         }
         return relation;
     }

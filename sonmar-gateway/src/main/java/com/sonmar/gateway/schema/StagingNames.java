@@ -1,10 +1,9 @@
 package com.sonmar.gateway.schema;
 
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.concurrent.TimeUnit;
-
-import java.util.concurrent.ThreadLocalRandom;
 
 /** The names of tables that uncommitted transactions have created. */
 public final class StagingNames {
@@ -21,7 +20,8 @@ public final class StagingNames {
     }
 
     static String createName(long nowMicros) {
-        return PREFIX + nowMicros + "_" + Long.toHexString(ThreadLocalRandom.current().nextLong());
+        return PREFIX + nowMicros + "_"
+                + Long.toHexString(ThreadLocalRandom.current().nextLong());
     }
 
     static boolean isAbandoned(String name, long nowMicros) {

@@ -1,8 +1,5 @@
 package com.sonmar.gateway.session;
 
-import com.sonmar.pgwire.SessionStatement.Description;
-import com.sonmar.sql.statement.SchemaCommand;
-
 import static java.util.Objects.requireNonNull;
 
 import com.sonmar.common.batch.Batch;
@@ -16,10 +13,12 @@ import com.sonmar.common.type.Value;
 import com.sonmar.pgwire.Client;
 import com.sonmar.pgwire.ResultColumn;
 import com.sonmar.pgwire.SessionStatement;
+import com.sonmar.pgwire.SessionStatement.Description;
 import com.sonmar.pgwire.StatementResult;
 import com.sonmar.pgwire.TransactionStatus;
 import com.sonmar.sql.statement.Command;
 import com.sonmar.sql.statement.Command.TransactionModes;
+import com.sonmar.sql.statement.SchemaCommand;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -62,10 +61,14 @@ record CommandStatement(GatewaySession session, Command command) implements Sess
             case Command.Deallocate deallocate -> deallocateStatements(deallocate.name());
             case Command.Discard discard ->
                 complete("DISCARD " + discard.target(), () -> discardState(discard.target()));
-            case Command.Savepoint savepoint -> complete("SAVEPOINT", () -> session.getTransaction().createSavepoint(savepoint.name()));
-case Command.ReleaseSavepoint release -> complete("RELEASE", () -> session.getTransaction().releaseSavepoint(release.name()));
-case Command.RollbackToSavepoint rollback -> complete("ROLLBACK", () -> session.getTransaction().rollBackToSavepoint(rollback.name()));
-case SchemaCommand change -> complete(change.getTag(), () -> new SchemaStatements(session).runCommand(change));
+            case Command.Savepoint savepoint ->
+                complete("SAVEPOINT", () -> session.getTransaction().createSavepoint(savepoint.name()));
+            case Command.ReleaseSavepoint release ->
+                complete("RELEASE", () -> session.getTransaction().releaseSavepoint(release.name()));
+            case Command.RollbackToSavepoint rollback ->
+                complete("ROLLBACK", () -> session.getTransaction().rollBackToSavepoint(rollback.name()));
+            case SchemaCommand change ->
+                complete(change.getTag(), () -> new SchemaStatements(session).runCommand(change));
         };
     }
 
@@ -75,7 +78,9 @@ case SchemaCommand change -> complete(change.getTag(), () -> new SchemaStatement
     }
 
     private void checkTransactionState() {
-        if (!(command instanceof Command.Commit || command instanceof Command.Rollback || command instanceof Command.RollbackToSavepoint)) {
+        if (!(command instanceof Command.Commit
+                || command instanceof Command.Rollback
+                || command instanceof Command.RollbackToSavepoint)) {
             session.checkNotFailed();
         }
     }

@@ -1,7 +1,5 @@
 package com.sonmar.gateway.session;
 
-import com.sonmar.gateway.schema.CatalogLookup;
-
 import com.sonmar.common.batch.BatchStream;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
@@ -11,6 +9,7 @@ import com.sonmar.coordinator.PinnedCut;
 import com.sonmar.coordinator.QueryOptions;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.execution.plan.Plans;
+import com.sonmar.gateway.schema.CatalogLookup;
 import com.sonmar.gateway.session.SessionCuts.Lease;
 import com.sonmar.metadata.Catalog;
 import com.sonmar.pgwire.PositionedException;
@@ -107,7 +106,13 @@ final class PlannedStatement implements SessionStatement {
         List<Value> values = collectParameterValues(bound.parameters(), parameters);
         return new StatementResult.Completion(
                 switch (bound) {
-                    case BoundStatement.CreateTable create -> new SchemaStatements(session).createTable(create, create.query() == null ? null : new WriteStatements(session).bindTableSource(create.query(), values));
+                    case BoundStatement.CreateTable create ->
+                        new SchemaStatements(session)
+                                .createTable(
+                                        create,
+                                        create.query() == null
+                                                ? null
+                                                : new WriteStatements(session).bindTableSource(create.query(), values));
                     case BoundStatement.Call call -> {
                         new Procedures(session).callProcedure(call, values);
                         yield "CALL";
@@ -170,16 +175,23 @@ final class PlannedStatement implements SessionStatement {
                 : freshCut.get();
     }
 
-    private @Nullable String findCutToken() { return statement.cutHint() != null ? statement.cutHint() : session.getVariables().getValueIfSet(SessionVariable.CUT); }
+    private @Nullable String findCutToken() {
+        return statement.cutHint() != null
+                ? statement.cutHint()
+                : session.getVariables().getValueIfSet(SessionVariable.CUT);
+    }
 
-private BoundStatement planStatement(PinnedCut cut) {
+    private BoundStatement planStatement(PinnedCut cut) {
         boolean isAtGivenCut = isRead() && findCutToken() != null;
-Catalog catalog = isAtGivenCut ? cut.getCatalog() : session.getTransaction().getSchemaChanges().getCatalog(cut);
-if (cachedPlan == null || !cachedPlan.catalog().equals(catalog)) {
+        Catalog catalog = isAtGivenCut
+                ? cut.getCatalog()
+                : session.getTransaction().getSchemaChanges().getCatalog(cut);
+        if (cachedPlan == null || !cachedPlan.catalog().equals(catalog)) {
             TableLookup tables =
                     new CatalogLookup(catalog, session.getServices().systemTables());
             try {
-                cachedPlan = new CachedPlan(catalog, session.getServices().planner().plan(statement, tables, parameterTypes));
+                cachedPlan = new CachedPlan(
+                        catalog, session.getServices().planner().plan(statement, tables, parameterTypes));
             } catch (SqlException e) {
                 throw new PositionedException(e, e.getPosition(sql));
             }

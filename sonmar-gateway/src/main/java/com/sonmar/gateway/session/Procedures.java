@@ -1,7 +1,5 @@
 package com.sonmar.gateway.session;
 
-import com.sonmar.gateway.schema.PendingSchemaChanges;
-
 import com.sonmar.archive.maintenance.MaintenanceClient;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.error.SonmarException;
@@ -14,6 +12,7 @@ import com.sonmar.coordinator.QueryOptions;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.execution.plan.Plans;
 import com.sonmar.functions.expression.Expression;
+import com.sonmar.gateway.schema.PendingSchemaChanges;
 import com.sonmar.metadata.CatalogStore;
 import com.sonmar.metadata.TableEntry;
 import com.sonmar.sql.statement.BoundStatement;
@@ -70,11 +69,13 @@ record Procedures(GatewaySession session) {
     }
 
     /** Makes the archive snapshots that are committed so far visible on every gateway. */
-private void publishSnapshots() {
-PendingSchemaChanges.publishChange(session.getServices().cutResolver(), session.getServices().catalogStore().addContentVersion());
-}
+    private void publishSnapshots() {
+        PendingSchemaChanges.publishChange(
+                session.getServices().cutResolver(),
+                session.getServices().catalogStore().addContentVersion());
+    }
 
-private String evaluateTableName(BoundStatement.Call call, List<Value> values, PinnedCut cut) {
+    private String evaluateTableName(BoundStatement.Call call, List<Value> values, PinnedCut cut) {
         List<DataType> types = call.arguments().stream().map(Expression::type).toList();
         if (types.size() != 1
                 || !Set.of(TypeKind.TEXT, TypeKind.VARCHAR)

@@ -1,24 +1,25 @@
 package com.sonmar.gateway.session;
 
-import com.sonmar.sql.statement.BoundStatement;
-import org.jspecify.annotations.Nullable;
-import com.sonmar.gateway.schema.PendingSchemaChanges;
-import com.sonmar.coordinator.PinnedCut;
-import com.sonmar.execution.plan.PlanNode;
-import com.sonmar.sql.statement.SchemaCommand;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.coordinator.PinnedCut;
+import com.sonmar.execution.plan.PlanNode;
+import com.sonmar.gateway.schema.PendingSchemaChanges;
 import com.sonmar.ingest.WriteCommand;
 import com.sonmar.ingest.WriteOptions;
-
 import com.sonmar.pgwire.Client;
+import com.sonmar.sql.statement.BoundStatement;
+import com.sonmar.sql.statement.SchemaCommand;
+import org.jspecify.annotations.Nullable;
 
 /** Runs DDL: as a part of the transaction block, or else as a transaction of its own. */
 record SchemaStatements(GatewaySession session) {
     void runCommand(SchemaCommand command) {
         Transaction transaction = startStatement(command.getTag());
-        transaction.getSchemaChanges().addCommand(command, session.getCuts().getSharedCut(), transaction::hasWrites, this::sendNotice);
+        transaction
+                .getSchemaChanges()
+                .addCommand(command, session.getCuts().getSharedCut(), transaction::hasWrites, this::sendNotice);
         finishStatement();
     }
 
@@ -32,7 +33,9 @@ record SchemaStatements(GatewaySession session) {
             if (rows == null && !transaction.isInBlock()) {
                 PendingSchemaChanges.publishChange(
                         session.getServices().cutResolver(),
-                        session.getServices().catalogStore().createTable(table, cut.getCut().positions()));
+                        session.getServices()
+                                .catalogStore()
+                                .createTable(table, cut.getCut().positions()));
                 return "CREATE TABLE";
             }
             table = transaction.getSchemaChanges().stageTable(table, cut);
@@ -41,15 +44,21 @@ record SchemaStatements(GatewaySession session) {
                 throw e;
             }
             // The table may be a concurrent statement's, whose barrier is not written yet.
-            session.getServices().cutResolver().publish(session.getServices().catalogStore().getCached().getContentVersion());
+            session.getServices()
+                    .cutResolver()
+                    .publish(session.getServices().catalogStore().getCached().getContentVersion());
             if (!create.ifNotExists()) {
                 throw e;
             }
             session.sendNotice(Client.Severity.NOTICE, e.getState(), e.getMessage() + ", skipping");
             return rows == null ? "CREATE TABLE" : "CREATE TABLE AS";
         }
-        String tag = rows == null ? "CREATE TABLE"
-                : transaction.addWrite("SELECT ", new WriteCommand.Insert(table, rows, null), new WriteOptions(session.getTimeZone(), null));
+        String tag = rows == null
+                ? "CREATE TABLE"
+                : transaction.addWrite(
+                        "SELECT ",
+                        new WriteCommand.Insert(table, rows, null),
+                        new WriteOptions(session.getTimeZone(), null));
         finishStatement();
         return tag;
     }

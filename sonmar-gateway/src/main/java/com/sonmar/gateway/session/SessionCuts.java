@@ -1,7 +1,6 @@
 package com.sonmar.gateway.session;
 
 import com.sonmar.common.error.SqlState;
-
 import com.sonmar.coordinator.CutResolver;
 import com.sonmar.coordinator.PinnedCut;
 import org.jspecify.annotations.Nullable;
@@ -57,11 +56,12 @@ final class SessionCuts {
     }
 
     /** A change applies to the newest rows and catalog, which would contradict a cut that the transaction has shown. */
-void checkNoTransactionCut(String statementName) {
-if (transactionCut != null) {
-throw SqlState.FEATURE_NOT_SUPPORTED.toException("%s is not supported after a query in a REPEATABLE READ transaction", statementName);
-}
-}
+    void checkNoTransactionCut(String statementName) {
+        if (transactionCut != null) {
+            throw SqlState.FEATURE_NOT_SUPPORTED.toException(
+                    "%s is not supported after a query in a REPEATABLE READ transaction", statementName);
+        }
+    }
 
     void releaseSharedCut() {
         if (sharedCut != null) {

@@ -128,18 +128,20 @@ final class SessionVariables {
     }
 
     /** The changes of a transaction up to a savepoint. */
-record Changes(Map<SessionVariable, String> uncommittedValues, Map<SessionVariable, String> localValues) {}
+    record Changes(Map<SessionVariable, String> uncommittedValues, Map<SessionVariable, String> localValues) {}
 
-Changes copyChanges() { return new Changes(Map.copyOf(uncommittedValues), Map.copyOf(localValues)); }
+    Changes copyChanges() {
+        return new Changes(Map.copyOf(uncommittedValues), Map.copyOf(localValues));
+    }
 
-void restoreChanges(Changes changes) {
-discardChanges();
-uncommittedValues.putAll(changes.uncommittedValues());
-localValues.putAll(changes.localValues());
-reportedValues = null;
-}
+    void restoreChanges(Changes changes) {
+        discardChanges();
+        uncommittedValues.putAll(changes.uncommittedValues());
+        localValues.putAll(changes.localValues());
+        reportedValues = null;
+    }
 
-void commitChanges() {
+    void commitChanges() {
         committedValues.putAll(uncommittedValues);
         discardChanges();
     }

@@ -1,21 +1,20 @@
 package com.sonmar.gateway.session;
 
-import java.util.HashSet;
-import com.sonmar.gateway.schema.PendingSchemaChanges;
-import java.util.Set;
-import com.sonmar.common.error.SonmarException;
-
 import static java.util.Objects.requireNonNull;
 
+import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.execution.plan.PlanNode;
+import com.sonmar.gateway.schema.PendingSchemaChanges;
 import com.sonmar.ingest.WriteCommand;
 import com.sonmar.ingest.WriteOptions;
 import com.sonmar.ingest.WriteTransaction;
 import com.sonmar.pgwire.TransactionStatus;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,18 +37,25 @@ final class Transaction {
     private final List<String> tagPrefixes = new ArrayList<>();
 
     private final Set<Long> writtenTableIds = new HashSet<>();
-private final PendingSchemaChanges schemaChanges;
-private final List<Savepoint> savepoints = new ArrayList<>();
+    private final PendingSchemaChanges schemaChanges;
+    private final List<Savepoint> savepoints = new ArrayList<>();
 
-private @Nullable WriteTransaction writes;
+    private @Nullable WriteTransaction writes;
     private long provisionalRowCount;
     private TransactionStatus status = TransactionStatus.IDLE;
     private boolean hasRunQuery;
 
-    private record Savepoint(String name, int writeMarker, int statementCount, long rowCount, int schemaStepCount, SessionVariables.Changes variableChanges) {}
+    private record Savepoint(
+            String name,
+            int writeMarker,
+            int statementCount,
+            long rowCount,
+            int schemaStepCount,
+            SessionVariables.Changes variableChanges) {}
 
-Transaction(SessionServices services, SessionVariables variables, SessionCuts cuts) {
-schemaChanges = new PendingSchemaChanges(services.catalogStore(), services.cutResolver(), services.systemTables());
+    Transaction(SessionServices services, SessionVariables variables, SessionCuts cuts) {
+        schemaChanges =
+                new PendingSchemaChanges(services.catalogStore(), services.cutResolver(), services.systemTables());
         this.services = services;
         this.variables = variables;
         this.cuts = cuts;
@@ -77,28 +83,38 @@ schemaChanges = new PendingSchemaChanges(services.catalogStore(), services.cutRe
         return !isInBlock() && !tagPrefixes.isEmpty();
     }
 
-    boolean hasWrites(long tableId) { return writes != null && writes.hasWrites(tableId); }
+    boolean hasWrites(long tableId) {
+        return writes != null && writes.hasWrites(tableId);
+    }
 
-PendingSchemaChanges getSchemaChanges() { return schemaChanges; }
+    PendingSchemaChanges getSchemaChanges() {
+        return schemaChanges;
+    }
 
-void createSavepoint(String name) {
-checkInBlock("SAVEPOINT");
-savepoints.add(new Savepoint(name, writes == null ? 0 : writes.createSavepoint(), tagPrefixes.size(), provisionalRowCount, schemaChanges.getStepCount(), variables.copyChanges()));
-}
+    void createSavepoint(String name) {
+        checkInBlock("SAVEPOINT");
+        savepoints.add(new Savepoint(
+                name,
+                writes == null ? 0 : writes.createSavepoint(),
+                tagPrefixes.size(),
+                provisionalRowCount,
+                schemaChanges.getStepCount(),
+                variables.copyChanges()));
+    }
 
-void releaseSavepoint(String name) {
-checkInBlock("RELEASE SAVEPOINT");
-savepoints.subList(getSavepointIndex(name), savepoints.size()).clear();
-}
+    void releaseSavepoint(String name) {
+        checkInBlock("RELEASE SAVEPOINT");
+        savepoints.subList(getSavepointIndex(name), savepoints.size()).clear();
+    }
 
-void rollBackToSavepoint(String name) {
-checkInBlock("ROLLBACK TO SAVEPOINT");
-savepoints.subList(getSavepointIndex(name) + 1, savepoints.size()).clear();
-restoreSavepoint(savepoints.getLast());
-status = TransactionStatus.IN_TRANSACTION;
-}
+    void rollBackToSavepoint(String name) {
+        checkInBlock("ROLLBACK TO SAVEPOINT");
+        savepoints.subList(getSavepointIndex(name) + 1, savepoints.size()).clear();
+        restoreSavepoint(savepoints.getLast());
+        status = TransactionStatus.IN_TRANSACTION;
+    }
 
-void beginBlock() {
+    void beginBlock() {
         // A later change of the defaults must not change this transaction's modes.
         for (SessionVariable mode :
                 List.of(SessionVariable.TRANSACTION_ISOLATION, SessionVariable.TRANSACTION_READ_ONLY)) {
@@ -146,7 +162,8 @@ void beginBlock() {
         }
         long rowCount = writes.add(command, options);
         provisionalRowCount += rowCount;
-        tagPrefixes.add(tagPrefix); writtenTableIds.add(command.table().id());
+        tagPrefixes.add(tagPrefix);
+        writtenTableIds.add(command.table().id());
         return tagPrefix + rowCount;
     }
 
@@ -200,47 +217,62 @@ void beginBlock() {
 
     void abort() {
         if (isInBlock()) {
-            status = TransactionStatus.FAILED; }
-if (savepoints.isEmpty()) { releaseResources(); } else { restoreSavepoint(savepoints.getLast()); }
-}
+            status = TransactionStatus.FAILED;
+        }
+        if (savepoints.isEmpty()) {
+            releaseResources();
+        } else {
+            restoreSavepoint(savepoints.getLast());
+        }
+    }
 
-private void commitWrites() {
-if (writes != null) {
-long startNanos = System.nanoTime();
-writes.commitReportedCounts();
-services.metrics().recordWrite(startNanos, provisionalRowCount);
-closeWrites();
-}
-}
+    private void commitWrites() {
+        if (writes != null) {
+            long startNanos = System.nanoTime();
+            writes.commitReportedCounts();
+            services.metrics().recordWrite(startNanos, provisionalRowCount);
+            closeWrites();
+        }
+    }
 
-private void restoreSavepoint(Savepoint savepoint) {
-if (writes != null) { writes.rollBackTo(savepoint.writeMarker()); }
-tagPrefixes.subList(savepoint.statementCount(), tagPrefixes.size()).clear();
-provisionalRowCount = savepoint.rowCount();
-schemaChanges.rollBackTo(savepoint.schemaStepCount());
-variables.restoreChanges(savepoint.variableChanges());
-cuts.releaseSharedCut();
-}
+    private void restoreSavepoint(Savepoint savepoint) {
+        if (writes != null) {
+            writes.rollBackTo(savepoint.writeMarker());
+        }
+        tagPrefixes.subList(savepoint.statementCount(), tagPrefixes.size()).clear();
+        provisionalRowCount = savepoint.rowCount();
+        schemaChanges.rollBackTo(savepoint.schemaStepCount());
+        variables.restoreChanges(savepoint.variableChanges());
+        cuts.releaseSharedCut();
+    }
 
-private int getSavepointIndex(String name) {
-int index = savepoints.stream().map(Savepoint::name).toList().lastIndexOf(name);
-if (index < 0) { throw SqlState.INVALID_SAVEPOINT_SPECIFICATION.toException("savepoint \"%s\" does not exist", name); }
-return index;
-}
+    private int getSavepointIndex(String name) {
+        int index = savepoints.stream().map(Savepoint::name).toList().lastIndexOf(name);
+        if (index < 0) {
+            throw SqlState.INVALID_SAVEPOINT_SPECIFICATION.toException("savepoint \"%s\" does not exist", name);
+        }
+        return index;
+    }
 
-private void checkInBlock(String statementName) {
-if (!isInBlock()) { throw SqlState.NO_ACTIVE_SQL_TRANSACTION.toException("%s can only be used in transaction blocks", statementName); }
-}
+    private void checkInBlock(String statementName) {
+        if (!isInBlock()) {
+            throw SqlState.NO_ACTIVE_SQL_TRANSACTION.toException(
+                    "%s can only be used in transaction blocks", statementName);
+        }
+    }
 
     private void releaseResources() {
-        hasRunQuery = false; savepoints.clear(); schemaChanges.rollBackTo(0);
+        hasRunQuery = false;
+        savepoints.clear();
+        schemaChanges.rollBackTo(0);
         variables.discardChanges();
         cuts.releaseAll();
         closeWrites();
     }
 
     private void closeWrites() {
-        tagPrefixes.clear(); writtenTableIds.clear();
+        tagPrefixes.clear();
+        writtenTableIds.clear();
         provisionalRowCount = 0;
         if (writes != null) {
             writes.close();

@@ -43,21 +43,22 @@ record WriteStatements(GatewaySession session) {
     }
 
     /** Returns the plan of the rows of CREATE TABLE AS. */
-PlanNode bindTableSource(BoundStatement.Query query, List<Value> values) {
-checkSource(query.plan(), "CREATE TABLE AS");
-return bindPlan(query.plan(), values);
-}
+    PlanNode bindTableSource(BoundStatement.Query query, List<Value> values) {
+        checkSource(query.plan(), "CREATE TABLE AS");
+        return bindPlan(query.plan(), values);
+    }
 
-private void checkSource(PlanNode source, String statementName) {
-if (!PlannedStatement.findScannedTables(source).isEmpty()) {
-session.getCuts().checkNoTransactionCut(statementName);
-if (session.getVariables().getValueIfSet(SessionVariable.CUT) != null) {
-throw SqlState.FEATURE_NOT_SUPPORTED.toException("%s is not supported while sonmar.cut is set", statementName);
-}
-}
-}
+    private void checkSource(PlanNode source, String statementName) {
+        if (!PlannedStatement.findScannedTables(source).isEmpty()) {
+            session.getCuts().checkNoTransactionCut(statementName);
+            if (session.getVariables().getValueIfSet(SessionVariable.CUT) != null) {
+                throw SqlState.FEATURE_NOT_SUPPORTED.toException(
+                        "%s is not supported while sonmar.cut is set", statementName);
+            }
+        }
+    }
 
-private WriteCommand createInsert(BoundStatement.Insert insert, List<Value> values) {
+    private WriteCommand createInsert(BoundStatement.Insert insert, List<Value> values) {
         checkSource(insert.source(), "INSERT ... SELECT");
         ConflictAction action = switch (insert.onConflict()) {
             case null -> null;

@@ -16,7 +16,7 @@ public final class SystemTables {
 
     private final Map<String, String> viewQueriesByName = new ConcurrentSkipListMap<>();
 
-public void register(SystemTable<?> table) {
+    public void register(SystemTable<?> table) {
         if (tablesByName.putIfAbsent(table.getQualifiedName(), table) != null) {
             throw new IllegalArgumentException("system table " + table.getQualifiedName() + " is already registered");
         }
@@ -27,11 +27,15 @@ public void register(SystemTable<?> table) {
     }
 
     /** Registers a view whose query reads only system relations. */
-public void registerView(String qualifiedName, String sql) { viewQueriesByName.put(qualifiedName, sql); }
+    public void registerView(String qualifiedName, String sql) {
+        viewQueriesByName.put(qualifiedName, sql);
+    }
 
-public Optional<String> findViewQuery(String qualifiedName) { return Optional.ofNullable(viewQueriesByName.get(qualifiedName)); }
+    public Optional<String> findViewQuery(String qualifiedName) {
+        return Optional.ofNullable(viewQueriesByName.get(qualifiedName));
+    }
 
-/** Returns the tables in order of name. */
+    /** Returns the tables in order of name. */
     public Collection<SystemTable<?>> getTables() {
         return tablesByName.values();
     }

@@ -10,17 +10,13 @@ import com.sonmar.sql.statement.DataStatement;
 import com.sonmar.sql.statement.TableLookup;
 import com.sonmar.sql.syntax.ExpressionNode.Literal;
 import com.sonmar.sql.syntax.FromItem.TableReference;
-import com.sonmar.sql.syntax.SqlException;
 import java.util.List;
-import java.util.Optional;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The state that all binders of one statement share. */
 final class BindContext {
     private static final int MAX_DEPTH = 300;
     private static final int MAX_COPIED_NODE_COUNT = 4_000_000;
-    
 
     private final NamedRelations namedRelations;
     private final ParameterTable parameters;
@@ -41,7 +37,9 @@ final class BindContext {
         coercions = new Coercions(parameters);
     }
 
-    NamedRelations getNamedRelations() { return namedRelations; }
+    NamedRelations getNamedRelations() {
+        return namedRelations;
+    }
 
     ParameterTable getParameters() {
         return parameters;

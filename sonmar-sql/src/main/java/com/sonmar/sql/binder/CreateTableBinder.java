@@ -1,16 +1,15 @@
 package com.sonmar.sql.binder;
 
-import com.sonmar.execution.plan.PlanNode;
-import com.sonmar.sql.syntax.StatementNode;
-
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.TypeKind;
+import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.sql.statement.BoundStatement;
 import com.sonmar.sql.syntax.Identifier;
 import com.sonmar.sql.syntax.SqlException;
+import com.sonmar.sql.syntax.StatementNode;
 import com.sonmar.sql.syntax.StatementNode.ColumnDefinition;
 import com.sonmar.sql.syntax.StatementNode.CreateTableNode;
 import com.sonmar.sql.syntax.StatementNode.Option;
@@ -28,7 +27,7 @@ import java.util.stream.Stream;
 final class CreateTableBinder {
     static final List<String> FIXED_OPTION_NAMES = List.of("buckets", "bucket_key", "time_column");
 
-private static final int MAX_COLUMN_COUNT = 1600;
+    private static final int MAX_COLUMN_COUNT = 1600;
     private static final int MAX_NUMERIC_PRECISION = 38;
     /** The field of an ingested row that marks a delete. */
     private static final String OPERATION_FIELD = "_op";
@@ -45,26 +44,43 @@ private static final int MAX_COLUMN_COUNT = 1600;
     }
 
     /** A query's {@code numeric} without a precision, such as a sum, is stored with the scale of each value. */
-static BoundStatement bindWithQuery(StatementNode.CreateTableAsNode node, BoundStatement.Query query) {
-if (node.columnNames().size() > query.columns().size()) { throw SqlState.SYNTAX_ERROR.toException("too many column names were specified"); }
-List<ColumnDefinition> columns = new ArrayList<>();
-for (BoundStatement.OutputColumn output : query.columns()) {
-Identifier name = columns.size() < node.columnNames().size() ? node.columnNames().get(columns.size()) : new Identifier(0, output.name());
-if (!output.type().equals(DataType.NUMERIC)) { checkColumnType(name, output.type()); }
-columns.add(new ColumnDefinition(name, output.type(), false));
-}
-TableDefinition table = new CreateTableBinder(new CreateTableNode(node.name(), node.ifNotExists(), columns, List.of(), node.options())).defineTable();
-return new BoundStatement.CreateTable(table, node.ifNotExists(), node.withData() ? query : new BoundStatement.Query(new PlanNode.Values(table.getColumnTypes(), List.of()), query.columns(), query.parameters(), null));
-}
+    static BoundStatement bindWithQuery(StatementNode.CreateTableAsNode node, BoundStatement.Query query) {
+        if (node.columnNames().size() > query.columns().size()) {
+            throw SqlState.SYNTAX_ERROR.toException("too many column names were specified");
+        }
+        List<ColumnDefinition> columns = new ArrayList<>();
+        for (BoundStatement.OutputColumn output : query.columns()) {
+            Identifier name = columns.size() < node.columnNames().size()
+                    ? node.columnNames().get(columns.size())
+                    : new Identifier(0, output.name());
+            if (!output.type().equals(DataType.NUMERIC)) {
+                checkColumnType(name, output.type());
+            }
+            columns.add(new ColumnDefinition(name, output.type(), false));
+        }
+        TableDefinition table = new CreateTableBinder(
+                        new CreateTableNode(node.name(), node.ifNotExists(), columns, List.of(), node.options()))
+                .defineTable();
+        return new BoundStatement.CreateTable(
+                table,
+                node.ifNotExists(),
+                node.withData()
+                        ? query
+                        : new BoundStatement.Query(
+                                new PlanNode.Values(table.getColumnTypes(), List.of()),
+                                query.columns(),
+                                query.parameters(),
+                                null));
+    }
 
-TableDefinition bind() {
-node.columns().forEach(column -> checkColumnType(column.name(), column.type()));
-return defineTable();
-}
+    TableDefinition bind() {
+        node.columns().forEach(column -> checkColumnType(column.name(), column.type()));
+        return defineTable();
+    }
 
-private TableDefinition defineTable() {
-checkColumnCount(node.columns().size());
-node.columns().forEach(this::addColumn);
+    private TableDefinition defineTable() {
+        checkColumnCount(node.columns().size());
+        node.columns().forEach(this::addColumn);
         List<Integer> primaryKey = resolveKey(node.primaryKey(), "primary key");
         List<Column> columns = new ArrayList<>();
         for (ColumnDefinition column : node.columns()) {
@@ -75,7 +91,7 @@ node.columns().forEach(this::addColumn);
         List<Integer> bucketKey = primaryKey;
         Integer timeColumn = null;
         Set<String> optionNames = new HashSet<>();
-List<Option> otherOptions = new ArrayList<>();
+        List<Option> otherOptions = new ArrayList<>();
         for (Option option : node.options()) {
             if (!optionNames.add(option.name())) {
                 throw createOptionError(option, "it is specified more than once");
@@ -87,7 +103,8 @@ List<Option> otherOptions = new ArrayList<>();
                 default -> otherOptions.add(option);
             }
         }
-        TableDefinition table = new TableDefinition(0, node.name(), List.copyOf(columns), primaryKey, bucketCount, bucketKey, timeColumn);
+        TableDefinition table = new TableDefinition(
+                0, node.name(), List.copyOf(columns), primaryKey, bucketCount, bucketKey, timeColumn);
         for (Option option : otherOptions) {
             table = TableAlterations.setOption(table, option.name(), option.value());
         }
@@ -115,10 +132,10 @@ List<Option> otherOptions = new ArrayList<>();
             throw createDuplicateColumnError(name);
         }
         checkColumnName(name);
-}
+    }
 
-static void checkColumnName(Identifier name) {
-if (FromBinder.HIDDEN_COLUMN_NAMES.contains(name.name())
+    static void checkColumnName(Identifier name) {
+        if (FromBinder.HIDDEN_COLUMN_NAMES.contains(name.name())
                 || name.name().equals(OPERATION_FIELD)
                 || name.name().startsWith("_sonmar_")) {
             throw new SqlException(
@@ -127,10 +144,10 @@ if (FromBinder.HIDDEN_COLUMN_NAMES.contains(name.name())
                     "column name \"%s\" conflicts with a system column name",
                     name.name());
         }
-        }
+    }
 
-static void checkColumnType(Identifier name, DataType type) {
-if (QUERY_ONLY_KINDS.contains(type.kind())) {
+    static void checkColumnType(Identifier name, DataType type) {
+        if (QUERY_ONLY_KINDS.contains(type.kind())) {
             throw SqlException.forUnsupported(
                     name.offset(), "storing type " + type + " in column \"" + name.name() + "\"");
         }

@@ -83,7 +83,8 @@ final class FromBinder {
                         IntStream.range(0, columnCount).boxed(),
                         Stream.of(HiddenColumn.BUCKET, HiddenColumn.OFFSET).map(HiddenColumn::getIndex))
                 .toList();
-        Relation scan = context.getRelations().createLeaf(new PlanNode.Scan(context.getNamedRelations().getStoredTable(table), indexes));
+        Relation scan = context.getRelations()
+                .createLeaf(new PlanNode.Scan(context.getNamedRelations().getStoredTable(table), indexes));
         List<Expression> columns = scan.getColumns();
         List<String> names = new ArrayList<>(
                 applyAlias(alias, table.columns().stream().map(Column::name).toList()));

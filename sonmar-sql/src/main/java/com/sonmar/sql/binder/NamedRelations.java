@@ -1,24 +1,23 @@
 package com.sonmar.sql.binder;
 
+import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.CatalogObject.Source;
+import com.sonmar.common.schema.CatalogObject.View;
+import com.sonmar.common.schema.Column;
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.execution.plan.PlanNode;
+import com.sonmar.sql.parser.SqlParser;
+import com.sonmar.sql.statement.TableLookup;
+import com.sonmar.sql.syntax.FromItem.TableReference;
+import com.sonmar.sql.syntax.QueryNode;
+import com.sonmar.sql.syntax.SqlException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import com.sonmar.execution.plan.PlanNode;
-import com.sonmar.sql.syntax.QueryNode;
 import java.util.Set;
-import com.sonmar.common.error.SonmarException;
-import com.sonmar.sql.syntax.SqlException;
-import com.sonmar.sql.parser.SqlParser;
-import com.sonmar.common.error.SqlState;
-import com.sonmar.common.schema.TableDefinition;
-import com.sonmar.sql.statement.TableLookup;
-
-import com.sonmar.sql.syntax.FromItem.TableReference;
-import com.sonmar.common.schema.Column;
-import com.sonmar.common.schema.CatalogObject.View;
-import com.sonmar.common.schema.CatalogObject.Source;
+import org.jspecify.annotations.Nullable;
 
 /** Resolves the names of relations in one statement. As in PostgreSQL, pg_catalog is searched first. */
 final class NamedRelations {
@@ -52,25 +51,35 @@ final class NamedRelations {
             return bindViewText(context, systemSql, Map.of());
         }
         Source source = sources.get(reference.name());
-        View view = !reference.isInPublicSchema() ? null
-                : (source == null ? tables.findView(reference.name()) : tables.findViewById(source.relationId())).orElse(null);
+        View view = !reference.isInPublicSchema()
+                ? null
+                : (source == null ? tables.findView(reference.name()) : tables.findViewById(source.relationId()))
+                        .orElse(null);
         if (view == null) {
             return null;
         }
         BoundQuery query = bindViewText(context, view.sql(), view.sources());
         List<String> names = getNames(source == null ? view.columns() : toSourceColumns(view.columns(), source));
-        if (query.outputs().size() != view.columns().size()) { throw SqlState.UNDEFINED_COLUMN.toException("a column of view \"%s\" does not exist", view.name()); }
-return new BoundQuery(query.input(), names, query.outputs().subList(0, names.size()));
+        if (query.outputs().size() != view.columns().size()) {
+            throw SqlState.UNDEFINED_COLUMN.toException("a column of view \"%s\" does not exist", view.name());
+        }
+        return new BoundQuery(query.input(), names, query.outputs().subList(0, names.size()));
     }
 
     /** Inside a view, the table has the name and the columns that it had when the view was defined. */
     TableDefinition getTable(TableReference reference) {
         if (reference.isInPublicSchema()) {
             Source source = sources.get(reference.name());
-            TableDefinition table = (source == null ? tables.findTable(reference.name()) : tables.findTableById(source.relationId())).orElse(null);
+            TableDefinition table = (source == null
+                            ? tables.findTable(reference.name())
+                            : tables.findTableById(source.relationId()))
+                    .orElse(null);
             if (table != null) {
                 storedTablesById.put(table.id(), table);
-                return source == null ? table : table.withIdentity(table.id(), reference.name()).withColumns(toSourceColumns(table.columns(), source));
+                return source == null
+                        ? table
+                        : table.withIdentity(table.id(), reference.name())
+                                .withColumns(toSourceColumns(table.columns(), source));
             }
             if (tables.findView(reference.name()).isPresent()) {
                 throw SqlException.forUnsupported(reference.offset(), "writing to view \"" + reference.name() + "\"");
@@ -91,13 +100,15 @@ return new BoundQuery(query.input(), names, query.outputs().subList(0, names.siz
 
     private BoundQuery bindViewText(BindContext context, String sql, Map<String, Source> viewSources) {
         if (++viewExpansionCount > MAX_VIEW_EXPANSION_COUNT) {
-            throw SqlState.STATEMENT_TOO_COMPLEX.toException("statement expands more than %d views", MAX_VIEW_EXPANSION_COUNT);
+            throw SqlState.STATEMENT_TOO_COMPLEX.toException(
+                    "statement expands more than %d views", MAX_VIEW_EXPANSION_COUNT);
         }
         Map<String, Source> outerSources = sources;
         sources = viewSources;
         context.enterNesting();
         try {
-            return new QueryBinder(Environment.of(context)).bindResolved((QueryNode) SqlParser.parseViewQuery(sql).syntax());
+            return new QueryBinder(Environment.of(context))
+                    .bindResolved((QueryNode) SqlParser.parseViewQuery(sql).syntax());
         } catch (SqlException e) {
             // Its offset refers to the view's text.
             throw new SonmarException(e.getState(), String.valueOf(e.getMessage()), e);
@@ -111,7 +122,8 @@ return new BoundQuery(query.input(), names, query.outputs().subList(0, names.siz
     private static List<Column> toSourceColumns(List<Column> columns, Source source) {
         return columns.stream()
                 .filter(column -> source.columnNames().containsKey(column.id()))
-                .map(column -> column.withName(Objects.requireNonNull(source.columnNames().get(column.id()))))
+                .map(column -> column.withName(
+                        Objects.requireNonNull(source.columnNames().get(column.id()))))
                 .toList();
     }
 

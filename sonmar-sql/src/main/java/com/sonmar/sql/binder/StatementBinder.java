@@ -1,7 +1,5 @@
 package com.sonmar.sql.binder;
 
-import com.sonmar.sql.syntax.StatementNode;
-
 import com.sonmar.common.type.DataType;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.execution.plan.Plans;
@@ -12,6 +10,7 @@ import com.sonmar.sql.statement.DataStatement;
 import com.sonmar.sql.statement.TableLookup;
 import com.sonmar.sql.syntax.ExpressionNode;
 import com.sonmar.sql.syntax.QueryNode;
+import com.sonmar.sql.syntax.StatementNode;
 import com.sonmar.sql.syntax.StatementNode.CallNode;
 import com.sonmar.sql.syntax.StatementNode.CopyFromNode;
 import com.sonmar.sql.syntax.StatementNode.CopyToNode;
@@ -50,8 +49,10 @@ public final class StatementBinder {
             case CopyFromNode copy -> new WriteBinder(context, List.of(), copy.table()).bindCopy(copy);
             case CopyToNode copy ->
                 new BoundStatement.CopyTo(bindQuery(copy.query()), CopyOptionsBinder.bind(copy.options()));
-            case CreateTableNode create -> new BoundStatement.CreateTable(new CreateTableBinder(create).bind(), create.ifNotExists(), null);
-case StatementNode.CreateTableAsNode create -> CreateTableBinder.bindWithQuery(create, bindQuery(create.query()));
+            case CreateTableNode create ->
+                new BoundStatement.CreateTable(new CreateTableBinder(create).bind(), create.ifNotExists(), null);
+            case StatementNode.CreateTableAsNode create ->
+                CreateTableBinder.bindWithQuery(create, bindQuery(create.query()));
             case CallNode call -> bindCall(call.call());
         };
     }

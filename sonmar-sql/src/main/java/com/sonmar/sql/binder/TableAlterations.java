@@ -1,27 +1,25 @@
 package com.sonmar.sql.binder;
 
-import java.util.ArrayList;
-import java.util.stream.Collectors;
-import com.sonmar.common.type.DataType;
-import com.sonmar.sql.syntax.Identifier;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import com.sonmar.sql.statement.SchemaCommand;
-import com.sonmar.common.settings.Setting;
-import com.sonmar.sql.syntax.SqlException;
 import com.sonmar.common.error.SqlState;
-import java.util.stream.Stream;
+import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.schema.TableOption;
+import com.sonmar.common.settings.Setting;
+import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.TypeKind;
-
-import com.sonmar.common.schema.Column;
+import com.sonmar.sql.statement.SchemaCommand;
+import com.sonmar.sql.syntax.Identifier;
+import com.sonmar.sql.syntax.SqlException;
 import com.sonmar.sql.syntax.StatementNode.ColumnDefinition;
-import com.sonmar.sql.syntax.StatementNode.Option;
+import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The changes of ALTER TABLE. After each of them every stored row is still valid, so none reads or rewrites data. */
 public final class TableAlterations {
@@ -37,7 +35,8 @@ public final class TableAlterations {
                         "column \"%s\" of relation \"%s\" does not exist", name, relationName));
     }
 
-    public static List<Column> renameColumn(String relationName, List<Column> columns, SchemaCommand.RenameColumn rename) {
+    public static List<Column> renameColumn(
+            String relationName, List<Column> columns, SchemaCommand.RenameColumn rename) {
         int index = getColumnIndex(relationName, columns, rename.column());
         checkNameIsFree(relationName, columns, rename.newName());
         CreateTableBinder.checkColumnName(new Identifier(0, rename.newName()));
@@ -62,7 +61,8 @@ public final class TableAlterations {
         String name = columns.remove(index).name();
         if (isKeyColumn(table, index) || Objects.equals(table.timeColumn(), index) || columns.isEmpty()) {
             throw SqlState.FEATURE_NOT_SUPPORTED.toException(
-                    "cannot drop column \"%s\" of table \"%s\": it is a key column, the time column or the only column", name, table.name());
+                    "cannot drop column \"%s\" of table \"%s\": it is a key column, the time column or the only column",
+                    name, table.name());
         }
         return table.withColumns(columns);
     }
@@ -75,11 +75,14 @@ public final class TableAlterations {
                     column.name(), column.type(), type);
         }
         CreateTableBinder.checkColumnType(new Identifier(0, column.name()), type);
-        if (isKeyColumn(table, index) && type.getRepresentation() != column.type().getRepresentation()) {
+        if (isKeyColumn(table, index)
+                && type.getRepresentation() != column.type().getRepresentation()) {
             throw SqlState.FEATURE_NOT_SUPPORTED.toException(
-                    "cannot widen key column \"%s\" beyond %d digits, because its rows would change buckets", column.name(), DataType.MAX_LONG_PRECISION);
+                    "cannot widen key column \"%s\" beyond %d digits, because its rows would change buckets",
+                    column.name(), DataType.MAX_LONG_PRECISION);
         }
-        return table.withColumns(replaceColumn(table.columns(), index, new Column(column.id(), column.name(), type, column.nullable())));
+        return table.withColumns(
+                replaceColumn(table.columns(), index, new Column(column.id(), column.name(), type, column.nullable())));
     }
 
     public static TableDefinition dropNotNull(TableDefinition table, int index) {
@@ -87,26 +90,33 @@ public final class TableAlterations {
         if (table.primaryKey().contains(index)) {
             throw SqlState.INVALID_TABLE_DEFINITION.toException("column \"%s\" is in a primary key", column.name());
         }
-        return table.withColumns(replaceColumn(table.columns(), index, new Column(column.id(), column.name(), column.type(), true)));
+        return table.withColumns(
+                replaceColumn(table.columns(), index, new Column(column.id(), column.name(), column.type(), true)));
     }
 
     /** Sets an option, or resets it if {@code value} is null. */
     public static TableDefinition setOption(TableDefinition table, String name, @Nullable String value) {
         if (CreateTableBinder.FIXED_OPTION_NAMES.contains(name)) {
-            throw SqlState.FEATURE_NOT_SUPPORTED.toException("table option %s cannot be changed, because it determines where rows are stored", name);
+            throw SqlState.FEATURE_NOT_SUPPORTED.toException(
+                    "table option %s cannot be changed, because it determines where rows are stored", name);
         }
         TableOption option = Stream.of(TableOption.values())
                 .filter(candidate -> candidate.getSqlName().equals(name))
                 .findFirst()
                 .orElseThrow(() -> SqlState.INVALID_PARAMETER_VALUE.toException(
-                        "invalid table option %s: the options are %s", name,
-                        Stream.concat(CreateTableBinder.FIXED_OPTION_NAMES.stream(), Stream.of(TableOption.values()).map(TableOption::getSqlName)).collect(Collectors.joining(", "))));
+                        "invalid table option %s: the options are %s",
+                        name,
+                        Stream.concat(
+                                        CreateTableBinder.FIXED_OPTION_NAMES.stream(),
+                                        Stream.of(TableOption.values()).map(TableOption::getSqlName))
+                                .collect(Collectors.joining(", "))));
         try {
             if (value != null && !Setting.parseDuration(value).isPositive()) {
                 throw new IllegalArgumentException("expected a duration above 0");
             }
         } catch (IllegalArgumentException | ArithmeticException e) {
-            throw SqlState.INVALID_PARAMETER_VALUE.toException("invalid table option %s = '%s': %s", name, value, e.getMessage());
+            throw SqlState.INVALID_PARAMETER_VALUE.toException(
+                    "invalid table option %s = '%s': %s", name, value, e.getMessage());
         }
         Map<TableOption, String> options = new EnumMap<>(TableOption.class);
         options.putAll(table.options());
@@ -116,14 +126,24 @@ public final class TableAlterations {
 
     /** These are Iceberg's type promotions, and those between types that it stores alike. */
     private static boolean isWidening(DataType source, DataType target) {
-        return source.equals(target) || switch (source.kind()) {
-            case SMALLINT, INTEGER -> INTEGER_KINDS.indexOf(target.kind()) > INTEGER_KINDS.indexOf(source.kind());
-            case REAL -> target.equals(DataType.DOUBLE);
-            case NUMERIC -> target.kind() == TypeKind.NUMERIC && target.scale() == source.scale() && source.precision() > 0 && target.precision() > source.precision();
-            case TEXT, VARCHAR -> target.equals(DataType.TEXT) || target.equals(DataType.VARCHAR)
-                    || (target.kind() == TypeKind.VARCHAR && source.precision() > 0 && target.precision() > source.precision());
-            default -> false;
-        };
+        return source.equals(target)
+                || switch (source.kind()) {
+                    case SMALLINT, INTEGER ->
+                        INTEGER_KINDS.indexOf(target.kind()) > INTEGER_KINDS.indexOf(source.kind());
+                    case REAL -> target.equals(DataType.DOUBLE);
+                    case NUMERIC ->
+                        target.kind() == TypeKind.NUMERIC
+                                && target.scale() == source.scale()
+                                && source.precision() > 0
+                                && target.precision() > source.precision();
+                    case TEXT, VARCHAR ->
+                        target.equals(DataType.TEXT)
+                                || target.equals(DataType.VARCHAR)
+                                || (target.kind() == TypeKind.VARCHAR
+                                        && source.precision() > 0
+                                        && target.precision() > source.precision());
+                    default -> false;
+                };
     }
 
     private static boolean isKeyColumn(TableDefinition table, int index) {
@@ -132,7 +152,8 @@ public final class TableAlterations {
 
     private static void checkNameIsFree(String relationName, List<Column> columns, String name) {
         if (columns.stream().anyMatch(column -> column.name().equals(name))) {
-            throw SqlState.DUPLICATE_COLUMN.toException("column \"%s\" of relation \"%s\" already exists", name, relationName);
+            throw SqlState.DUPLICATE_COLUMN.toException(
+                    "column \"%s\" of relation \"%s\" already exists", name, relationName);
         }
     }
 

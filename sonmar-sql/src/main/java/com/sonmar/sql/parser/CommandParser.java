@@ -50,8 +50,8 @@ final class CommandParser {
             case "commit", "end" -> parseTransactionEnd(new Commit());
             case "rollback", "abort" -> parseTransactionEnd(new Rollback());
             case "savepoint" -> new Command.Savepoint(tokens.parseIdentifier().name());
-case "release" -> new Command.ReleaseSavepoint(parseSavepointName());
-case "deallocate" -> {
+            case "release" -> new Command.ReleaseSavepoint(parseSavepointName());
+            case "deallocate" -> {
                 tokens.accept("prepare");
                 yield new Deallocate(
                         tokens.accept("all") ? null : tokens.parseIdentifier().name());
@@ -115,7 +115,9 @@ case "deallocate" -> {
     private Command parseTransactionEnd(Command command) {
         tokens.refuse("prepared", "two-phase commit");
         tokens.acceptAny("work", "transaction");
-        if (command instanceof Rollback && tokens.accept("to")) { return new Command.RollbackToSavepoint(parseSavepointName()); }
+        if (command instanceof Rollback && tokens.accept("to")) {
+            return new Command.RollbackToSavepoint(parseSavepointName());
+        }
         if (!tokens.acceptSequence("and", "no", "chain")) {
             tokens.refuse("and", "AND CHAIN");
         }
@@ -123,11 +125,13 @@ case "deallocate" -> {
     }
 
     private String parseSavepointName() {
-if (tokens.peek(1).isLabel()) { tokens.expect("savepoint"); }
-return tokens.parseIdentifier().name();
-}
+        if (tokens.peek(1).isLabel()) {
+            tokens.expect("savepoint");
+        }
+        return tokens.parseIdentifier().name();
+    }
 
-private TransactionModes parseRequiredTransactionModes() {
+    private TransactionModes parseRequiredTransactionModes() {
         if (tokens.isAtStatementEnd()) {
             throw tokens.createSyntaxError();
         }

@@ -1,14 +1,12 @@
 package com.sonmar.sql.parser;
 
-import com.sonmar.sql.syntax.QueryNode;
-import com.sonmar.sql.syntax.StatementNode;
-
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.type.DataType;
-import com.sonmar.sql.statement.Command;
 import com.sonmar.sql.syntax.FromItem.TableReference;
 import com.sonmar.sql.syntax.Identifier;
+import com.sonmar.sql.syntax.QueryNode;
 import com.sonmar.sql.syntax.SqlException;
+import com.sonmar.sql.syntax.StatementNode;
 import com.sonmar.sql.syntax.StatementNode.ColumnDefinition;
 import com.sonmar.sql.syntax.StatementNode.CreateTableNode;
 import com.sonmar.sql.syntax.StatementNode.Option;
@@ -38,10 +36,13 @@ final class DefinitionParser {
     StatementNode parseCreateTable() {
         boolean ifNotExists = tokens.acceptSequence("if", "not", "exists");
         String name = parsePublicTableName();
-if (tokens.isAt("as") || tokens.isAt("with") || (tokens.isAt("(") && (tokens.peek(2).matches(",") || tokens.peek(2).matches(")")))) {
-return parseCreateTableAs(name, ifNotExists);
-}
-refuseKeywords(UNSUPPORTED_TABLE_CLAUSES);
+        if (tokens.isAt("as")
+                || tokens.isAt("with")
+                || (tokens.isAt("(")
+                        && (tokens.peek(2).matches(",") || tokens.peek(2).matches(")")))) {
+            return parseCreateTableAs(name, ifNotExists);
+        }
+        refuseKeywords(UNSUPPORTED_TABLE_CLAUSES);
         tokens.expect("(");
         tokens.refuse(")", "a table without columns");
         do {
@@ -144,7 +145,8 @@ refuseKeywords(UNSUPPORTED_TABLE_CLAUSES);
 
     private void refuseKeywords(Set<String> keywords) {
         if (tokens.peek().isKeywordIn(keywords)) {
-            throw tokens.createUnsupportedError(tokens.peek().text().toUpperCase(Locale.ROOT) + " in a table definition");
+            throw tokens.createUnsupportedError(
+                    tokens.peek().text().toUpperCase(Locale.ROOT) + " in a table definition");
         }
     }
 }

@@ -1,23 +1,22 @@
 package com.sonmar.sql.parser;
 
-import com.sonmar.common.type.DataType;
-import com.sonmar.sql.syntax.Identifier;
-import java.util.List;
-import java.util.Locale;
-import org.jspecify.annotations.Nullable;
-import com.sonmar.sql.statement.SchemaCommand;
-import java.util.Set;
-import com.sonmar.sql.syntax.SqlException;
 import com.sonmar.common.error.SqlState;
-
+import com.sonmar.common.type.DataType;
+import com.sonmar.sql.statement.SchemaCommand;
 import com.sonmar.sql.statement.SchemaCommand.Action;
 import com.sonmar.sql.statement.SchemaCommand.RelationKind;
-import com.sonmar.sql.syntax.StatementNode.ColumnDefinition;
+import com.sonmar.sql.syntax.Identifier;
+import com.sonmar.sql.syntax.SqlException;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Parses the statements that become a {@link SchemaCommand}. */
 final class SchemaCommandParser {
     static final Set<String> FIRST_KEYWORDS = Keywords.toSet("create alter drop truncate comment");
-private static final Set<String> CONSTRAINT_STARTS = Keywords.toSet("constraint primary unique check foreign exclude");
+    private static final Set<String> CONSTRAINT_STARTS =
+            Keywords.toSet("constraint primary unique check foreign exclude");
 
     private final TokenStream tokens;
     private final ShapeBuilder shape = new ShapeBuilder();
@@ -44,7 +43,10 @@ private static final Set<String> CONSTRAINT_STARTS = Keywords.toSet("constraint 
                 tokens.accept("only");
                 String name = definitions.parsePublicTableName();
                 return new SchemaCommand.Alter(
-                        kind, name, ifExists, tokens.accept("rename") ? List.of(parseRename()) : tokens.parseList(this::parseAction));
+                        kind,
+                        name,
+                        ifExists,
+                        tokens.accept("rename") ? List.of(parseRename()) : tokens.parseList(this::parseAction));
             }
             if (tokens.acceptSequence("comment", "on", keyword)) {
                 return new SchemaCommand.SetComment(kind, definitions.parsePublicTableName(), null, parseCommentText());
@@ -106,7 +108,9 @@ private static final Set<String> CONSTRAINT_STARTS = Keywords.toSet("constraint 
 
     private SchemaCommand parseCreateView(boolean orReplace) {
         String name = definitions.parsePublicTableName();
-        List<String> columnNames = tokens.parseOptionalIdentifierList().stream().map(Identifier::name).toList();
+        List<String> columnNames = tokens.parseOptionalIdentifierList().stream()
+                .map(Identifier::name)
+                .toList();
         tokens.refuse("with", "a view option");
         tokens.expect("as");
         int startOffset = tokens.getOffset();
@@ -175,7 +179,9 @@ private static final Set<String> CONSTRAINT_STARTS = Keywords.toSet("constraint 
     }
 
     private List<String> parseNames() {
-        return tokens.parseList(definitions::parsePublicTableName).stream().distinct().toList();
+        return tokens.parseList(definitions::parsePublicTableName).stream()
+                .distinct()
+                .toList();
     }
 
     private String parseName() {
@@ -187,7 +193,8 @@ private static final Set<String> CONSTRAINT_STARTS = Keywords.toSet("constraint 
     }
 
     private SqlException createUnsupportedClauseError(String statement) {
-        String clause = (tokens.peek().text() + " " + tokens.peek(1).text()).strip().toUpperCase(Locale.ROOT);
+        String clause =
+                (tokens.peek().text() + " " + tokens.peek(1).text()).strip().toUpperCase(Locale.ROOT);
         return tokens.peek().kind() == Token.Kind.WORD
                 ? tokens.createUnsupportedError(clause + " in " + statement)
                 : tokens.createSyntaxError();

@@ -1,10 +1,9 @@
 package com.sonmar.sql.parser;
 
-import com.sonmar.sql.statement.SchemaCommand;
-
 import com.sonmar.common.error.SqlState;
 import com.sonmar.sql.statement.DataStatement;
 import com.sonmar.sql.statement.DataStatement.Kind;
+import com.sonmar.sql.statement.SchemaCommand;
 import com.sonmar.sql.statement.Statement;
 import com.sonmar.sql.syntax.QueryNode;
 import com.sonmar.sql.syntax.SqlException;
@@ -55,14 +54,14 @@ public final class SqlParser {
     }
 
     /** Parses the query of a view. It has no shape, so its literals stay constants in the statement that expands it. */
-public static DataStatement parseViewQuery(String text) {
-ShapeBuilder shape = new ShapeBuilder();
-shape.disable();
-QueryParser queries = new QueryParser(new SqlParser(text).tokens, shape);
-return new DataStatement(Kind.QUERY, null, 0, queries.parseQuery(queries.parseCommonTables()), null);
-}
+    public static DataStatement parseViewQuery(String text) {
+        ShapeBuilder shape = new ShapeBuilder();
+        shape.disable();
+        QueryParser queries = new QueryParser(new SqlParser(text).tokens, shape);
+        return new DataStatement(Kind.QUERY, null, 0, queries.parseQuery(queries.parseCommonTables()), null);
+    }
 
-private List<Statement> parseStatements() {
+    private List<Statement> parseStatements() {
         List<Statement> statements = new ArrayList<>();
         int startOffset = 0;
         while (tokens.peek().kind() != Token.Kind.END) {
@@ -83,13 +82,18 @@ private List<Statement> parseStatements() {
         if (commands.isAtCommand()) {
             return commands.parseCommand();
         }
-        SchemaCommand schemaCommand = tokens.peek().isKeywordIn(SchemaCommandParser.FIRST_KEYWORDS) ? new SchemaCommandParser(tokens).tryParseCommand() : null;
-if (schemaCommand != null) {
-if (findCutHint(startOffset, tokens.getOffset()) != null) { throw SqlException.forUnsupported(startOffset, "a cut hint in a statement that is not a query"); }
-return schemaCommand;
-}
-ShapeBuilder shape = new ShapeBuilder(); QueryParser queries = new QueryParser(tokens, shape);
-        
+        SchemaCommand schemaCommand = tokens.peek().isKeywordIn(SchemaCommandParser.FIRST_KEYWORDS)
+                ? new SchemaCommandParser(tokens).tryParseCommand()
+                : null;
+        if (schemaCommand != null) {
+            if (findCutHint(startOffset, tokens.getOffset()) != null) {
+                throw SqlException.forUnsupported(startOffset, "a cut hint in a statement that is not a query");
+            }
+            return schemaCommand;
+        }
+        ShapeBuilder shape = new ShapeBuilder();
+        QueryParser queries = new QueryParser(tokens, shape);
+
         int startIndex = tokens.getIndex();
         StatementNode syntax = parseSyntax(queries, shape);
         Kind kind = getKind(syntax);

@@ -68,9 +68,11 @@ final class TokenStream {
     }
 
     /** Returns the text from {@code startOffset} to the end of the last consumed token. */
-String getTextSince(int startOffset) { return text.substring(startOffset, tokens.get(index - 1).end()); }
+    String getTextSince(int startOffset) {
+        return text.substring(startOffset, tokens.get(index - 1).end());
+    }
 
-int getOffset() {
+    int getOffset() {
         return peek().start();
     }
 

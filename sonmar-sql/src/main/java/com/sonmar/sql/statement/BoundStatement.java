@@ -42,9 +42,15 @@ public sealed interface BoundStatement
     record Delete(TableDefinition table, PlanNode source, Parameters parameters) implements BoundStatement {}
 
     /** The ID of {@code table} is 0; the catalog assigns the real one. CREATE TABLE AS has a {@code query}. */
-record CreateTable(TableDefinition table, boolean ifNotExists, @Nullable Query query) implements BoundStatement {
-@Override public Parameters parameters() { return query == null ? Parameters.NONE : query.parameters(); }
-}
+    record CreateTable(
+            TableDefinition table,
+            boolean ifNotExists,
+            @Nullable Query query) implements BoundStatement {
+        @Override
+        public Parameters parameters() {
+            return query == null ? Parameters.NONE : query.parameters();
+        }
+    }
 
     /** {@code columns} are the table's column indexes, in the order of the input's fields. */
     record CopyFrom(TableDefinition table, List<Integer> columns, CopyOptions options) implements BoundStatement {}

@@ -1,10 +1,25 @@
 package com.sonmar.sql.statement;
 
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A statement that needs no planning. Setting names are in lower case; {@code TIME ZONE} is {@code timezone}. */
-public sealed interface Command extends Statement, BoundStatement permits SchemaCommand, Command.SetSetting, Command.ResetSetting, Command.ResetAll, Command.ShowSetting, Command.ShowAll, Command.Begin, Command.Commit, Command.Rollback, Command.SetTransaction, Command.SetSessionCharacteristics, Command.Deallocate, Command.Discard, Command.Savepoint, Command.ReleaseSavepoint, Command.RollbackToSavepoint {
+public sealed interface Command extends Statement, BoundStatement
+        permits SchemaCommand,
+                Command.SetSetting,
+                Command.ResetSetting,
+                Command.ResetAll,
+                Command.ShowSetting,
+                Command.ShowAll,
+                Command.Begin,
+                Command.Commit,
+                Command.Rollback,
+                Command.SetTransaction,
+                Command.SetSessionCharacteristics,
+                Command.Deallocate,
+                Command.Discard,
+                Command.Savepoint,
+                Command.ReleaseSavepoint,
+                Command.RollbackToSavepoint {
     /** {@code value} is null for DEFAULT; the items of a list are joined with a comma and a space. */
     record SetSetting(String name, @Nullable String value, boolean local) implements Command {}
 
@@ -35,9 +50,9 @@ public sealed interface Command extends Statement, BoundStatement permits Schema
 
     record Savepoint(String name) implements Command {}
 
-record ReleaseSavepoint(String name) implements Command {}
+    record ReleaseSavepoint(String name) implements Command {}
 
-record RollbackToSavepoint(String name) implements Command {}
+    record RollbackToSavepoint(String name) implements Command {}
 
     /** A mode that the statement does not mention is null. */
     record TransactionModes(

@@ -1,11 +1,10 @@
 package com.sonmar.sql.statement;
 
 import com.sonmar.common.type.DataType;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-
 import com.sonmar.sql.syntax.StatementNode.ColumnDefinition;
 import com.sonmar.sql.syntax.StatementNode.Option;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A statement that changes the catalog and is checked against the version that it changes. */
 public sealed interface SchemaCommand extends Command {
@@ -46,8 +45,11 @@ public sealed interface SchemaCommand extends Command {
     }
 
     /** The comment of a column has a {@code column} and no {@code kind}. An empty {@code text} removes the comment. */
-    record SetComment(@Nullable RelationKind kind, String name, @Nullable String column, String text)
-            implements SchemaCommand {
+    record SetComment(
+            @Nullable RelationKind kind,
+            String name,
+            @Nullable String column,
+            String text) implements SchemaCommand {
         @Override
         public String getTag() {
             return "COMMENT";

@@ -1,11 +1,10 @@
 package com.sonmar.sql.statement;
 
+import com.sonmar.common.schema.CatalogObject.View;
+import com.sonmar.common.schema.Column;
+import com.sonmar.common.schema.TableDefinition;
 import java.util.List;
 import java.util.Optional;
-import com.sonmar.common.schema.TableDefinition;
-
-import com.sonmar.common.schema.Column;
-import com.sonmar.common.schema.CatalogObject.View;
 
 /** The relations of one catalog version. */
 @FunctionalInterface

@@ -11,7 +11,8 @@ public sealed interface StatementNode
                 StatementNode.InsertNode,
                 StatementNode.UpdateNode,
                 StatementNode.DeleteNode,
-                StatementNode.CreateTableNode, StatementNode.CreateTableAsNode,
+                StatementNode.CreateTableNode,
+                StatementNode.CreateTableAsNode,
                 StatementNode.CopyFromNode,
                 StatementNode.CopyToNode,
                 StatementNode.CallNode {
@@ -45,9 +46,16 @@ public sealed interface StatementNode
             implements StatementNode {}
 
     /** {@code columnNames} replace the first labels of {@code query}. */
-record CreateTableAsNode(String name, boolean ifNotExists, List<Identifier> columnNames, List<Option> options, QueryNode query, boolean withData) implements StatementNode {}
+    record CreateTableAsNode(
+            String name,
+            boolean ifNotExists,
+            List<Identifier> columnNames,
+            List<Option> options,
+            QueryNode query,
+            boolean withData)
+            implements StatementNode {}
 
-record CopyFromNode(TableReference table, List<Identifier> columns, List<Option> options)
+    record CopyFromNode(TableReference table, List<Identifier> columns, List<Option> options)
             implements StatementNode {}
 
     record CopyToNode(QueryNode query, List<Option> options) implements StatementNode {}

@@ -13,7 +13,6 @@ import com.sonmar.sql.statement.Command.Commit;
 import com.sonmar.sql.statement.Command.Deallocate;
 import com.sonmar.sql.statement.Command.Discard;
 import com.sonmar.sql.statement.Command.DiscardTarget;
-import com.sonmar.sql.statement.Command.DropTable;
 import com.sonmar.sql.statement.Command.IsolationLevel;
 import com.sonmar.sql.statement.Command.ResetAll;
 import com.sonmar.sql.statement.Command.ResetSetting;
@@ -25,6 +24,7 @@ import com.sonmar.sql.statement.Command.ShowAll;
 import com.sonmar.sql.statement.Command.ShowSetting;
 import com.sonmar.sql.statement.Command.TransactionModes;
 import com.sonmar.sql.statement.DataStatement;
+import com.sonmar.sql.statement.SchemaCommand;
 import com.sonmar.sql.syntax.SqlException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -55,7 +55,7 @@ class SqlParserTest {
                         new Deallocate("p"),
                         new Deallocate(null),
                         new Discard(DiscardTarget.ALL),
-                        new DropTable(List.of("a", "b"), true));
+                        new SchemaCommand.Drop(SchemaCommand.RelationKind.TABLE, List.of("a", "b"), true, true));
     }
 
     @Test
