@@ -231,7 +231,7 @@ public final class LogServer {
         }
         shards.values().forEach(Shard::runTick);
         context.store().reclaimSegments();
-        if (!isReady && shards.size() == shardCount && shards.values().stream().allMatch(Shard::isFullyReplicated)) {
+        if (!isReady && shards.size() == shardCount && shards.values().stream().allMatch(Shard::isHealthy)) {
             LOGGER.info("log node {} is ready", context.self().name());
             isReady = true;
         }

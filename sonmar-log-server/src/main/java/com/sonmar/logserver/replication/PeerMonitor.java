@@ -166,6 +166,12 @@ public final class PeerMonitor {
                 .isPresent();
     }
 
+    /** Returns whether a shard's replicas are in as many zones as the live nodes allow. */
+    boolean isSpreadOverZones(ShardRecord record) {
+        return Placement.countZones(record.epoch().replicas())
+                >= Placement.countZones(getPreferredReplicas(record.shard()));
+    }
+
     boolean isViewStable() {
         return tick - viewTick >= options.getRebalanceTicks();
     }

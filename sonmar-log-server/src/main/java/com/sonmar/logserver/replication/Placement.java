@@ -95,10 +95,19 @@ final class Placement {
                         .thenComparing(Candidate::isSlow)
                         .thenComparing(candidate -> !candidate.isSteady()));
         rankedCandidates.remove(leader);
+        // A leader that is not a preferred replica takes the position of the one in its zone.
+        rankedCandidates.sort(Comparator.comparing((Candidate candidate) ->
+                        !preferredNames.contains(candidate.replica().name()))
+                .thenComparing(candidate ->
+                        candidate.replica().zone().equals(leader.replica().zone())));
         rankedCandidates.addFirst(leader);
         return rankedCandidates.stream()
                 .limit(REPLICA_COUNT)
                 .map(Candidate::replica)
                 .toList();
+    }
+
+    static long countZones(List<Replica> replicas) {
+        return replicas.stream().map(Replica::zone).distinct().count();
     }
 }

@@ -27,6 +27,7 @@ final class ResealPolicy {
         LEADER_DOWN,
         FOLLOWER_DOWN,
         TOO_FEW_REPLICAS,
+        TOO_FEW_ZONES,
         DISK_FULL,
         DISK_SLOW,
         REBALANCE,
@@ -107,7 +108,7 @@ final class ResealPolicy {
         boolean isSettled =
                 peers.isViewStable() && epochTicks >= context.options().getRebalanceTicks();
         boolean isSlow = peers.isSlow(context.self());
-        if (isWritable && !isSlow && !isSettled) {
+        if (isWritable && !isSlow && !isSettled && peers.isSpreadOverZones(record)) {
             return null;
         }
         List<Replica> nextReplicas = predictNextReplicas(record);
@@ -122,6 +123,9 @@ final class ResealPolicy {
         boolean isReplicated = replicas.stream()
                 .filter(peers::mayBeWritable)
                 .allMatch(replica -> peers.hasSealedEntries(replica, record));
+        if (isReplicated && Placement.countZones(nextReplicas) > Placement.countZones(replicas)) {
+            return Reason.TOO_FEW_ZONES;
+        }
         return isSettled && isReplicated && !isUnchanged ? Reason.REBALANCE : null;
     }
 

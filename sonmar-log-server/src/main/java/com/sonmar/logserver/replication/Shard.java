@@ -136,6 +136,11 @@ public final class Shard {
                 && replicas.stream().allMatch(replica -> context.peers().hasSealedEntries(replica, record));
     }
 
+    /** Returns whether the shard is fully replicated, in as many zones as the live nodes allow. */
+    public boolean isHealthy() {
+        return isFullyReplicated() && context.peers().isSpreadOverZones(record);
+    }
+
     public boolean isReplicatedElsewhere() {
         return isFullyReplicated()
                 && record.getHolders().stream()

@@ -104,10 +104,7 @@ class LogScenarioTest {
     @Test
     void movesShardsToNewNodesInDistinctZones() {
         appendEntries(20);
-        for (int count = 0; count < 3; count++) {
-            cluster.addHost();
-        }
-        scheduler.runFor(Duration.ofSeconds(30));
+        addHostToEachZone();
 
         List<ShardRecord> records = cluster.getRecords();
         assertThat(records).extracting(record -> record.epoch().getLeader()).doesNotHaveDuplicates();
@@ -119,6 +116,42 @@ class LogScenarioTest {
             assertThat(record.formerReplicas()).isEmpty();
         });
         assertThat(countReadableEntries()).isEqualTo(20);
+    }
+
+    @Test
+    void survivesTheLossOfEachZoneAsSoonAsThePreviousOneIsReady() {
+        addHostToEachZone();
+        for (int zone = 0; zone < 3; zone++) {
+            List<LogHost> zoneHosts = List.of(cluster.hosts.get(zone), cluster.hosts.get(zone + 3));
+            zoneHosts.forEach(LogHost::wipeDisk);
+            appendEntries(5);
+            scheduler.runFor(Duration.ofSeconds(5));
+            assertThat(getEnd()).isEqualTo(5 * (zone + 1));
+            zoneHosts.forEach(LogHost::start);
+            cluster.waitUntilReady();
+        }
+
+        assertThat(countReadableEntries()).isEqualTo(15);
+    }
+
+    @Test
+    void replacesAFailedNodeWithinItsZone() {
+        addHostToEachZone();
+        for (LogHost host : cluster.hosts) {
+            for (int shard = 0; shard < SHARD_COUNT; shard++) {
+                append(AppendRequest.of(shard, 1, 0, PAYLOAD, 1));
+            }
+            host.kill();
+            scheduler.runFor(Duration.ofSeconds(3));
+
+            assertThat(cluster.getRecords())
+                    .allSatisfy(record -> assertThat(record.epoch().replicas())
+                            .extracting(Replica::zone)
+                            .hasSize(3)
+                            .doesNotHaveDuplicates());
+            host.start();
+            scheduler.runFor(Duration.ofSeconds(20));
+        }
     }
 
     @Test
@@ -336,5 +369,12 @@ class LogScenarioTest {
             position = result.nextPosition();
         }
         return entryCount;
+    }
+
+    private void addHostToEachZone() {
+        for (int count = 0; count < 3; count++) {
+            cluster.addHost();
+        }
+        scheduler.runFor(Duration.ofSeconds(30));
     }
 }
