@@ -15,12 +15,15 @@ import com.sonmar.execution.plan.Plans;
 import com.sonmar.execution.plan.PredicatePushdown;
 import com.sonmar.execution.plan.SortKey;
 import com.sonmar.execution.sort.TopNBuffer;
+import com.sonmar.execution.window.WindowEvaluator;
 import com.sonmar.functions.evaluate.ConstantFolder;
 import com.sonmar.functions.expression.EvaluationContext;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Executes the plan of one query on a gateway.
@@ -35,7 +38,9 @@ public final class PlanExecutor {
     private final EvaluationContext context;
     private final PipelineRunner runner;
     private final AggregateExecutor aggregateExecutor;
+    private final MemoryBudget budget;
     private final RandomCalls randomCalls = new RandomCalls();
+    private final SubplanRunner subplans = new Subplans();
 
     public PlanExecutor(
             FragmentRunner fragmentRunner,
@@ -53,17 +58,15 @@ public final class PlanExecutor {
             MemoryBudget budget) {
         this.tableFunctions = tableFunctions;
         this.context = context;
-
+        this.budget = budget;
         runner = new PipelineRunner(fragmentRunner, context, budget);
         aggregateExecutor = new AggregateExecutor(runner, context, budget);
     }
 
     /** Runs {@code plan}, which has no parameters, to completion. Interrupting the thread cancels it. */
     public BatchStream execute(PlanNode plan) {
-        PlanNode folded = Plans.rewriteExpressions(
-                plan, expression -> ConstantFolder.fold(randomCalls.numberCallSites(expression), context));
-        Relation result = executeNode(PredicatePushdown.pushPredicates(folded));
-        return runner.streamRows(result);
+        return runner.streamRows(
+                executeNode(subplans.preparePlan(Plans.rewriteExpressions(plan, randomCalls::numberCallSites))));
     }
 
     private Relation executeNode(PlanNode plan) {
@@ -82,7 +85,23 @@ public final class PlanExecutor {
                         .mapBranches(branch -> branch.withOutputs(Plans.rewriteAll(
                                 project.expressions(), expression -> branch.bindExpression(expression, context))));
             case PlanNode.Sort sort -> executeNode(sort.input()).mapBranches(branch -> sortBranch(branch, sort.keys()));
+            case PlanNode.Aggregate aggregate
+            when aggregate.aggregates().stream().anyMatch(CollectingAggregateExecutor::isCollecting) ->
+                new CollectingAggregateExecutor(subplans, aggregate).execute();
             case PlanNode.Aggregate aggregate -> executeAggregate(aggregate);
+            case PlanNode.Apply apply -> new ApplyExecutor(subplans, context, apply).execute();
+            case PlanNode.Window window -> {
+                Batch rows = subplans.collectRows(new PlanNode.Sort(window.input(), window.getSortKeys()));
+                yield Relation.of(
+                        WindowEvaluator.appendResults(window, rows, context, budget), window.getOutputTypes());
+            }
+            case PlanNode.Expansion expansion ->
+                ExpansionStream.createRelation(
+                        expansion, subplans.collectRows(expansion.input()), tableFunctions, context);
+            case PlanNode.Recursion recursion -> new RecursionExecutor(subplans, context, budget, recursion).execute();
+            case PlanNode.WorkingTable table ->
+                throw new IllegalArgumentException("no recursion has the ID " + table.id());
+            case PlanNode.Evaluated evaluated -> (Relation) evaluated.rows();
             case PlanNode.Limit limit -> executeLimit(limit);
             case PlanNode.UnionAll union -> Relation.concatenate(executeInputs(union.inputs()));
             case PlanNode.Join join -> {
@@ -156,7 +175,41 @@ public final class PlanExecutor {
                 plan,
                 node -> (node instanceof PlanNode.Aggregate
                                 || node instanceof PlanNode.Limit
+                                || node instanceof PlanNode.Apply
+                                || node instanceof PlanNode.Window
                                 || node instanceof PlanNode.Join)
                         && Plans.containsNode(node, PlanNode.Scan.class::isInstance));
+    }
+
+    /** A subquery is folded when it runs, so that one that no row needs raises no error. */
+    private PlanNode foldConstants(PlanNode plan) {
+        Iterator<Boolean> isFolded =
+                Stream.iterate(true, _ -> !(plan instanceof PlanNode.Apply)).iterator();
+        return Plans.rewriteNode(
+                plan,
+                input -> isFolded.next() ? foldConstants(input) : input,
+                expression -> ConstantFolder.fold(expression, context));
+    }
+
+    private final class Subplans implements SubplanRunner {
+        @Override
+        public Relation executeNode(PlanNode plan) {
+            return PlanExecutor.this.executeNode(plan);
+        }
+
+        @Override
+        public List<Relation> executeInputs(List<PlanNode> plans) {
+            return PlanExecutor.this.executeInputs(plans);
+        }
+
+        @Override
+        public PlanNode preparePlan(PlanNode plan) {
+            return PredicatePushdown.pushPredicates(foldConstants(plan));
+        }
+
+        @Override
+        public Batch collectRows(PlanNode plan) {
+            return runner.collectRows(executeNode(plan), TopNBuffer.UNLIMITED);
+        }
     }
 }

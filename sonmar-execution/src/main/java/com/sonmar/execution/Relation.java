@@ -4,13 +4,14 @@ import com.sonmar.common.batch.Batch;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Value;
 import com.sonmar.execution.plan.ColumnMapping;
+import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.functions.expression.Expression;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
 
 /** The rows of one or more pipelines, whose outputs and order keys have equal types. */
-record Relation(List<Pipeline> branches) {
+record Relation(List<Pipeline> branches) implements PlanNode.Evaluated.Rows {
     static Relation of(Pipeline pipeline) {
         return new Relation(List.of(pipeline));
     }
@@ -37,7 +38,8 @@ record Relation(List<Pipeline> branches) {
         return new Relation(branches);
     }
 
-    List<DataType> getTypes() {
+    @Override
+    public List<DataType> getTypes() {
         return ColumnMapping.getTypes(branches.getFirst().outputs());
     }
 

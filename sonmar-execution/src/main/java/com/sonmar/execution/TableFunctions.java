@@ -11,7 +11,7 @@ import com.sonmar.functions.expression.EvaluationContext;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The table functions that need no cluster state: {@code generate_series} and {@code unnest}. */
+/** The table functions that need no cluster state. */
 final class TableFunctions {
     private TableFunctions() {}
 
@@ -20,21 +20,41 @@ final class TableFunctions {
         List<Value> arguments = node.arguments().stream()
                 .map(argument -> ConstantFolder.evaluate(argument, context))
                 .toList();
+        return createSource(node, arguments, resolver, context);
+    }
+
+    /** Returns the rows of {@code node} for the values {@code arguments}. */
+    static Source.Local createSource(
+            PlanNode.TableFunction node,
+            List<Value> arguments,
+            TableFunctionResolver resolver,
+            EvaluationContext context) {
         List<DataType> types = node.types();
         return switch (node.function()) {
             case "generate_series" ->
                 arguments.stream().anyMatch(argument -> argument.object() == null)
                         ? Source.Local.of(Batch.concatenate(types, List.of()))
                         : new Series(types.getFirst(), arguments, context).createSource();
-            case "unnest" -> Source.Local.of(unnestArrays(arguments, types));
+            case "unnest" ->
+                Source.Local.of(unnestArrays(
+                        arguments.stream()
+                                .<List<?>>map(
+                                        argument -> argument.object() instanceof List<?> array ? array : List.of())
+                                .toList(),
+                        types));
+            case "jsonb_array_elements",
+                    "jsonb_array_elements_text",
+                    "jsonb_each",
+                    "jsonb_each_text",
+                    "jsonb_object_keys" ->
+                Source.Local.of(
+                        unnestArrays(JsonbRows.createColumns(node.function(), arguments.getFirst(), types), types));
             default -> Source.Local.of(Batch.concatenate(types, resolver.evaluate(node.function(), arguments)));
         };
     }
 
     /** Returns one column per array; the shorter ones are padded with NULL. */
-    private static Batch unnestArrays(List<Value> arguments, List<DataType> types) {
-        List<List<?>> arrays = new ArrayList<>();
-        arguments.forEach(argument -> arrays.add(argument.object() instanceof List<?> array ? array : List.of()));
+    private static Batch unnestArrays(List<List<?>> arrays, List<DataType> types) {
         int rowCount = arrays.stream().mapToInt(List::size).max().orElse(0);
         List<Vector> columns = new ArrayList<>();
         for (int column = 0; column < arrays.size(); column++) {

@@ -69,7 +69,7 @@ final class ReferenceExecutor {
                         .toList();
             case PlanNode.Join join -> joinRows(join);
             case PlanNode.Aggregate aggregate -> aggregateRows(aggregate);
-            case PlanNode.TableFunction _ -> throw new IllegalArgumentException("no reference for " + plan);
+            default -> throw new IllegalArgumentException("no reference for " + plan);
         };
     }
 

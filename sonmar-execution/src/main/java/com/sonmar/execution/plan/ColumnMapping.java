@@ -57,4 +57,8 @@ public final class ColumnMapping {
     public Expression mapExpression(Expression expression) {
         return Expressions.remapColumns(expression, this::mapColumn);
     }
+
+    public List<SortKey> mapSortKeys(List<SortKey> keys) {
+        return keys.stream().map(key -> key.withColumn(mapColumn(key.column()))).toList();
+    }
 }

@@ -8,5 +8,10 @@ public enum JoinType {
     FULL,
     SEMI,
     ANTI,
-    SINGLE
+    SINGLE;
+
+    /** Returns whether the output has the columns of both sides. */
+    public boolean outputsPairs() {
+        return this != SEMI && this != ANTI;
+    }
 }

@@ -4,6 +4,7 @@ import com.sonmar.common.schema.HiddenColumn;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.DataType;
 import com.sonmar.functions.expression.Expression;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -21,13 +22,15 @@ public sealed interface PlanNode {
 
     /** Rows of expressions without column references. */
     record Values(List<DataType> types, List<List<Expression>> rows) implements PlanNode {
+        public static final Values SINGLE_ROW = new Values(List.of(), List.of(List.of()));
+
         @Override
         public List<DataType> getOutputTypes() {
             return types;
         }
     }
 
-    /** A set-returning function of constant arguments: {@code generate_series} or {@code sonmar.cut_offsets}. */
+    /** A set-returning function. Its arguments are constants, unless it is a part of an {@link Expansion}. */
     record TableFunction(String function, List<Expression> arguments, List<DataType> types) implements PlanNode {
         @Override
         public List<DataType> getOutputTypes() {
@@ -92,6 +95,93 @@ public sealed interface PlanNode {
         @Override
         public List<DataType> getOutputTypes() {
             return inputs.getFirst().getOutputTypes();
+        }
+    }
+
+    /** The value, over the input of an {@link Apply}, of one of the subquery's {@link OuterReferences}. */
+    record Binding(Expression parameter, Expression value) {}
+
+    /**
+     * A join whose right side depends on the left row. {@code joinType} is not RIGHT or FULL.
+     *
+     * @param guard the subquery raises no error for a row for which this is not true, and that row's result is unspecified
+     */
+    record Apply(
+            JoinType joinType,
+            PlanNode input,
+            PlanNode subquery,
+            List<Binding> bindings,
+            Expression guard,
+            Expression condition)
+            implements PlanNode {
+        @Override
+        public List<DataType> getOutputTypes() {
+            return new Join(joinType, input, subquery, condition).getOutputTypes();
+        }
+    }
+
+    /** Appends the result of each call to the input rows, which it sorts by partition and {@code order}. */
+    record Window(PlanNode input, List<Integer> partitionColumns, List<SortKey> order, List<WindowCall> calls)
+            implements PlanNode {
+        public List<SortKey> getSortKeys() {
+            return Stream.concat(
+                            partitionColumns.stream().map(column -> new SortKey(column, false, false)), order.stream())
+                    .toList();
+        }
+
+        @Override
+        public List<DataType> getOutputTypes() {
+            return Stream.concat(
+                            input.getOutputTypes().stream(),
+                            calls.stream().map(call -> call.function().type()))
+                    .toList();
+        }
+    }
+
+    /**
+     * Repeats each input row for the rows that {@code functions} return for it, and appends their columns and a bigint
+     * that counts from 1. The functions advance together, and one that has ended gives NULL.
+     */
+    record Expansion(PlanNode input, List<TableFunction> functions) implements PlanNode {
+        @Override
+        public List<DataType> getOutputTypes() {
+            List<DataType> types = new ArrayList<>(input.getOutputTypes());
+            functions.forEach(function -> types.addAll(function.types()));
+            types.add(DataType.BIGINT);
+            return types;
+        }
+    }
+
+    /**
+     * The rows of {@code seed}, and then those of {@code step} over the previous iteration's rows, until there are none.
+     *
+     * @param distinctKeys a row is dropped if these equal those of an earlier row; empty for UNION ALL
+     */
+    record Recursion(int id, PlanNode seed, PlanNode step, List<Expression> distinctKeys) implements PlanNode {
+        @Override
+        public List<DataType> getOutputTypes() {
+            return seed.getOutputTypes();
+        }
+    }
+
+    /** The previous iteration's rows of the enclosing {@link Recursion} with this {@code id}. */
+    record WorkingTable(int id, List<DataType> types) implements PlanNode {
+        @Override
+        public List<DataType> getOutputTypes() {
+            return types;
+        }
+    }
+
+    /** An intermediate result, in a plan that the executor derives while it runs. */
+    record Evaluated(Rows rows) implements PlanNode {
+        /** The executor's form of the result. */
+        public interface Rows {
+            List<DataType> getTypes();
+        }
+
+        @Override
+        public List<DataType> getOutputTypes() {
+            return rows.getTypes();
         }
     }
 }

@@ -31,7 +31,15 @@ public final class Plans {
 
     public static List<PlanNode> getInputs(PlanNode plan) {
         return switch (plan) {
-            case PlanNode.Scan _, PlanNode.Values _, PlanNode.TableFunction _ -> List.of();
+            case PlanNode.Scan _,
+                    PlanNode.Values _,
+                    PlanNode.TableFunction _,
+                    PlanNode.WorkingTable _,
+                    PlanNode.Evaluated _ -> List.of();
+            case PlanNode.Apply node -> List.of(node.input(), node.subquery());
+            case PlanNode.Window node -> List.of(node.input());
+            case PlanNode.Expansion node -> List.of(node.input());
+            case PlanNode.Recursion node -> List.of(node.seed(), node.step());
             case PlanNode.Filter node -> List.of(node.input());
             case PlanNode.Project node -> List.of(node.input());
             case PlanNode.Aggregate node -> List.of(node.input());
@@ -57,11 +65,62 @@ public final class Plans {
         return rewriteNode(plan, input -> rewriteExpressions(input, rewriter), rewriter);
     }
 
+    /** Returns a reference to each output column of {@code plan}. */
+    public static List<Expression> getColumns(PlanNode plan) {
+        return ColumnMapping.createReferences(plan.getOutputTypes(), 0);
+    }
+
+    /** Returns the top-level expressions of one node. */
+    public static List<Expression> getExpressions(PlanNode plan) {
+        List<Expression> expressions = new ArrayList<>();
+        rewriteNode(plan, input -> input, expression -> {
+            expressions.add(expression);
+            return expression;
+        });
+        return expressions;
+    }
+
+    public static PlanNode rewriteInputs(PlanNode plan, UnaryOperator<PlanNode> rewriter) {
+        return rewriteNode(plan, rewriter, expression -> expression);
+    }
+
     /** Rebuilds one node from its rewritten inputs and its rewritten expressions. */
     public static PlanNode rewriteNode(
             PlanNode plan, UnaryOperator<PlanNode> inputRewriter, UnaryOperator<Expression> rewriter) {
         return switch (plan) {
-            case PlanNode.Scan node -> node;
+            case PlanNode.Scan _, PlanNode.WorkingTable _, PlanNode.Evaluated _ -> plan;
+            case PlanNode.Apply node ->
+                new PlanNode.Apply(
+                        node.joinType(),
+                        inputRewriter.apply(node.input()),
+                        inputRewriter.apply(node.subquery()),
+                        node.bindings().stream()
+                                .map(binding ->
+                                        new PlanNode.Binding(binding.parameter(), rewriter.apply(binding.value())))
+                                .toList(),
+                        rewriter.apply(node.guard()),
+                        rewriter.apply(node.condition()));
+            case PlanNode.Window node ->
+                new PlanNode.Window(
+                        inputRewriter.apply(node.input()),
+                        node.partitionColumns(),
+                        node.order(),
+                        node.calls().stream()
+                                .map(call -> call.rewriteExpressions(rewriter))
+                                .toList());
+            case PlanNode.Expansion node ->
+                new PlanNode.Expansion(
+                        inputRewriter.apply(node.input()),
+                        node.functions().stream()
+                                .map(function ->
+                                        (PlanNode.TableFunction) rewriteNode(function, inputRewriter, rewriter))
+                                .toList());
+            case PlanNode.Recursion node ->
+                new PlanNode.Recursion(
+                        node.id(),
+                        inputRewriter.apply(node.seed()),
+                        inputRewriter.apply(node.step()),
+                        rewriteAll(node.distinctKeys(), rewriter));
             case PlanNode.Values node ->
                 new PlanNode.Values(
                         node.types(),
@@ -104,7 +163,8 @@ public final class Plans {
                     rewriteAll(call.arguments(), rewriter),
                     call.distinct(),
                     filter == null ? null : rewriter.apply(filter),
-                    call.type()));
+                    call.type(),
+                    call.order()));
         }
         return rewritten;
     }

@@ -5,7 +5,9 @@ import com.sonmar.functions.expression.Expressions;
 import com.sonmar.functions.resolve.FunctionResolver;
 import com.sonmar.functions.resolve.Volatility;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
+import java.util.function.IntPredicate;
 
 /**
  * Moves each conjunct as close to the scans as the semantics allow, and turns filters above inner joins into join
@@ -34,6 +36,12 @@ public final class PredicatePushdown {
             case PlanNode.Aggregate aggregate
             when !aggregate.groupKeys().isEmpty() -> pushBelow(plan, aggregate.groupKeys(), conjuncts);
             case PlanNode.Join join -> pushIntoJoin(join, conjuncts);
+            case PlanNode.Window window -> pushIntoFirstInput(plan, window.partitionColumns()::contains, conjuncts);
+            case PlanNode.Apply _, PlanNode.Expansion _ -> {
+                int inputCount =
+                        Plans.getInputs(plan).getFirst().getOutputTypes().size();
+                yield pushIntoFirstInput(plan, column -> column < inputCount, conjuncts);
+            }
             case PlanNode.Sort _, PlanNode.UnionAll _ -> pushIntoInputs(plan, conjuncts);
             default -> addFilter(pushIntoInputs(plan, List.of()), conjuncts);
         };
@@ -54,6 +62,21 @@ public final class PredicatePushdown {
             }
         }
         return addFilter(pushIntoInputs(plan, pushed), kept);
+    }
+
+    /** {@code plan} starts with the columns of its first input, and commutes with a filter on those that {@code isPushable} accepts. */
+    private static PlanNode pushIntoFirstInput(PlanNode plan, IntPredicate isPushable, List<Expression> conjuncts) {
+        List<Expression> pushed = new ArrayList<>();
+        List<Expression> kept = new ArrayList<>();
+        for (Expression conjunct : conjuncts) {
+            boolean isMovable =
+                    Expressions.getReferencedColumns(conjunct).stream().allMatch(isPushable)
+                            && (kept.isEmpty() || !FunctionResolver.canFail(conjunct));
+            (isMovable ? pushed : kept).add(conjunct);
+        }
+        Iterator<List<Expression>> conjunctsByInput =
+                List.of(pushed, List.<Expression>of()).iterator();
+        return addFilter(Plans.rewriteInputs(plan, input -> pushConjuncts(input, conjunctsByInput.next())), kept);
     }
 
     private static PlanNode pushIntoJoin(PlanNode.Join join, List<Expression> conjuncts) {
@@ -92,7 +115,7 @@ public final class PredicatePushdown {
     }
 
     private static PlanNode pushIntoInputs(PlanNode plan, List<Expression> conjuncts) {
-        return Plans.rewriteNode(plan, input -> pushConjuncts(input, conjuncts), expression -> expression);
+        return Plans.rewriteInputs(plan, input -> pushConjuncts(input, conjuncts));
     }
 
     private static PlanNode addFilter(PlanNode plan, List<Expression> conjuncts) {

@@ -18,7 +18,7 @@ public sealed interface Expression {
         }
     }
 
-    /** A statement parameter, from index 0. It is replaced by a constant before evaluation. */
+    /** A statement parameter, from index 0, or a negative index for a value of an outer query. It is replaced before evaluation. */
     record Parameter(int index, DataType type) implements Expression {}
 
     /** A resolved function or operator, whose arguments already have the types that it takes. */

@@ -96,7 +96,7 @@ public final class Expressions {
     /** Replaces each parameter by its value, cast to the parameter's type. */
     public static Expression bindParameters(Expression expression, List<Value> values) {
         return rewrite(expression, node -> {
-            if (!(node instanceof Parameter(int index, DataType type))) {
+            if (!(node instanceof Parameter(int index, DataType type)) || index < 0) {
                 return node;
             }
             if (index >= values.size()) {

@@ -7,12 +7,11 @@ import com.sonmar.common.batch.DoubleVector;
 import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.batch.ObjectVector;
 import com.sonmar.common.batch.Vector;
-import com.sonmar.common.error.SqlState;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.TypeKind;
 import com.sonmar.common.type.Value;
 import com.sonmar.functions.expression.Expression;
-import com.sonmar.functions.format.Jsonb;
+import com.sonmar.functions.format.JsonbSortKey;
 import com.sonmar.functions.numeric.Numerics;
 import com.sonmar.functions.resolve.TypeCoercion;
 import com.sonmar.functions.scalar.ScalarFunction.Signature;
@@ -40,6 +39,12 @@ final class ComparisonFunctions {
                 .withTypeRule(ComparisonFunctions::deriveNullIf)
                 .withTraits(Trait.NEVER_FAILS, Trait.ACCEPTS_NULL)
                 .implement(ComparisonFunctions::createNullIfKernel);
+        registry.define(JsonbSortKey.FUNCTION)
+                .withTypeRule(types -> JsonbSortKey.findKeyType(types.getFirst()) instanceof DataType keyType
+                        ? new Signature(types, keyType)
+                        : null)
+                .withTraits(Trait.NEVER_FAILS)
+                .implementBoxed(row -> encodeJsonb(row.getObject(0)));
         defineExtreme(registry, "greatest", ComparisonOperator.GREATER);
         defineExtreme(registry, "least", ComparisonOperator.LESS);
     }
@@ -119,28 +124,24 @@ final class ComparisonFunctions {
                     return types.isEmpty() ? null : new Signature(Collections.nCopies(types.size(), common), common);
                 })
                 .withTraits(Trait.NEVER_FAILS, Trait.ACCEPTS_NULL)
-                .implementBoxed(row -> {
+                .implement(site -> Kernels.mapNullableRows(site.resultType(), row -> {
                     Object extreme = null;
                     for (int i = 0; i < row.getArgumentCount(); i++) {
                         Object value = row.findObject(i);
-                        if (value != null && (extreme == null || operator.test(Value.compare(value, extreme)) != 0)) {
+                        if (value != null
+                                && (extreme == null
+                                        || operator.test(compareValues(site.resultType(), value, extreme)) != 0)) {
                             extreme = value;
                         }
                     }
                     return extreme;
-                });
+                }));
     }
 
     private static Kernel createKernel(ComparisonOperator operator, DataType type) {
-        if (type.kind() == TypeKind.JSONB) {
-            if (operator.test(-1) != operator.test(1)) {
-                throw SqlState.FEATURE_NOT_SUPPORTED.toException(
-                        "operator jsonb %s jsonb is not supported", operator.getSymbol());
-            }
+        if (JsonbSortKey.findKeyType(type) != null) {
             return Kernels.mapRows(
-                    DataType.BOOLEAN,
-                    row -> operator.test(
-                            Jsonb.areEqual(Jsonb.parse(row.getText(0)), Jsonb.parse(row.getText(1))) ? 0 : 1));
+                    DataType.BOOLEAN, row -> operator.test(compareValues(type, row.getObject(0), row.getObject(1))));
         }
         return switch (type.getRepresentation()) {
             case LONG -> (arguments, count) -> compareLongs(operator, arguments, count);
@@ -182,5 +183,19 @@ final class ComparisonFunctions {
                     left.data(), left.getStart(i), left.getEnd(i), right.data(), right.getStart(i), right.getEnd(i)));
         }
         return new LongVector(results, Kernels.combineNulls(arguments, count), count);
+    }
+
+    private static int compareValues(DataType type, Object left, Object right) {
+        return JsonbSortKey.findKeyType(type) == null
+                ? Value.compare(left, right)
+                : Value.compare(encodeJsonb(left), encodeJsonb(right));
+    }
+
+    private static Object encodeJsonb(Object value) {
+        return value instanceof List<?> elements
+                ? elements.stream()
+                        .map(element -> element == null ? null : encodeJsonb(element))
+                        .toList()
+                : JsonbSortKey.encode(value.toString());
     }
 }

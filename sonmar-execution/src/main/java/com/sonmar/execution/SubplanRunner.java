@@ -1,0 +1,26 @@
+package com.sonmar.execution;
+
+import com.sonmar.common.batch.Batch;
+import com.sonmar.common.type.DataType;
+import com.sonmar.execution.plan.PlanNode;
+import java.util.List;
+
+/** What an operator needs to run the plans that it derives from its inputs. */
+interface SubplanRunner {
+    /** Returns the rows of {@code plan}, whose constants are folded, as pipelines. */
+    Relation executeNode(PlanNode plan);
+
+    /** Executes several plans, concurrently if they wait for workers. */
+    List<Relation> executeInputs(List<PlanNode> plans);
+
+    /** Folds the constants of {@code plan} and pushes its predicates down. */
+    PlanNode preparePlan(PlanNode plan);
+
+    /** Returns all rows of {@code plan} in their order, and counts them against the memory limit. */
+    Batch collectRows(PlanNode plan);
+
+    /** Returns a leaf that outputs {@code rows}. */
+    static PlanNode createLeaf(Batch rows, List<DataType> types) {
+        return new PlanNode.Evaluated(Relation.of(rows, types));
+    }
+}

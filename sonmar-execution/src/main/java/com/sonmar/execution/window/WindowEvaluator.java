@@ -1,0 +1,230 @@
+package com.sonmar.execution.window;
+
+import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.DoubleVector;
+import com.sonmar.common.batch.LongVector;
+import com.sonmar.common.batch.Vector;
+import com.sonmar.common.batch.VectorBuilder;
+import com.sonmar.common.error.SqlState;
+import com.sonmar.common.type.ByteString;
+import com.sonmar.common.type.DataType;
+import com.sonmar.execution.aggregate.CollectingAggregate;
+import com.sonmar.execution.batch.Projection;
+import com.sonmar.execution.memory.Cancellation;
+import com.sonmar.execution.memory.MemoryBudget;
+import com.sonmar.execution.plan.AggregateCall;
+import com.sonmar.execution.plan.PlanNode;
+import com.sonmar.execution.plan.WindowCall;
+import com.sonmar.execution.window.Frames.Ranges;
+import com.sonmar.functions.evaluate.ExpressionCompiler;
+import com.sonmar.functions.expression.EvaluationContext;
+import com.sonmar.functions.expression.Expression;
+import com.sonmar.functions.expression.Expressions;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.IntToDoubleFunction;
+import java.util.function.IntToLongFunction;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+
+/** Computes the calls of one window over whole partitions. */
+public final class WindowEvaluator {
+    private static final int NO_ROW = -1;
+    /** The indexes of partitions, peer groups and frames. */
+    private static final long INDEX_BYTES_PER_ROW = 64;
+
+    private static final long COLLECTED_VALUE_BYTES = 32;
+
+    private final Batch rows;
+    private final EvaluationContext context;
+    private final MemoryBudget budget;
+    private final Partitions partitions;
+    private final Frames frames;
+
+    private WindowEvaluator(PlanNode.Window window, Batch rows, EvaluationContext context, MemoryBudget budget) {
+        this.rows = rows;
+        this.context = context;
+        this.budget = budget;
+        partitions = new Partitions(rows, window);
+        frames = new Frames(rows, partitions, window, context);
+    }
+
+    /** Appends the result of each call to {@code rows}, which are sorted by {@link PlanNode.Window#getSortKeys}. */
+    public static Batch appendResults(
+            PlanNode.Window window, Batch rows, EvaluationContext context, MemoryBudget budget) {
+        try (MemoryBudget.Reservation memory = budget.createReservation()) {
+            memory.resize(INDEX_BYTES_PER_ROW * rows.rowCount());
+            WindowEvaluator evaluator = new WindowEvaluator(window, rows, context, budget);
+            List<Vector> columns = new ArrayList<>(rows.columns());
+            for (WindowCall call : window.calls()) {
+                Cancellation.checkInterrupted();
+                columns.add(evaluator.evaluateCall(call));
+                memory.grow(columns.getLast().getSizeInBytes());
+            }
+            return new Batch(columns, rows.rowCount());
+        }
+    }
+
+    private Vector evaluateCall(WindowCall call) {
+        AggregateCall function = call.function();
+        return switch (function.function()) {
+            case "row_number" -> mapToLongs(row -> row - partitions.getStart(row) + 1);
+            case "rank" -> mapToLongs(row -> countRowsBefore(row, 0) + 1);
+            case "dense_rank" -> mapToLongs(row -> partitions.getGroupIndex(row) + 1);
+            case "percent_rank" ->
+                mapToDoubles(row -> countRowsBefore(row, 0) / Math.max(1.0, getPartitionSize(row) - 1));
+            case "cume_dist" -> mapToDoubles(row -> countRowsBefore(row, 1) / (double) getPartitionSize(row));
+            case "ntile" -> computeTiles(evaluateArguments(function).getColumn(0));
+            case "lag" -> shiftValues(function, -1);
+            case "lead" -> shiftValues(function, 1);
+            case "first_value", "last_value", "nth_value" -> selectFrameValues(function, frames.computeFrames(call));
+            default -> {
+                try (MemoryBudget.Reservation memory = budget.createReservation()) {
+                    yield CollectingAggregate.find(function.function()) instanceof CollectingAggregate aggregate
+                            ? collectFrames(aggregate, function, frames.computeFrames(call), memory)
+                            : new FrameAggregator(function, rows, context, memory)
+                                    .aggregateFrames(frames.computeFrames(call));
+                }
+            }
+        };
+    }
+
+    /** The tile count is read from the first row of each partition. The first tiles take the remainder. */
+    private Vector computeTiles(Vector tileCounts) {
+        VectorBuilder tiles = new VectorBuilder(DataType.INTEGER, rows.rowCount());
+        for (int row = 0; row < rows.rowCount(); row++) {
+            if (!(tileCounts.getObject(partitions.getStart(row)) instanceof Long tileCount)) {
+                tiles.appendNull();
+                continue;
+            }
+            if (tileCount <= 0) {
+                throw SqlState.INVALID_ARGUMENT_FOR_NTILE_FUNCTION.toException(
+                        "argument of ntile must be greater than zero, but is %d", tileCount);
+            }
+            long size = getPartitionSize(row) / tileCount;
+            long largeTileCount = getPartitionSize(row) % tileCount;
+            long index = row - partitions.getStart(row);
+            tiles.appendLong(
+                    1 + (index < largeTileCount * (size + 1) ? index / (size + 1) : (index - largeTileCount) / size));
+        }
+        return tiles.build();
+    }
+
+    /** The arguments are the value, the distance and the default. */
+    private Vector shiftValues(AggregateCall function, int direction) {
+        Batch arguments = evaluateArguments(function);
+        LongVector distances = (LongVector) arguments.getColumn(1);
+        VectorBuilder values = new VectorBuilder(function.type(), rows.rowCount());
+        for (int row = 0; row < rows.rowCount(); row++) {
+            long source = row + direction * distances.values()[row];
+            if (distances.isNull(row)) {
+                values.appendNull();
+            } else if (source >= partitions.getStart(row) && source < partitions.getEnd(row)) {
+                values.appendRow(arguments.getColumn(0), (int) source);
+            } else {
+                values.appendRow(arguments.getColumn(2), row);
+            }
+        }
+        return values.build();
+    }
+
+    private Vector selectFrameValues(AggregateCall function, List<Ranges> parts) {
+        Batch arguments = evaluateArguments(function);
+        boolean selectsLast = function.function().equals("last_value");
+        VectorBuilder values = new VectorBuilder(function.type(), rows.rowCount());
+        for (int row = 0; row < rows.rowCount(); row++) {
+            Object argument =
+                    arguments.columns().size() > 1 ? arguments.getColumn(1).getObject(row) : Long.valueOf(1);
+            int source = argument instanceof Long position
+                    ? findFrameRow(parts, row, selectsLast ? Math.max(1, countFrameRows(parts, row)) : position)
+                    : NO_ROW;
+            if (source == NO_ROW) {
+                values.appendNull();
+            } else {
+                values.appendRow(arguments.getColumn(0), source);
+            }
+        }
+        return values.build();
+    }
+
+    private Vector collectFrames(
+            CollectingAggregate aggregate,
+            AggregateCall function,
+            List<Ranges> parts,
+            MemoryBudget.Reservation memory) {
+        Expression filter = Objects.requireNonNullElse(function.filter(), Expressions.TRUE);
+        int[] selected = new int[rows.rowCount()];
+        int selectedCount =
+                ExpressionCompiler.compileFilter(filter, context).selectRows(rows, null, rows.rowCount(), selected);
+        Batch arguments = new Projection(function.arguments(), context).evaluate(rows.select(selected, selectedCount));
+        IntUnaryOperator toSelectedRow = row -> {
+            int index = Arrays.binarySearch(selected, 0, selectedCount, row);
+            return index < 0 ? -index - 1 : index;
+        };
+        VectorBuilder results = new VectorBuilder(function.type(), rows.rowCount());
+        Object result = null;
+        for (int row = 0; row < rows.rowCount(); row++) {
+            int current = row;
+            if (row == 0 || !FrameAggregator.isSameAsPrevious(parts, row)) {
+                Cancellation.checkInterrupted();
+                int[] frameRows = parts.stream()
+                        .flatMapToInt(part -> IntStream.range(
+                                toSelectedRow.applyAsInt(part.starts()[current]),
+                                toSelectedRow.applyAsInt(part.ends()[current])))
+                        .toArray();
+                result = aggregate.computeResult(arguments, frameRows);
+                memory.grow(result instanceof List<?> array ? COLLECTED_VALUE_BYTES * array.size() : 0);
+            }
+            memory.grow(result instanceof ByteString text ? 2L * text.bytes().length : 0);
+            results.appendObject(result);
+        }
+        return results.build();
+    }
+
+    /** Returns the row at {@code position}, from 1, of the frame of {@code row}. */
+    private static int findFrameRow(List<Ranges> parts, int row, long position) {
+        if (position <= 0) {
+            throw SqlState.INVALID_ARGUMENT_FOR_NTH_VALUE_FUNCTION.toException(
+                    "argument of nth_value must be greater than zero, but is %d", position);
+        }
+        long remaining = position - 1;
+        for (Ranges part : parts) {
+            int length = Math.max(0, part.ends()[row] - part.starts()[row]);
+            if (remaining < length) {
+                return part.starts()[row] + (int) remaining;
+            }
+            remaining -= length;
+        }
+        return NO_ROW;
+    }
+
+    private static int countFrameRows(List<Ranges> parts, int row) {
+        return parts.stream()
+                .mapToInt(part -> Math.max(0, part.ends()[row] - part.starts()[row]))
+                .sum();
+    }
+
+    private int countRowsBefore(int row, int groupDistance) {
+        return partitions.getGroupStart(row, groupDistance) - partitions.getStart(row);
+    }
+
+    private int getPartitionSize(int row) {
+        return partitions.getEnd(row) - partitions.getStart(row);
+    }
+
+    private Batch evaluateArguments(AggregateCall function) {
+        return new Projection(function.arguments(), context).evaluate(rows);
+    }
+
+    private Vector mapToLongs(IntToLongFunction function) {
+        return LongVector.of(
+                IntStream.range(0, rows.rowCount()).mapToLong(function).toArray());
+    }
+
+    private Vector mapToDoubles(IntToDoubleFunction function) {
+        return new DoubleVector(
+                IntStream.range(0, rows.rowCount()).mapToDouble(function).toArray(), null, rows.rowCount());
+    }
+}
