@@ -177,7 +177,9 @@ final class ApplyExecutor {
     /** A subquery can distinguish equal values such as 1.0 and 1.00, so those types are matched by their text. */
     private static Expression toIdentity(Expression value) {
         Representation representation = value.type().getRepresentation();
-        return representation == Representation.LONG || representation == Representation.BYTES
+        return representation == Representation.LONG
+                        || (representation == Representation.BYTES
+                                && !value.type().equals(DataType.JSONB))
                 ? value
                 : Expressions.cast(value, DataType.TEXT);
     }

@@ -40,7 +40,7 @@ public final class Planner {
             .build();
     private final LongAdder missCount = new LongAdder();
 
-    /** Loads Calcite, which takes over a second the first time, so that no client's query waits for it. */
+    /** Loads the binder and the function registry, so that no client's query waits for that. */
     public Planner() {
         StatementBinder.bind(
                 (DataStatement) SqlParser.parse(WARM_UP_QUERY).getFirst(), _ -> Optional.empty(), List.of());

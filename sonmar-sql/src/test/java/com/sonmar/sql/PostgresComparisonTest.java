@@ -77,7 +77,7 @@ class PostgresComparisonTest {
     }
 
     static Stream<String> readQueries() {
-        return Stream.of("expressions.sql", "queries.sql")
+        return Stream.of("expressions.sql", "queries.sql", "subqueries.sql", "analytics.sql")
                 .map(TestDatabase::readStatements)
                 .flatMap(List::stream);
     }

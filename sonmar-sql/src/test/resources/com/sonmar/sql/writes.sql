@@ -39,3 +39,7 @@ CREATE TABLE t (a integer NULL NOT NULL)
 CREATE TABLE t (a no_such_type)
 CREATE TABLE t (a integer) WITH (no_such_option = 1)
 CREATE TABLE missing.t (a integer)
+UPDATE orders o SET status = s.name, total = total + s.store_id FROM stores s WHERE s.store_id = o.line
+UPDATE orders SET total = t.total FROM (SELECT store_id, sum(amount) AS total FROM events GROUP BY 1) t JOIN stores USING (store_id) WHERE store_id = line AND region = 'north'
+UPDATE orders o SET total = (SELECT max(amount) FROM events e WHERE e.store_id = o.line) WHERE NOT EXISTS (SELECT FROM orders p WHERE p.order_id > o.order_id + 1)
+DELETE FROM orders USING stores s, events e WHERE s.store_id = line AND e.store_id = s.store_id AND e.channel = 'ios'

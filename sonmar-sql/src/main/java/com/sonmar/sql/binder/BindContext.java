@@ -24,8 +24,8 @@ final class BindContext {
     private final Coercions coercions;
     private final Placeholders placeholders = new Placeholders();
 
-    private @Nullable RelationFactory relations;
-    private int callSiteCount;
+    private final RelationFactory relations = new RelationFactory();
+    private int idCount;
     private int depth;
     private int copiedNodeCount;
 
@@ -58,15 +58,12 @@ final class BindContext {
         return hasShape ? LiteralSlots.toExpression(literal) : new Expression.Constant(literal.value());
     }
 
-    int allocateCallSite() {
-        return callSiteCount++;
+    /** Numbers the calls of {@code random()}, the outer references and the recursive queries. */
+    int allocateId() {
+        return idCount++;
     }
 
-    /** The factory is created on demand, so that INSERT ... VALUES does not touch Calcite. */
     RelationFactory getRelations() {
-        if (relations == null) {
-            relations = new RelationFactory();
-        }
         return relations;
     }
 

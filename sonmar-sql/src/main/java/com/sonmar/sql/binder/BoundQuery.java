@@ -2,6 +2,7 @@ package com.sonmar.sql.binder;
 
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.sql.algebra.Relation;
+import com.sonmar.sql.syntax.Alias;
 import java.util.List;
 
 /**
@@ -25,5 +26,9 @@ record BoundQuery(Relation input, List<String> names, List<Expression> outputs) 
 
     BoundQuery materialize() {
         return of(toRelation(), names);
+    }
+
+    BoundQuery withAlias(Alias alias) {
+        return new BoundQuery(input, FromBinder.applyAlias(alias, names), outputs);
     }
 }

@@ -9,6 +9,8 @@ enum Clause {
     JOIN("JOIN conditions"),
     GROUP_BY("GROUP BY"),
     AGGREGATE("the arguments of an aggregate"),
+    WINDOW("window definitions and the arguments of a window function"),
+    WINDOW_FRAME("a window frame"),
     VALUES("VALUES"),
     UPDATE("UPDATE"),
     LIMIT("LIMIT and OFFSET"),
@@ -23,12 +25,16 @@ enum Clause {
     }
 
     boolean allowsAggregates() {
-        return this == SELECT || this == HAVING || this == ORDER_BY;
+        return allowsWindows() || this == HAVING || this == WINDOW;
+    }
+
+    boolean allowsWindows() {
+        return this == SELECT || this == ORDER_BY;
     }
 
     /** Returns whether the expression is evaluated on a relation, to which a subquery can be joined. */
     boolean hasRowSource() {
-        return this != LIMIT && this != FUNCTION_TABLE && this != ON_CONFLICT && this != CALL;
+        return this != WINDOW_FRAME && this != ON_CONFLICT && this != CALL;
     }
 
     String getDescription() {

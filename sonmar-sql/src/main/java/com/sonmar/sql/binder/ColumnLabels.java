@@ -47,7 +47,7 @@ final class ColumnLabels {
             case Subscript subscript -> findName(subscript.operand(), bound, placeholders);
             case CaseExpression branches ->
                 branches.otherwise() == null ? null : findName(branches.otherwise(), bound, placeholders);
-            case ArrayConstructor _ -> "array";
+            case ArrayConstructor _, ExpressionNode.ArraySubquery _ -> "array";
             case Exists _ -> "exists";
             case ScalarSubquery _ -> findSubqueryLabel(bound, placeholders);
             default -> null;
@@ -56,7 +56,7 @@ final class ColumnLabels {
 
     /** Follows the path of {@link #findName} in the bound expression. */
     private static @Nullable String findSubqueryLabel(Expression bound, Placeholders placeholders) {
-        if (placeholders.find(bound) instanceof Placeholders.ScalarQuery query) {
+        if (placeholders.find(bound) instanceof Placeholders.Subquery query) {
             return query.label();
         }
         return findSubqueryLabel(

@@ -9,33 +9,42 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a query inherits from the statement around it.
  *
  * @param commonTables the WITH queries in scope
- * @param outerScopes the FROM clauses of enclosing queries; a reference to one of them is a correlation
+ * @param correlations one for each enclosing query, from the innermost
  */
-record Environment(BindContext context, Map<String, BoundQuery> commonTables, List<Scope> outerScopes) {
+record Environment(
+        BindContext context, Map<String, Supplier<BoundQuery>> commonTables, List<Correlation> correlations) {
     static Environment of(BindContext context) {
         return new Environment(context, Map.of(), List.of());
     }
 
-    Environment withOuterScope(Scope scope) {
+    Environment withCorrelation(Correlation correlation) {
         return new Environment(
                 context,
                 commonTables,
-                Stream.concat(Stream.of(scope), outerScopes.stream()).toList());
+                Stream.concat(Stream.of(correlation), correlations.stream()).toList());
     }
 
-    /** Binds a WITH clause, in which each query sees those before it. */
+    @Nullable
+    BoundQuery findCommonTable(String name) {
+        Supplier<BoundQuery> query = commonTables.get(name);
+        return query == null ? null : query.get();
+    }
+
+    /** Binds a WITH clause, in which each query sees those before it. With RECURSIVE, it sees all of them. */
     Environment withCommonTables(List<QueryNode.CommonTable> definitions) {
         if (definitions.isEmpty()) {
             return this;
         }
-        Map<String, BoundQuery> visible = new HashMap<>(commonTables);
-        Environment extended = new Environment(context, visible, outerScopes);
+        Map<String, Supplier<BoundQuery>> visible = new HashMap<>(commonTables);
+        Environment extended = new Environment(context, visible, correlations);
         Set<String> names = new HashSet<>();
         for (QueryNode.CommonTable definition : definitions) {
             Alias alias = definition.alias();
@@ -46,11 +55,17 @@ record Environment(BindContext context, Map<String, BoundQuery> commonTables, Li
                         "WITH query name \"%s\" specified more than once",
                         alias.name());
             }
-            BoundQuery query = new QueryBinder(extended).bindResolved(definition.query());
-            visible.put(
-                    alias.name(),
-                    new BoundQuery(query.input(), FromBinder.applyAlias(alias, query.names()), query.outputs()));
+            if (definition.recursive()) {
+                visible.put(alias.name(), new RecursiveQueryBinder(extended, definition)::bindReference);
+            } else {
+                BoundQuery query = new QueryBinder(extended)
+                        .bindResolved(definition.query())
+                        .withAlias(alias);
+                visible.put(alias.name(), () -> query);
+            }
         }
+        definitions.forEach(
+                definition -> extended.findCommonTable(definition.alias().name()));
         return extended;
     }
 }

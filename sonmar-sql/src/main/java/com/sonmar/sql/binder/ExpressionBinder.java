@@ -12,9 +12,6 @@ import com.sonmar.functions.expression.Expression.CastContext;
 import com.sonmar.functions.expression.Expression.Constant;
 import com.sonmar.functions.expression.Expression.Logical;
 import com.sonmar.functions.expression.Expressions;
-import com.sonmar.sql.algebra.Relation;
-import com.sonmar.sql.binder.Placeholders.ExistsQuery;
-import com.sonmar.sql.binder.Placeholders.ScalarQuery;
 import com.sonmar.sql.syntax.ExpressionNode;
 import com.sonmar.sql.syntax.ExpressionNode.ArrayComparison;
 import com.sonmar.sql.syntax.ExpressionNode.ArrayConstructor;
@@ -26,7 +23,6 @@ import com.sonmar.sql.syntax.ExpressionNode.DefaultValue;
 import com.sonmar.sql.syntax.ExpressionNode.Exists;
 import com.sonmar.sql.syntax.ExpressionNode.FunctionCall;
 import com.sonmar.sql.syntax.ExpressionNode.InList;
-import com.sonmar.sql.syntax.ExpressionNode.InSubquery;
 import com.sonmar.sql.syntax.ExpressionNode.Literal;
 import com.sonmar.sql.syntax.ExpressionNode.LogicalOperation;
 import com.sonmar.sql.syntax.ExpressionNode.NotDistinctTest;
@@ -38,10 +34,11 @@ import com.sonmar.sql.syntax.ExpressionNode.ScalarSubquery;
 import com.sonmar.sql.syntax.ExpressionNode.Star;
 import com.sonmar.sql.syntax.ExpressionNode.Subscript;
 import com.sonmar.sql.syntax.ExpressionNode.TypeCast;
-import com.sonmar.sql.syntax.QueryNode;
 import com.sonmar.sql.syntax.SqlException;
+import com.sonmar.sql.syntax.WindowNode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Resolves the names and types of the expressions of one clause. */
@@ -51,8 +48,15 @@ final class ExpressionBinder {
     private final Coercions coercions;
     private final Scope scope;
     private final Clause clause;
+    private final Map<String, WindowNode> windows;
 
     ExpressionBinder(Environment environment, Scope scope, Clause clause) {
+        this(environment, scope, clause, Map.of());
+    }
+
+    /** {@code windows} are those of the WINDOW clause. */
+    ExpressionBinder(Environment environment, Scope scope, Clause clause, Map<String, WindowNode> windows) {
+        this.windows = windows;
         this.environment = environment;
         this.scope = scope;
         this.clause = clause;
@@ -68,8 +72,16 @@ final class ExpressionBinder {
         return clause;
     }
 
+    Scope getScope() {
+        return scope;
+    }
+
+    Map<String, WindowNode> getWindows() {
+        return windows;
+    }
+
     ExpressionBinder withClause(Clause newClause) {
-        return new ExpressionBinder(environment, scope, newClause);
+        return new ExpressionBinder(environment, scope, newClause, windows);
     }
 
     /** Returns an expression that may contain {@link Placeholders}. */
@@ -101,13 +113,6 @@ final class ExpressionBinder {
                 : coercions.coerceArgument(construct, bind(node), DataType.BOOLEAN, node.offset());
     }
 
-    BoundQuery bindSubquery(int offset, QueryNode query) {
-        if (!clause.hasRowSource()) {
-            throw SqlException.forUnsupported(offset, "a subquery in " + clause.getDescription());
-        }
-        return new QueryBinder(environment.withOuterScope(scope)).bindResolved(query);
-    }
-
     private Expression bindNode(ExpressionNode node) {
         return switch (node) {
             case Literal literal -> context.bindLiteral(literal);
@@ -125,13 +130,16 @@ final class ExpressionBinder {
             case NotDistinctTest test -> new PredicateBinder(this).bindNotDistinctTest(test);
             case Between between -> new PredicateBinder(this).bindBetween(between);
             case InList in -> new PredicateBinder(this).bindInList(in);
-            case InSubquery in -> new PredicateBinder(this).bindInSubquery(in);
+            case ExpressionNode.SubqueryComparison comparison ->
+                new PredicateBinder(this).bindSubqueryComparison(comparison);
+            case ExpressionNode.ArraySubquery array ->
+                new SubqueryBinder(this, array.offset(), array.query()).bindArray();
             case ArrayComparison comparison ->
                 coercions.createCall(
                         comparison.symbol() + (comparison.all() ? " all" : " any"),
                         List.of(bind(comparison.operand()), bind(comparison.array())));
-            case Exists exists -> bindExists(exists);
-            case ScalarSubquery subquery -> bindScalarSubquery(subquery);
+            case Exists exists -> new SubqueryBinder(this, exists.offset(), exists.query()).bindExists();
+            case ScalarSubquery subquery -> new SubqueryBinder(this, subquery.offset(), subquery.query()).bindScalar();
             case CaseExpression branches -> bindCase(branches);
             case ArrayConstructor array -> bindArray(array);
             case Subscript subscript -> bindSubscript(subscript);
@@ -149,11 +157,11 @@ final class ExpressionBinder {
         String qualifier = column.qualifier();
         String name = qualifier == null ? "\"" + column.name() + "\"" : qualifier + "." + column.name();
         boolean isTableKnown = qualifier != null && scope.findTable(qualifier) != null;
-        for (Scope outer : isTableKnown ? List.<Scope>of() : environment.outerScopes()) {
-            if (outer.findField(column) != null) {
-                throw SqlException.forUnsupported(column.offset(), "the correlated reference to column " + name);
+        for (Correlation outer : environment.correlations()) {
+            if (!isTableKnown && outer.getScope().findField(column) instanceof Scope.Field outerField) {
+                return outer.addReference(outerField.value());
             }
-            isTableKnown |= qualifier != null && outer.findTable(qualifier) != null;
+            isTableKnown |= qualifier != null && outer.getScope().findTable(qualifier) != null;
         }
         if (qualifier != null && !isTableKnown) {
             throw Scope.createMissingTableError(column.offset(), qualifier);
@@ -228,25 +236,5 @@ final class ExpressionBinder {
         results.addFirst(node.otherwise() == null ? Coercions.UNTYPED_NULL : bind(node.otherwise()));
         List<Expression> unified = coercions.unify("CASE", results);
         return new Case(List.copyOf(conditions), unified.subList(1, unified.size()), unified.getFirst());
-    }
-
-    private Expression bindExists(Exists exists) {
-        Relation firstRow = bindSubquery(exists.offset(), exists.query())
-                .input()
-                .project(List.of(Expressions.TRUE))
-                .limit(new Constant(Value.ofBigint(1)), QueryBinder.NO_LIMIT);
-        return context.getPlaceholders().add(new ExistsQuery(firstRow), List.of(), DataType.BOOLEAN);
-    }
-
-    private Expression bindScalarSubquery(ScalarSubquery subquery) {
-        BoundQuery query = bindSubquery(subquery.offset(), subquery.query());
-        if (query.outputs().size() != 1) {
-            throw SqlState.SYNTAX_ERROR.toException("subquery must return only one column");
-        }
-        return context.getPlaceholders()
-                .add(
-                        new ScalarQuery(query.toRelation(), query.names().getFirst()),
-                        List.of(),
-                        query.outputs().getFirst().type());
     }
 }

@@ -4,8 +4,10 @@ import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.HiddenColumn;
 import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.execution.plan.ColumnMapping;
 import com.sonmar.execution.plan.JoinType;
 import com.sonmar.execution.plan.PlanNode;
+import com.sonmar.execution.plan.Plans;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expression.Coalesce;
 import com.sonmar.functions.expression.Expressions;
@@ -22,7 +24,10 @@ import com.sonmar.sql.syntax.FromItem.TableReference;
 import com.sonmar.sql.syntax.Identifier;
 import com.sonmar.sql.syntax.SqlException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -66,12 +71,19 @@ final class FromBinder {
         if (items.isEmpty()) {
             return new Source(context.getRelations().createSingleRow(), Scope.EMPTY);
         }
-        Source result = bind(items.getFirst(), Scope.EMPTY);
-        for (FromItem item : items.subList(1, items.size())) {
-            Source right = bind(item, result.scope());
+        return appendItems(bind(items.getFirst(), environment), items.subList(1, items.size()));
+    }
+
+    /** Returns the product of {@code first} and {@code items}. */
+    Source appendItems(Source first, List<FromItem> items) {
+        Source result = first;
+        for (FromItem item : items) {
+            Correlation correlation = new Correlation(context, result.scope(), Clause.FUNCTION_TABLE);
+            Source right = bind(item, environment.withCorrelation(correlation));
             Scope scope = result.scope()
                     .concatenate(right.scope().shift(result.relation().getColumnCount()));
-            result = join(JoinType.INNER, result, right, scope, Expressions.TRUE);
+            result = new Source(
+                    join(JoinType.INNER, result.relation(), right.relation(), correlation, Expressions.TRUE), scope);
         }
         return result;
     }
@@ -98,12 +110,11 @@ final class FromBinder {
         return new Source(scan, new Scope(List.of(entry), fields));
     }
 
-    /** {@code preceding} holds the items to the left, which PostgreSQL lets the arguments of a function read. */
-    private Source bind(FromItem item, Scope preceding) {
+    /** {@code lateral} adds the items to the left, which a function or a LATERAL query may read. */
+    private Source bind(FromItem item, Environment lateral) {
         return switch (item) {
             case TableReference table -> {
-                BoundQuery commonTable =
-                        table.schema() == null ? environment.commonTables().get(table.name()) : null;
+                BoundQuery commonTable = table.schema() == null ? environment.findCommonTable(table.name()) : null;
                 if (commonTable == null) {
                     commonTable = context.getNamedRelations().findRelation(context, table);
                 }
@@ -113,23 +124,37 @@ final class FromBinder {
             }
             case DerivedTable derived ->
                 toSource(
-                        new QueryBinder(environment).bindResolved(derived.query()),
+                        new QueryBinder(derived.lateral() ? lateral : environment).bindResolved(derived.query()),
                         derived.alias().name(),
                         derived.alias());
-            case FunctionTable function -> bindFunction(function, preceding);
-            case JoinedTable join -> bindJoin(join, preceding);
+            case FunctionTable function -> bindFunction(function, lateral);
+            case JoinedTable join -> bindJoin(join, lateral);
+            case FromItem.AliasedJoin aliased -> {
+                Source join = bind(aliased.join(), lateral);
+                List<Field> fields = join.scope().getVisibleFields();
+                yield toSource(
+                        new BoundQuery(
+                                join.relation(),
+                                fields.stream().map(Field::name).toList(),
+                                fields.stream().map(Field::value).toList()),
+                        aliased.alias().name(),
+                        aliased.alias());
+            }
         };
     }
 
-    private Source bindFunction(FunctionTable function, Scope preceding) {
-        ExpressionBinder binder =
-                new ExpressionBinder(environment.withOuterScope(preceding), Scope.EMPTY, Clause.FUNCTION_TABLE);
-        BoundQuery rows = TableFunctions.bind(binder, function.call());
-        Alias alias = function.alias();
-        if (alias != null && rows.names().size() == 1) {
-            rows = new BoundQuery(rows.input(), List.of(alias.name()), rows.outputs());
-        }
-        return toSource(rows, ColumnLabels.getFunctionLabel(function.call()), alias);
+    /** The alias of a function with one column also names that column. */
+    private Source bindFunction(FunctionTable function, Environment lateral) {
+        BoundQuery rows =
+                TableFunctions.bind(new ExpressionBinder(lateral, Scope.EMPTY, Clause.FUNCTION_TABLE), function);
+        Source source = toSource(rows, ColumnLabels.getFunctionLabel(function.call()), function.alias());
+        Table table = source.scope().tables().getFirst();
+        Field first = table.fields().getFirst();
+        return table.fields().size() > 1 || first.name().equals(table.name())
+                ? source
+                : new Source(
+                        source.relation(),
+                        new Scope(List.of(table), List.of(first, new Field(table.name(), first.value(), true))));
     }
 
     private Source toSource(BoundQuery query, String name, @Nullable Alias alias) {
@@ -138,32 +163,86 @@ final class FromBinder {
         return new Source(rows.input(), scope);
     }
 
-    private Source bindJoin(JoinedTable join, Scope preceding) {
+    private Source bindJoin(JoinedTable join, Environment lateral) {
         context.enterNesting();
-        Source left = bind(join.left(), preceding);
-        Source right = bind(join.right(), preceding.concatenate(left.scope()));
+        Source left = bind(join.left(), lateral);
+        Correlation correlation = new Correlation(context, left.scope(), Clause.FUNCTION_TABLE);
+        Source right = bind(join.right(), lateral.withCorrelation(correlation));
         context.leaveNesting();
         Scope rightScope = right.scope().shift(left.relation().getColumnCount());
         if (join.natural() || !join.usingColumns().isEmpty()) {
-            return bindUsing(join, left, right, rightScope);
+            return bindUsing(join, left, right, rightScope, correlation);
         }
         Scope scope = left.scope().concatenate(rightScope);
         Expression condition =
                 new ExpressionBinder(environment, scope, Clause.JOIN).bindCondition("JOIN/ON", join.condition());
         if (!Expressions.anyMatch(condition, Placeholders::isPlaceholder)) {
-            return join(join.joinType(), left, right, scope, condition);
+            return new Source(join(join.joinType(), left.relation(), right.relation(), correlation, condition), scope);
         }
         if (join.joinType() != JoinType.INNER) {
-            throw SqlException.forUnsupported(join.offset(), "a subquery in the condition of an outer join");
+            return new Source(
+                    joinWithSubqueries(join, left.relation(), right.relation(), correlation, condition), scope);
         }
-        Source product = join(JoinType.INNER, left, right, scope, Expressions.TRUE);
-        RowSource rows = new RowSource(context, product.relation());
+        RowSource rows = new RowSource(
+                context, join(JoinType.INNER, left.relation(), right.relation(), correlation, Expressions.TRUE));
         rows.filter(condition);
         return new Source(rows.getRelation(), scope);
     }
 
+    /** A subquery of an outer join's condition is joined to the side that it reads. If it reads both, the join is lateral. */
+    private Relation joinWithSubqueries(
+            JoinedTable join, Relation left, Relation right, Correlation correlation, Expression condition) {
+        int leftCount = left.getColumnCount();
+        RowSource rightRows = new RowSource(context, right);
+        if (Expressions.anyMatch(
+                condition,
+                node -> Placeholders.isPlaceholder(node)
+                        && !ColumnMapping.readsOnly(node, 0, leftCount)
+                        && !ColumnMapping.readsOnly(node, leftCount, Integer.MAX_VALUE))) {
+            if (join.joinType() != JoinType.LEFT) {
+                throw SqlException.forUnsupported(
+                        join.offset(), "a subquery that reads both sides of a right or full join");
+            }
+            List<Expression> columns = Stream.concat(
+                            left.getColumns().stream().map(correlation::addReference), right.getColumns().stream())
+                    .toList();
+            rightRows.filter(Expressions.substituteColumns(condition, columns));
+            return join(JoinType.LEFT, left, rightRows.getRelation(), correlation, Expressions.TRUE);
+        }
+        RowSource leftRows = new RowSource(context, left);
+        Map<Expression, Expression> leftResults = new HashMap<>();
+        replaceSubqueries(
+                condition,
+                node -> ColumnMapping.readsOnly(node, 0, leftCount)
+                        ? leftResults.computeIfAbsent(node, leftRows::resolve)
+                        : node);
+        int rightStart = leftRows.getRelation().getColumnCount();
+        Expression shifted = Expressions.remapColumns(
+                condition, column -> column < leftCount ? column : column - leftCount + rightStart);
+        Expression resolved = replaceSubqueries(
+                shifted,
+                node -> leftResults.get(node) instanceof Expression result
+                        ? result
+                        : ColumnMapping.shiftColumns(
+                                rightRows.resolve(ColumnMapping.shiftColumns(node, -rightStart)), rightStart));
+        return join(join.joinType(), leftRows.getRelation(), rightRows.getRelation(), correlation, resolved)
+                .project(Stream.concat(
+                                left.getColumns().stream(), Scope.shiftAll(right.getColumns(), rightStart).stream())
+                        .toList());
+    }
+
+    /** Replaces the outermost placeholders. */
+    private static Expression replaceSubqueries(Expression expression, UnaryOperator<Expression> replacer) {
+        return Placeholders.isPlaceholder(expression)
+                ? replacer.apply(expression)
+                : Expressions.withChildren(
+                        expression,
+                        Plans.rewriteAll(
+                                Expressions.getChildren(expression), child -> replaceSubqueries(child, replacer)));
+    }
+
     /** Each USING column is output once, before the other columns. */
-    private Source bindUsing(JoinedTable join, Source left, Source right, Scope rightScope) {
+    private Source bindUsing(JoinedTable join, Source left, Source right, Scope rightScope, Correlation correlation) {
         List<Identifier> names = join.natural()
                 ? left.scope().getVisibleFields().stream()
                         .map(Field::name)
@@ -197,7 +276,9 @@ final class FromBinder {
             fields.add(new Field(name.name(), merged, false));
         }
         fields.addAll(remaining);
-        return join(join.joinType(), left, right, new Scope(both.tables(), fields), Expressions.and(equalities));
+        return new Source(
+                join(join.joinType(), left.relation(), right.relation(), correlation, Expressions.and(equalities)),
+                new Scope(both.tables(), fields));
     }
 
     private static Field getUsingField(Scope scope, Identifier name, String side) {
@@ -213,8 +294,16 @@ final class FromBinder {
         return field;
     }
 
-    private static Source join(JoinType joinType, Source left, Source right, Scope scope, Expression condition) {
-
-        return new Source(left.relation().join(joinType, right.relation(), condition), scope);
+    private static Relation join(
+            JoinType joinType, Relation left, Relation right, Correlation correlation, Expression condition) {
+        List<PlanNode.Binding> bindings = correlation.findBindings(right);
+        if (bindings.isEmpty()) {
+            return left.join(joinType, right, condition);
+        }
+        if (joinType != JoinType.INNER && joinType != JoinType.LEFT) {
+            throw SqlState.INVALID_COLUMN_REFERENCE.toException(
+                    "the combining JOIN type must be INNER or LEFT for a LATERAL reference");
+        }
+        return left.apply(joinType, right, bindings, Expressions.TRUE, condition);
     }
 }

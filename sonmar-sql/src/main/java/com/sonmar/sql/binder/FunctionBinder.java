@@ -4,8 +4,8 @@ import com.sonmar.common.error.SqlState;
 import com.sonmar.common.type.ByteString;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Value;
-import com.sonmar.execution.aggregate.AggregateResolver;
-import com.sonmar.execution.plan.AggregateCall;
+import com.sonmar.execution.plan.OuterReferences;
+import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expression.CastContext;
 import com.sonmar.functions.expression.Expression.Coalesce;
@@ -14,7 +14,6 @@ import com.sonmar.functions.expression.Expression.Constant;
 import com.sonmar.functions.expression.Expressions;
 import com.sonmar.functions.resolve.FunctionResolver;
 import com.sonmar.functions.resolve.TypeCoercion;
-import com.sonmar.sql.binder.Placeholders.Aggregation;
 import com.sonmar.sql.binder.Placeholders.RowSet;
 import com.sonmar.sql.statement.SessionValue;
 import com.sonmar.sql.syntax.ExpressionNode.FunctionCall;
@@ -47,13 +46,24 @@ final class FunctionBinder {
 
     Expression bindCall(FunctionCall call) {
         String name = call.name();
-        if (AggregateResolver.isAggregate(name)) {
-            return bindAggregate(call);
+        if (call.window() != null) {
+            return new WindowBinder(binder, call.window()).bindCall(call);
+        }
+        if (AggregateBinder.isAggregate(name)) {
+            return AggregateBinder.bindGrouped(binder, call);
+        }
+        if (WindowBinder.isWindowFunction(name)) {
+            throw call.withinGroup()
+                    ? SqlException.forUnsupported(call.offset(), name + " WITHIN GROUP")
+                    : SqlState.WRONG_OBJECT_TYPE.toException("window function %s requires an OVER clause", name);
         }
         Expression result = TableFunctions.isTableFunction(name) ? bindRowSet(call) : bindScalarCall(call);
-        if (call.star() || call.distinct() || call.filter() != null) {
+        if (call.star()
+                || call.distinct()
+                || call.filter() != null
+                || !call.orderBy().isEmpty()) {
             throw SqlState.WRONG_OBJECT_TYPE.toException(
-                    "*, DISTINCT or FILTER specified, but %s is not an aggregate function", name);
+                    "*, DISTINCT, ORDER BY or FILTER specified, but %s is not an aggregate function", name);
         }
         return result;
     }
@@ -95,7 +105,7 @@ final class FunctionBinder {
             case "current_user", "current_role", "session_user", "user" ->
                 parameters.addSessionValue(new SessionValue.UserName(), DataType.TEXT);
             case "random" -> bindRandom(call);
-            case "grouping" -> throw SqlException.forUnsupported(call.offset(), "GROUPING");
+            case "grouping" -> bindGrouping(arguments);
             default -> coercions.createCall(name, arguments);
         };
     }
@@ -107,57 +117,45 @@ final class FunctionBinder {
         if (binder.getClause() == Clause.ON_CONFLICT) {
             throw SqlException.forUnsupported(call.offset(), "random() in ON CONFLICT");
         }
-        return coercions.createCall("random", List.of(new Constant(Value.ofBigint(context.allocateCallSite()))));
+        return coercions.createCall("random", List.of(new Constant(Value.ofBigint(context.allocateId()))));
     }
 
     private Expression bindRowSet(FunctionCall call) {
-        if (binder.getClause() != Clause.SELECT) {
-            throw SqlException.forUnsupported(
-                    call.offset(),
-                    "a set-returning function in " + binder.getClause().getDescription());
+        Clause clause = binder.getClause();
+        if (clause != Clause.SELECT && clause != Clause.GROUP_BY && clause != Clause.ORDER_BY) {
+            throw SqlException.forUnsupported(call.offset(), "a set-returning function in " + clause.getDescription());
         }
-        BoundQuery rows = TableFunctions.bind(binder.withClause(Clause.FUNCTION_TABLE), call);
-        if (rows.outputs().size() != 1) {
+        PlanNode.TableFunction function = TableFunctions.resolve(binder, call);
+        if (function.types().size() != 1) {
             throw SqlException.forUnsupported(call.offset(), "a row as a value");
         }
         return context.getPlaceholders()
                 .add(
-                        new RowSet(rows.toRelation()),
-                        List.of(),
-                        rows.outputs().getFirst().type());
+                        new RowSet(function.function()),
+                        function.arguments(),
+                        function.types().getFirst());
     }
 
-    private Expression bindAggregate(FunctionCall call) {
+    private Expression bindGrouping(List<Expression> arguments) {
         if (!binder.getClause().allowsAggregates()) {
             throw SqlState.GROUPING_ERROR.toException(
-                    "aggregate functions are not allowed in %s",
+                    "grouping operations are not allowed in %s",
                     binder.getClause().getDescription());
         }
-        if (call.name().equals("count") && call.arguments().isEmpty() && !call.star()) {
-            throw SqlState.WRONG_OBJECT_TYPE.toException(
-                    "count(*) must be used to call a parameterless aggregate function");
+        if (arguments.isEmpty() || arguments.size() >= Integer.SIZE) {
+            throw SqlState.SYNTAX_ERROR.toException(
+                    "GROUPING must have 1 to 31 arguments, but has %d", arguments.size());
         }
-        ExpressionBinder argumentBinder = binder.withClause(Clause.AGGREGATE);
-        List<Expression> arguments = argumentBinder.bindAll(call.arguments());
-        Expression filter = call.filter() == null ? null : argumentBinder.bindCondition("FILTER", call.filter());
-        AggregateResolver.ResolvedAggregate resolved =
-                AggregateResolver.resolve(call.name(), Coercions.getTypes(arguments));
-        if (call.name().contains("percentile") && !isConstant(arguments.get(1))) {
-            throw SqlException.forUnsupported(call.offset(), "a percentile fraction that is not a constant");
-        }
-        AggregateCall aggregate = new AggregateCall(
-                resolved.function(),
-                coercions.convertAll(arguments, resolved.argumentTypes()),
-                call.distinct(),
-                filter,
-                resolved.resultType());
-        return context.getPlaceholders().add(new Aggregation(aggregate), List.of(), aggregate.type());
+        return context.getPlaceholders().add(new Placeholders.GroupingFunction(), arguments, DataType.INTEGER);
     }
 
     /** Returns whether {@code expression} can be evaluated without an input row. */
     static boolean isConstant(Expression expression) {
         return !Expressions.anyMatch(
-                expression, node -> node instanceof ColumnReference || Placeholders.isPlaceholder(node));
+                expression,
+                node -> node instanceof ColumnReference
+                        || Placeholders.isPlaceholder(node)
+                        || OuterReferences.isOuterReference(node));
     }
 
     private static String getConstantText(FunctionCall call, List<Expression> arguments, int index) {

@@ -2,6 +2,8 @@ package com.sonmar.sql.binder;
 
 import com.sonmar.common.type.DataType;
 import com.sonmar.execution.plan.AggregateCall;
+import com.sonmar.execution.plan.SortKey;
+import com.sonmar.execution.plan.WindowCall;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expression.Call;
 import com.sonmar.functions.expression.Expressions;
@@ -23,16 +25,31 @@ final class Placeholders {
 
     record Aggregation(AggregateCall call) implements Placeholder {}
 
-    /** The first column of a relation that may have at most one row; {@code label} is that column's name. */
-    record ScalarQuery(Relation relation, String label) implements Placeholder {}
+    /** The placeholder's arguments are the keys that GROUPING tests. */
+    record GroupingFunction() implements Placeholder {}
 
-    record ExistsQuery(Relation relation) implements Placeholder {}
+    enum SubqueryKind {
+        SCALAR,
+        EXISTS,
+        IN
+    }
 
-    /** The placeholder's arguments are compared with the columns of {@code relation}. */
-    record InQuery(Relation relation) implements Placeholder {}
+    /**
+     * The placeholder's arguments are the values of {@code parameters}, which are the outer references of {@code relation},
+     * and then the operands of IN. {@code label} is the name of the first column.
+     */
+    record Subquery(SubqueryKind kind, Relation relation, List<Expression> parameters, String label)
+            implements Placeholder {}
 
-    /** A set-returning function in the select list. */
-    record RowSet(Relation relation) implements Placeholder {}
+    /** The placeholder's arguments start with the partition keys and the order keys. {@code call} reads them as columns. */
+    record WindowFunction(WindowCall call, int partitionKeyCount, List<SortKey> order) implements Placeholder {
+        int getKeyCount() {
+            return partitionKeyCount + order.size();
+        }
+    }
+
+    /** A set-returning function in the select list, which takes the placeholder's arguments. */
+    record RowSet(String function) implements Placeholder {}
 
     private final List<Placeholder> placeholders = new ArrayList<>();
     private final Map<Placeholder, Integer> indexes = new HashMap<>();

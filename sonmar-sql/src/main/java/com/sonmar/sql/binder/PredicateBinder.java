@@ -10,13 +10,10 @@ import com.sonmar.functions.expression.Expression.In;
 import com.sonmar.functions.expression.Expression.IsNull;
 import com.sonmar.functions.expression.Expressions;
 import com.sonmar.functions.resolve.TypeCoercion;
-import com.sonmar.sql.algebra.Relation;
-import com.sonmar.sql.binder.Placeholders.InQuery;
 import com.sonmar.sql.syntax.ExpressionNode;
 import com.sonmar.sql.syntax.ExpressionNode.Between;
 import com.sonmar.sql.syntax.ExpressionNode.BooleanTest;
 import com.sonmar.sql.syntax.ExpressionNode.InList;
-import com.sonmar.sql.syntax.ExpressionNode.InSubquery;
 import com.sonmar.sql.syntax.ExpressionNode.NotDistinctTest;
 import com.sonmar.sql.syntax.ExpressionNode.NullTest;
 import com.sonmar.sql.syntax.ExpressionNode.Operation;
@@ -109,27 +106,17 @@ final class PredicateBinder {
         return DataType.REAL.equals(common) ? common : TypeCoercion.findComparisonType(types);
     }
 
-    Expression bindInSubquery(InSubquery in) {
-        List<Expression> operand = bindFields(in.operand());
-        BoundQuery query = binder.bindSubquery(in.offset(), in.query());
-        if (query.outputs().size() != operand.size()) {
-            throw SqlState.SYNTAX_ERROR.toException(
-                    "subquery has too %s columns", query.outputs().size() > operand.size() ? "many" : "few");
-        }
-        List<List<Expression>> pairs = compareFields("=", operand, query.outputs()).stream()
-                .map(Expressions::getChildren)
-                .toList();
-        Relation candidates =
-                query.input().project(pairs.stream().map(List::getLast).toList());
-        return context.getPlaceholders()
-                .add(new InQuery(candidates), pairs.stream().map(List::getFirst).toList(), DataType.BOOLEAN);
+    Expression bindSubqueryComparison(ExpressionNode.SubqueryComparison comparison) {
+        List<Expression> operands = bindFields(comparison.operand());
+        return new SubqueryBinder(binder, comparison.offset(), comparison.query())
+                .bindComparison(operands, comparison.symbol(), comparison.all());
     }
 
     private Expression createRangeTest(List<Expression> operand, List<Expression> low, List<Expression> high) {
         return Expressions.and(List.of(compareRows(">=", operand, low), compareRows("<=", copy(operand), high)));
     }
 
-    private Expression compareRows(String symbol, List<Expression> left, List<Expression> right) {
+    Expression compareRows(String symbol, List<Expression> left, List<Expression> right) {
         List<Expression> comparisons = compareFields(symbol, left, right);
         if (symbol.equals("=") || comparisons.size() == 1) {
             return Expressions.and(comparisons);
@@ -151,7 +138,7 @@ final class PredicateBinder {
         return result;
     }
 
-    private List<Expression> compareFields(String symbol, List<Expression> left, List<Expression> right) {
+    List<Expression> compareFields(String symbol, List<Expression> left, List<Expression> right) {
         if (left.size() != right.size()) {
             throw SqlState.SYNTAX_ERROR.toException("unequal number of entries in row expressions");
         }

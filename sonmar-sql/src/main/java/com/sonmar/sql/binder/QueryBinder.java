@@ -5,9 +5,11 @@ import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.TypeKind;
 import com.sonmar.common.type.Value;
 import com.sonmar.execution.plan.AggregateCall;
+import com.sonmar.execution.plan.JoinType;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.execution.plan.Plans;
 import com.sonmar.execution.plan.SortKey;
+import com.sonmar.execution.plan.WindowCall;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expression.ColumnReference;
 import com.sonmar.functions.expression.Expression.Constant;
@@ -17,7 +19,6 @@ import com.sonmar.sql.syntax.ExpressionNode;
 import com.sonmar.sql.syntax.QueryBody;
 import com.sonmar.sql.syntax.QueryBody.Select;
 import com.sonmar.sql.syntax.QueryBody.SetOperation;
-import com.sonmar.sql.syntax.QueryBody.SetOperator;
 import com.sonmar.sql.syntax.QueryBody.ValuesList;
 import com.sonmar.sql.syntax.QueryNode;
 import com.sonmar.sql.syntax.QueryNode.SortItem;
@@ -25,10 +26,9 @@ import com.sonmar.sql.syntax.SqlException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Binds queries: WITH, VALUES, set operations, ORDER BY and LIMIT. */
+/** Binds queries: WITH, VALUES, ORDER BY and LIMIT. */
 final class QueryBinder {
     private static final int MAX_COLUMN_COUNT = 1664;
     static final Expression NO_LIMIT = new Constant(Value.ofNull(DataType.BIGINT));
@@ -57,7 +57,9 @@ final class QueryBinder {
             case Select select ->
                 new SelectBinder(environment, select).bind(List.of()).query();
             case ValuesList values -> bindValues(values);
-            case SetOperation operation -> bindSetOperation(operation);
+            case SetOperation operation ->
+                new SetOperationBinder(context, operation)
+                        .combine(operation.operands().stream().map(this::bind).toList());
         };
         context.leaveNesting();
         return query;
@@ -74,7 +76,36 @@ final class QueryBinder {
         checkColumnCount(node.orderBy().size());
         SelectBinder.Result result = node.body() instanceof Select select
                 ? new SelectBinder(environment, select).bind(node.orderBy())
-                : bindOutputOrder(node);
+                : bindOutputOrder(node, bind(node.body()));
+        return applyOrderAndLimit(node, result);
+    }
+
+    /** Applies the ORDER BY and LIMIT of {@code node}, whose body is not a SELECT and is bound to {@code body}. */
+    BoundQuery bindOrderAndLimit(QueryNode node, BoundQuery body) {
+        return applyOrderAndLimit(node, bindOutputOrder(node, body));
+    }
+
+    /** Returns the direction of each item, without a column. */
+    static List<SortKey> toDirections(List<SortItem> items) {
+        return items.stream()
+                .map(item -> new SortKey(0, item.descending(), item.nullsFirst()))
+                .toList();
+    }
+
+    /** Keeps the rows of each partition for which the ranking {@code function} is at most {@code maxRank}. */
+    static Relation selectByRank(
+            Relation rows,
+            String function,
+            List<Expression> partitionKeys,
+            List<Expression> sortKeys,
+            List<SortItem> orderBy,
+            Expression maxRank) {
+        WindowCall rank = WindowCall.of(new AggregateCall(function, List.of(), false, null, DataType.BIGINT));
+        Relation ranked = rows.window(partitionKeys, sortKeys, toDirections(orderBy), List.of(rank));
+        return ranked.filter(Expressions.compare("<=", ranked.getColumns().getLast(), maxRank));
+    }
+
+    private BoundQuery applyOrderAndLimit(QueryNode node, SelectBinder.Result result) {
         if (!node.hasOrderOrLimit()) {
             return result.query();
         }
@@ -90,16 +121,41 @@ final class QueryBinder {
         }
 
         Relation rows = query.input().project(columns);
-        if (!keys.isEmpty()) {
-            rows = rows.sort(List.copyOf(keys));
+        if (node.limitCount() == null && node.limitOffset() == null) {
+            return new BoundQuery(rows.sort(keys), query.names(), outputs);
         }
-        if (node.limitCount() != null || node.limitOffset() != null) {
-            rows = rows.limit(bindLimit("LIMIT", node.limitCount()), bindLimit("OFFSET", node.limitOffset()));
+        // A count that has a subquery is evaluated on one row, to which the limited query is lateral.
+        RowSource counts = new RowSource(context, context.getRelations().createSingleRow());
+        Correlation correlation = new Correlation(context, Scope.EMPTY, Clause.LIMIT);
+        List<Expression> limits = Plans.rewriteAll(
+                List.of(bindLimit("LIMIT", node.limitCount()), bindLimit("OFFSET", node.limitOffset())),
+                limit -> Expressions.anyMatch(limit, Placeholders::isPlaceholder)
+                        ? correlation.addReference(counts.resolve(limit))
+                        : limit);
+        Relation limited = limitRows(node, rows, keys, limits.getFirst(), limits.getLast());
+        if (!correlation.getBindings().isEmpty()) {
+            limited = counts.getRelation()
+                    .apply(JoinType.INNER, limited, correlation.getBindings(), Expressions.TRUE, Expressions.TRUE)
+                    .project(Scope.shiftAll(
+                            rows.getColumns(), counts.getRelation().getColumnCount()));
         }
-        return new BoundQuery(rows, query.names(), outputs);
+        return new BoundQuery(limited, query.names(), outputs);
     }
 
-    private static ColumnReference addColumn(List<Expression> columns, Expression expression) {
+    private Relation limitRows(QueryNode node, Relation rows, List<SortKey> keys, Expression count, Expression offset) {
+        if (!node.withTies()) {
+            return (keys.isEmpty() ? rows : rows.sort(keys)).limit(count, offset);
+        }
+        Expression zero = new Constant(Value.ofBigint(0));
+        Expression maxRank = coercions.createCall("+", List.of(count, new Expression.Coalesce(List.of(offset, zero))));
+        List<Expression> sortKeys =
+                keys.stream().map(key -> rows.getColumns().get(key.column())).toList();
+        return selectByRank(rows, "rank", List.of(), sortKeys, node.orderBy(), maxRank)
+                .limit(RowSource.applyGuard(Expressions.compare("<=", count, zero), count), offset);
+    }
+
+    /** Returns a reference to {@code expression} in {@code columns}, to which it is appended if it is absent. */
+    static ColumnReference addColumn(List<Expression> columns, Expression expression) {
         if (!columns.contains(expression)) {
             columns.add(expression);
         }
@@ -107,8 +163,7 @@ final class QueryBinder {
     }
 
     /** Binds the ORDER BY of a query other than SELECT, which sees only the output columns. */
-    private SelectBinder.Result bindOutputOrder(QueryNode node) {
-        BoundQuery body = bind(node.body());
+    private SelectBinder.Result bindOutputOrder(QueryNode node, BoundQuery body) {
         if (node.orderBy().isEmpty()) {
             return new SelectBinder.Result(body, List.of());
         }
@@ -166,57 +221,5 @@ final class QueryBinder {
             queries.add(source.getRelation().project(resolved));
         }
         return Relation.unionAll(queries);
-    }
-
-    private BoundQuery bindSetOperation(SetOperation operation) {
-        SetOperator operator = operation.operator();
-        String construct = operator == SetOperator.UNION_ALL ? "UNION" : operator.name();
-        List<BoundQuery> operands =
-                operation.operands().stream().map(this::bind).toList();
-        List<String> names = operands.getFirst().names();
-        if (operands.stream().anyMatch(operand -> operand.names().size() != names.size())) {
-            throw new SqlException(
-                    SqlState.SYNTAX_ERROR,
-                    operation.offset(),
-                    "each %s query must have the same number of columns",
-                    construct);
-        }
-        if (names.isEmpty()) {
-            throw SqlException.forUnsupported(operation.offset(), construct + " without columns");
-        }
-        List<List<Expression>> outputs = coercions.unifyColumns(
-                construct, operands.stream().map(BoundQuery::outputs).toList());
-        List<Relation> inputs = new ArrayList<>();
-        for (BoundQuery operand : operands) {
-            int index = inputs.size();
-            List<Expression> columns = outputs.get(index);
-            if (operator == SetOperator.INTERSECT || operator == SetOperator.EXCEPT) {
-                columns = Stream.concat(columns.stream(), Stream.of(new Constant(Value.ofBigint(index))))
-                        .toList();
-            }
-            inputs.add(operand.input().project(columns));
-        }
-        Relation rows = Relation.unionAll(inputs);
-        return BoundQuery.of(
-                operator == SetOperator.UNION_ALL ? rows : groupSetOperands(operation, rows, names.size()), names);
-    }
-
-    /** For INTERSECT and EXCEPT, the last column of {@code rows} is the index of the operand that each row came from. */
-    private static Relation groupSetOperands(SetOperation operation, Relation rows, int columnCount) {
-        List<Expression> keys = rows.getColumns().subList(0, columnCount);
-        if (operation.operator() == SetOperator.UNION) {
-            return rows.aggregate(keys, List.of());
-        }
-        boolean isIntersection = operation.operator() == SetOperator.INTERSECT;
-        AggregateCall summary = new AggregateCall(
-                isIntersection ? "count" : "max",
-                List.of(rows.getColumns().getLast()),
-                isIntersection,
-                null,
-                DataType.BIGINT);
-        Expression expected = new Constant(
-                Value.ofBigint(isIntersection ? operation.operands().size() : 0));
-        Relation groups = rows.aggregate(keys, List.of(summary));
-        return groups.filter(Expressions.compare("=", groups.getColumns().getLast(), expected));
     }
 }

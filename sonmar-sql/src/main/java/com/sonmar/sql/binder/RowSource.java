@@ -1,41 +1,74 @@
 package com.sonmar.sql.binder;
 
-import static java.util.Objects.requireNonNull;
-
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Value;
 import com.sonmar.execution.plan.JoinType;
+import com.sonmar.execution.plan.PlanNode;
+import com.sonmar.execution.plan.Plans;
+import com.sonmar.execution.plan.WindowCall;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expression.Case;
+import com.sonmar.functions.expression.Expression.Coalesce;
 import com.sonmar.functions.expression.Expression.Constant;
 import com.sonmar.functions.expression.Expression.IsNull;
 import com.sonmar.functions.expression.Expression.Logical;
 import com.sonmar.functions.expression.Expression.LogicalOperator;
 import com.sonmar.functions.expression.Expressions;
+import com.sonmar.functions.resolve.FunctionResolver;
+import com.sonmar.functions.resolve.Volatility;
 import com.sonmar.sql.algebra.Relation;
-import com.sonmar.sql.binder.Placeholders.Aggregation;
-import com.sonmar.sql.binder.Placeholders.ExistsQuery;
-import com.sonmar.sql.binder.Placeholders.InQuery;
-import com.sonmar.sql.binder.Placeholders.Placeholder;
 import com.sonmar.sql.binder.Placeholders.RowSet;
-import com.sonmar.sql.binder.Placeholders.ScalarQuery;
+import com.sonmar.sql.binder.Placeholders.Subquery;
+import com.sonmar.sql.binder.Placeholders.SubqueryKind;
+import com.sonmar.sql.binder.Placeholders.WindowFunction;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
-/** A relation under construction. Each subquery of its expressions becomes a join, which appends columns. */
+/** A relation under construction. Each placeholder of its expressions becomes an operator that appends columns. */
 final class RowSource {
     private final BindContext context;
-
+    private final Placeholders placeholders;
+    /** The placeholders whose value is valid in every row. */
     private final Map<Expression, Expression> resolved = new HashMap<>();
+
     private Relation relation;
+
+    /** The operands of IN are {@code operands}. Only rows for which {@code guard} is true need the subquery. */
+    private record SubqueryUse(
+            Relation rows, List<PlanNode.Binding> bindings, List<Expression> operands, Expression guard) {}
 
     RowSource(BindContext context, Relation relation) {
         this.context = context;
         this.relation = relation;
+        placeholders = context.getPlaceholders();
+    }
+
+    static Expression isPositive(Expression count) {
+        return Expressions.compare(">", count, new Constant(Value.ofBigint(0)));
+    }
+
+    static Expression toThreeValued(Expression isTrue, Expression isUnknown) {
+        return new Case(
+                List.of(isTrue, isUnknown),
+                List.of(Expressions.TRUE, new Constant(Value.ofNull(DataType.BOOLEAN))),
+                Expressions.FALSE);
+    }
+
+    /** Returns {@code value} where {@code guard} is true, and NULL without evaluating it elsewhere. */
+    static Expression applyGuard(Expression guard, Expression value) {
+        return guard.equals(Expressions.TRUE)
+                ? value
+                : new Case(List.of(guard), List.of(value), new Constant(Value.ofNull(value.type())));
     }
 
     Relation getRelation() {
@@ -51,11 +84,10 @@ final class RowSource {
         for (Expression conjunct : conjuncts.getOrDefault(true, List.of())) {
             boolean negated = conjunct instanceof Logical logical && logical.operator() == LogicalOperator.NOT;
             Expression test = negated ? Expressions.getChildren(conjunct).getFirst() : conjunct;
-            Placeholder placeholder = context.getPlaceholders().find(test);
-            if (placeholder instanceof InQuery(Relation candidates) && !negated) {
-                joinOnEquality(JoinType.SEMI, candidates, resolveAll(Expressions.getChildren(test)));
-            } else if (placeholder instanceof ExistsQuery(Relation rows)) {
-                join(negated ? JoinType.ANTI : JoinType.SEMI, rows, Expressions.TRUE);
+            if (placeholders.find(test) instanceof Subquery subquery
+                    && (subquery.kind() == SubqueryKind.EXISTS || (subquery.kind() == SubqueryKind.IN && !negated))) {
+                SubqueryUse use = prepareSubquery(subquery, test, Expressions.TRUE);
+                join(negated ? JoinType.ANTI : JoinType.SEMI, use, use.rows(), use.operands());
             } else {
                 Expression condition = resolve(conjunct);
                 relation = relation.filter(condition);
@@ -63,70 +95,232 @@ final class RowSource {
         }
     }
 
+    /** Resolves the expressions of a select list: first their window functions, then their set-returning functions. */
     List<Expression> resolveAll(List<Expression> expressions) {
+        if (!placeholders.isEmpty()) {
+            resolveWindowFunctions(expressions);
+            resolveRowSets(expressions);
+        }
         return expressions.stream().map(this::resolve).toList();
     }
 
-    /** Returns {@code expression} without placeholders, over the columns that {@link #getRelation} then has. */
+    /** Returns {@code expression} without subqueries, over the columns that {@link #getRelation} then has. */
     Expression resolve(Expression expression) {
-        return Expressions.rewrite(
-                expression,
-                node -> Placeholders.isPlaceholder(node) ? resolved.computeIfAbsent(node, this::resolveNode) : node);
+        return resolve(expression, Expressions.TRUE);
     }
 
-    private Expression resolveNode(Expression node) {
-        return switch (requireNonNull(context.getPlaceholders().find(node))) {
-            case ScalarQuery query ->
-                join(JoinType.SINGLE, query.relation(), Expressions.TRUE).getFirst();
-            case ExistsQuery query ->
-                isPositive(join(JoinType.SINGLE, query.relation().countRows(), Expressions.TRUE)
-                        .getFirst());
-            case InQuery query -> resolveMembership(query.relation(), Expressions.getChildren(node));
-            case RowSet set ->
-                join(JoinType.INNER, set.relation(), Expressions.TRUE).getFirst();
-            case Aggregation aggregation -> throw new IllegalStateException("ungrouped aggregate " + aggregation);
+    /** Like {@link #resolve(Expression)}, for an expression that is evaluated only where {@code guard} is true. */
+    Expression resolve(Expression expression, Expression guard) {
+        if (placeholders.isEmpty() || !Expressions.anyMatch(expression, Placeholders::isPlaceholder)) {
+            return expression;
+        }
+        if (resolved.get(expression) instanceof Expression column) {
+            return column;
+        }
+        if (placeholders.find(expression) instanceof Subquery subquery) {
+            Expression result = resolveSubquery(subquery.kind(), prepareSubquery(subquery, expression, guard));
+            if (guard.equals(Expressions.TRUE)) {
+                resolved.put(expression, result);
+            }
+            return result;
+        }
+        if (Placeholders.isPlaceholder(expression)) {
+            throw SqlState.FEATURE_NOT_SUPPORTED.toException(
+                    "a set-returning function in this position is not supported");
+        }
+        List<Expression> children = new ArrayList<>(Expressions.getChildren(expression));
+        List<Expression> conditions = new ArrayList<>(List.of(guard));
+        int branchCount =
+                expression instanceof Case branches ? branches.conditions().size() : 0;
+        for (int index = 0; index < children.size(); index++) {
+            if (index >= branchCount && index < 2 * branchCount) {
+                continue;
+            }
+            Expression child = resolveIf(children.get(index), conditions);
+            children.set(index, child);
+            if (index < branchCount) {
+                conditions.add(child);
+                children.set(index + branchCount, resolveIf(children.get(index + branchCount), conditions));
+                conditions.removeLast();
+            }
+            conditions.add(getContinuation(expression, child));
+        }
+        return Expressions.withChildren(expression, children);
+    }
+
+    /** A copy of a volatile condition could differ from the original, so it guards nothing. */
+    private Expression resolveIf(Expression expression, List<Expression> conditions) {
+        if (!Expressions.anyMatch(expression, Placeholders::isPlaceholder)) {
+            return expression;
+        }
+        List<Expression> conjuncts = conditions.stream()
+                .filter(condition -> !condition.equals(Expressions.TRUE)
+                        && FunctionResolver.getVolatility(condition) != Volatility.VOLATILE)
+                .map(context::copyOperand)
+                .toList();
+        return resolve(expression, Expressions.and(conjuncts));
+    }
+
+    /** Returns the condition under which {@code parent} evaluates the operand after {@code operand}. */
+    private static Expression getContinuation(Expression parent, Expression operand) {
+        return switch (parent) {
+            case Coalesce _ -> new IsNull(operand);
+            case Logical logical
+            when logical.operator() == LogicalOperator.AND -> new Coalesce(List.of(operand, Expressions.TRUE));
+            case Case _, Logical _ -> new Coalesce(List.of(Expressions.not(operand), Expressions.TRUE));
+            default -> Expressions.TRUE;
         };
     }
 
-    /** Without a match, IN is false if there are no candidates, and otherwise NULL if either side has a NULL. */
-    private Expression resolveMembership(Relation candidates, List<Expression> operands) {
-        if (operands.size() > 1) {
-            throw SqlState.FEATURE_NOT_SUPPORTED.toException(
-                    "a row IN (subquery) is supported only as a top-level condition of WHERE or HAVING, without NOT");
+    /** Calls with equal partitioning and order share one operator. */
+    private void resolveWindowFunctions(List<Expression> expressions) {
+        Map<List<Object>, List<Expression>> callsByWindow = new LinkedHashMap<>();
+        for (Expression call : findUnresolved(expressions, WindowFunction.class)) {
+            WindowFunction function = (WindowFunction) Objects.requireNonNull(placeholders.find(call));
+            callsByWindow
+                    .computeIfAbsent(
+                            List.of(Expressions.getChildren(call).subList(0, function.getKeyCount()), function.order()),
+                            _ -> new ArrayList<>())
+                    .add(call);
         }
-        Expression isNullCandidate = new IsNull(candidates.getColumns().getFirst());
-        Relation summary =
-                candidates.aggregate(List.of(), List.of(Grouping.countRows(null), Grouping.countRows(isNullCandidate)));
-        List<Expression> counts = join(JoinType.SINGLE, summary, Expressions.TRUE);
-        Relation distinctCandidates = candidates.aggregate(candidates.getColumns(), List.of());
-        Expression match =
-                joinOnEquality(JoinType.LEFT, distinctCandidates, operands).getFirst();
-        Expression isUnknown = Expressions.or(List.of(
-                isPositive(counts.getLast()),
-                Expressions.and(
-                        List.of(isPositive(counts.getFirst()), new IsNull(context.copyOperand(operands.getFirst()))))));
-        return new Case(
-                List.of(Expressions.not(new IsNull(match)), isUnknown),
-                List.of(Expressions.TRUE, new Constant(Value.ofNull(DataType.BOOLEAN))),
-                Expressions.FALSE);
+        for (List<Expression> calls : callsByWindow.values()) {
+            WindowFunction first = (WindowFunction) Objects.requireNonNull(placeholders.find(calls.getFirst()));
+            List<Expression> keys = Plans.rewriteAll(
+                    Expressions.getChildren(calls.getFirst()).subList(0, first.getKeyCount()), this::resolve);
+            List<WindowCall> windowCalls = new ArrayList<>();
+            for (Expression call : calls) {
+                List<Expression> arguments = Expressions.getChildren(call);
+                WindowFunction function = (WindowFunction) Objects.requireNonNull(placeholders.find(call));
+                windowCalls.add(function.call()
+                        .rewriteExpressions(template -> resolve(Expressions.substituteColumns(template, arguments))));
+            }
+            relation = relation.window(
+                    keys.subList(0, first.partitionKeyCount()),
+                    keys.subList(first.partitionKeyCount(), keys.size()),
+                    first.order(),
+                    windowCalls);
+            recordColumns(calls, relation.getColumnCount() - calls.size());
+        }
     }
 
-    private List<Expression> joinOnEquality(JoinType joinType, Relation right, List<Expression> operands) {
-        List<Expression> columns = Scope.shiftAll(right.getColumns(), relation.getColumnCount());
-        List<Expression> equalities = IntStream.range(0, operands.size())
-                .mapToObj(index -> Expressions.compare("=", operands.get(index), columns.get(index)))
+    /** The functions at one level of nesting advance together. */
+    private void resolveRowSets(List<Expression> expressions) {
+        for (List<Expression> pending = findUnresolved(expressions, RowSet.class);
+                !pending.isEmpty();
+                pending = findUnresolved(expressions, RowSet.class)) {
+            List<Expression> calls = pending.stream()
+                    .filter(call -> findUnresolved(Expressions.getChildren(call), RowSet.class)
+                            .isEmpty())
+                    .toList();
+            List<PlanNode.TableFunction> functions = calls.stream()
+                    .map(call -> new PlanNode.TableFunction(
+                            ((RowSet) Objects.requireNonNull(placeholders.find(call))).function(),
+                            Plans.rewriteAll(Expressions.getChildren(call), this::resolve),
+                            List.of(call.type())))
+                    .toList();
+            int firstColumn = relation.getColumnCount();
+            relation = relation.expand(functions);
+            recordColumns(calls, firstColumn);
+        }
+    }
+
+    private List<Expression> findUnresolved(
+            List<Expression> expressions, Class<? extends Placeholders.Placeholder> kind) {
+        Set<Expression> calls = new LinkedHashSet<>();
+        expressions.forEach(expression -> Expressions.rewrite(expression, node -> {
+            if (kind.isInstance(placeholders.find(node)) && !resolved.containsKey(node)) {
+                calls.add(node);
+            }
+            return node;
+        }));
+        return List.copyOf(calls);
+    }
+
+    private void recordColumns(List<Expression> calls, int firstColumn) {
+        for (int index = 0; index < calls.size(); index++) {
+            resolved.put(calls.get(index), relation.getColumns().get(firstColumn + index));
+        }
+    }
+
+    private SubqueryUse prepareSubquery(Subquery subquery, Expression call, Expression guard) {
+        List<Expression> arguments = Plans.rewriteAll(
+                Expressions.getChildren(call), argument -> applyGuard(guard, resolve(argument, guard)));
+        List<PlanNode.Binding> bindings = IntStream.range(
+                        0, subquery.parameters().size())
+                .mapToObj(index -> new PlanNode.Binding(subquery.parameters().get(index), arguments.get(index)))
                 .toList();
-        return join(joinType, right, Expressions.and(equalities));
+        return new SubqueryUse(
+                subquery.relation(), bindings, arguments.subList(bindings.size(), arguments.size()), guard);
     }
 
-    /** Returns the columns that the join appends. */
-    private List<Expression> join(JoinType joinType, Relation right, Expression condition) {
+    private Expression resolveSubquery(SubqueryKind kind, SubqueryUse use) {
+        return switch (kind) {
+            case SCALAR -> join(JoinType.SINGLE, use, use.rows(), List.of()).getFirst();
+            case EXISTS -> testExistence(use, use.bindings().isEmpty() ? selectFirstRow(use.rows()) : use.rows());
+            case IN -> resolveMembership(use);
+        };
+    }
+
+    /** Without a match, IN is NULL if a NULL on either side could hide one, and otherwise false. */
+    private Expression resolveMembership(SubqueryUse use) {
+        Relation candidates = use.rows();
+        List<Expression> columns = candidates.getColumns();
+        Expression hasNullCandidate = Expressions.or(Plans.rewriteAll(columns, IsNull::new));
+        Expression hasNullOperand =
+                Expressions.or(Plans.rewriteAll(use.operands(), operand -> new IsNull(context.copyOperand(operand))));
+        Expression isMatch = Expressions.not(
+                new IsNull(join(JoinType.LEFT, use, candidates.aggregate(columns, List.of()), use.operands())
+                        .getFirst()));
+        if (columns.size() == 1) {
+            Relation summary = candidates.aggregate(
+                    List.of(), List.of(Grouping.countRows(null), Grouping.countRows(hasNullCandidate)));
+            List<Expression> counts = join(JoinType.SINGLE, use, summary, List.of());
+            return toThreeValued(
+                    isMatch,
+                    Expressions.or(List.of(
+                            isPositive(counts.getLast()),
+                            Expressions.and(List.of(isPositive(counts.getFirst()), hasNullOperand)))));
+        }
+        Correlation correlation = new Correlation(context, Scope.EMPTY, Clause.WHERE);
+        Expression isUnknown =
+                new IsNull(compareAll(Plans.rewriteAll(use.operands(), correlation::addReference), columns));
+        List<PlanNode.Binding> bindings = Stream.concat(use.bindings().stream(), correlation.getBindings().stream())
+                .toList();
+        Expression byCandidate = testExistence(
+                new SubqueryUse(candidates, bindings, List.of(), use.guard()),
+                candidates.filter(hasNullCandidate).filter(isUnknown));
+        Expression byOperand = testExistence(
+                new SubqueryUse(candidates, bindings, List.of(), Expressions.and(List.of(use.guard(), hasNullOperand))),
+                candidates.filter(isUnknown));
+        return toThreeValued(
+                isMatch, Expressions.or(List.of(byCandidate, Expressions.and(List.of(hasNullOperand, byOperand)))));
+    }
+
+    private Expression testExistence(SubqueryUse use, Relation rows) {
+        return isPositive(
+                join(JoinType.SINGLE, use, rows.aggregate(List.of(), List.of(Grouping.countRows(null))), List.of())
+                        .getFirst());
+    }
+
+    /** Joins {@code right} where its first columns equal {@code operands}, and returns the columns that this appends. */
+    private List<Expression> join(JoinType joinType, SubqueryUse use, Relation right, List<Expression> operands) {
         int leftCount = relation.getColumnCount();
-        relation = relation.join(joinType, right, condition);
+        relation = relation.apply(
+                joinType,
+                right,
+                use.bindings(),
+                use.guard(),
+                compareAll(operands, Scope.shiftAll(right.getColumns(), leftCount)));
         return relation.getColumns().subList(leftCount, relation.getColumnCount());
     }
 
-    private static Expression isPositive(Expression count) {
-        return Expressions.compare(">", count, new Constant(Value.ofBigint(0)));
+    private static Expression compareAll(List<Expression> operands, List<Expression> columns) {
+        return Expressions.and(IntStream.range(0, operands.size())
+                .mapToObj(index -> Expressions.compare("=", operands.get(index), columns.get(index)))
+                .toList());
+    }
+
+    private static Relation selectFirstRow(Relation rows) {
+        return rows.limit(new Constant(Value.ofBigint(1)), QueryBinder.NO_LIMIT);
     }
 }

@@ -1,21 +1,24 @@
 package com.sonmar.sql.binder;
 
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.type.Value;
 import com.sonmar.execution.plan.Plans;
 import com.sonmar.functions.expression.Expression;
-import com.sonmar.functions.expression.Expressions;
+import com.sonmar.sql.algebra.Relation;
 import com.sonmar.sql.binder.Placeholders.Aggregation;
-import com.sonmar.sql.binder.Placeholders.RowSet;
 import com.sonmar.sql.syntax.ExpressionNode;
 import com.sonmar.sql.syntax.ExpressionNode.ColumnName;
 import com.sonmar.sql.syntax.ExpressionNode.Star;
+import com.sonmar.sql.syntax.QueryBody;
 import com.sonmar.sql.syntax.QueryBody.Select;
 import com.sonmar.sql.syntax.QueryBody.SelectItem;
 import com.sonmar.sql.syntax.QueryNode.SortItem;
 import com.sonmar.sql.syntax.SqlException;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -36,7 +39,8 @@ final class SelectBinder {
         context = environment.context();
         placeholders = context.getPlaceholders();
         from = new FromBinder(environment).bindAll(select.from());
-        binder = new ExpressionBinder(environment, from.scope(), Clause.SELECT);
+        binder = new ExpressionBinder(
+                environment, from.scope(), Clause.SELECT, WindowBinder.resolveDefinitions(select.windows()));
     }
 
     Result bind(List<SortItem> orderBy) {
@@ -44,33 +48,74 @@ final class SelectBinder {
         RowSource rows = new RowSource(context, from.relation());
         rows.filter(binder.withClause(Clause.WHERE).bindCondition("WHERE", select.where()));
         Expression having = binder.withClause(Clause.HAVING).bindCondition("HAVING", select.having());
-        List<Expression> sortKeys =
-                orderBy.stream().map(item -> bindSortKey(item.expression())).toList();
-        List<Expression> groupKeys = select.groupBy() == null
-                ? List.of()
-                : select.groupBy().stream().map(this::bindGroupKey).toList();
-        QueryBinder.checkColumnCount(groupKeys.size());
+        List<Expression> sortKeys = orderBy.stream()
+                .map(item -> bindSortKey("ORDER BY", item.expression()))
+                .toList();
+        List<Expression> distinctKeys = select.distinctOn().stream()
+                .map(key -> bindSortKey("DISTINCT ON", key))
+                .toList();
+        checkDistinctKeys(distinctKeys, sortKeys);
+        List<Set<Expression>> groupingSets = bindGroupingSets();
         if (select.distinct()) {
             list.expressions().replaceAll(context.getCoercions()::resolveUnknown);
         }
-        List<Expression> outputs = list.expressions();
-        List<Expression> all = Stream.of(outputs, sortKeys, List.of(having))
+        List<Expression> results = Stream.of(list.expressions(), sortKeys, distinctKeys)
                 .flatMap(List::stream)
                 .toList();
         if (select.groupBy() != null
                 || select.having() != null
-                || all.stream().anyMatch(expression -> placeholders.contains(expression, Aggregation.class))) {
-            Grouping grouping = new Grouping(context, from.scope(), groupKeys, all);
+                || results.stream().anyMatch(this::isAggregated)) {
+            Grouping grouping = new Grouping(
+                    context,
+                    from.scope(),
+                    groupingSets,
+                    Stream.concat(results.stream(), Stream.of(having)).toList());
             rows = grouping.aggregate(rows);
             rows.filter(grouping.rewrite(having));
-            outputs = Plans.rewriteAll(outputs, grouping::rewrite);
-            sortKeys = Plans.rewriteAll(sortKeys, grouping::rewrite);
+            results = Plans.rewriteAll(results, grouping::rewrite);
         }
-        checkRowSetCount();
-        outputs = rows.resolveAll(outputs);
-        sortKeys = rows.resolveAll(sortKeys);
-        BoundQuery query = new BoundQuery(rows.getRelation(), list.names(), outputs);
+        results = rows.resolveAll(results);
+        int outputCount = list.names().size();
+        sortKeys = results.subList(outputCount, outputCount + sortKeys.size());
+        Relation relation = rows.getRelation();
+        if (!distinctKeys.isEmpty()) {
+            relation = QueryBinder.selectByRank(
+                    relation,
+                    "row_number",
+                    results.subList(outputCount + sortKeys.size(), results.size()),
+                    sortKeys,
+                    orderBy,
+                    new Expression.Constant(Value.ofBigint(1)));
+        }
+        BoundQuery query = new BoundQuery(relation, list.names(), results.subList(0, outputCount));
         return select.distinct() ? removeDuplicates(query, sortKeys) : new Result(query, sortKeys);
+    }
+
+    private List<Set<Expression>> bindGroupingSets() {
+        QueryBody.GroupBy groupBy = select.groupBy();
+        if (groupBy == null) {
+            return List.of(Set.of());
+        }
+        Map<ExpressionNode, Expression> keys = new IdentityHashMap<>();
+        Stream<Set<Expression>> sets = groupBy.sets().stream()
+                .map(set -> new LinkedHashSet<>(set.stream()
+                        .map(node -> keys.computeIfAbsent(node, this::bindGroupKey))
+                        .toList()));
+        return (groupBy.distinct() ? sets.distinct() : sets).toList();
+    }
+
+    private boolean isAggregated(Expression expression) {
+        return placeholders.contains(expression, Aggregation.class)
+                || placeholders.contains(expression, Placeholders.GroupingFunction.class);
+    }
+
+    private static void checkDistinctKeys(List<Expression> distinctKeys, List<Expression> sortKeys) {
+        List<Expression> prefix =
+                sortKeys.stream().takeWhile(distinctKeys::contains).toList();
+        if (prefix.size() < sortKeys.size() && !prefix.containsAll(distinctKeys)) {
+            throw SqlState.INVALID_COLUMN_REFERENCE.toException(
+                    "SELECT DISTINCT ON expressions must match initial ORDER BY expressions");
+        }
     }
 
     private void bindItem(SelectItem item) {
@@ -92,8 +137,8 @@ final class SelectBinder {
     }
 
     /** In ORDER BY, a label hides an input column of the same name. */
-    private Expression bindSortKey(ExpressionNode node) {
-        return bindKey(Clause.ORDER_BY, node, list.findIndex("ORDER BY", node));
+    private Expression bindSortKey(String construct, ExpressionNode node) {
+        return bindKey(Clause.ORDER_BY, node, list.findIndex(construct, node));
     }
 
     /** In GROUP BY, an input column hides a label of the same name. */
@@ -102,7 +147,11 @@ final class SelectBinder {
                 node instanceof ColumnName column && from.scope().findField(column) != null;
         Expression key =
                 bindKey(Clause.GROUP_BY, node, isInputColumn ? SelectList.NOT_FOUND : list.findIndex("GROUP BY", node));
-        if (placeholders.contains(key, Aggregation.class)) {
+        if (placeholders.contains(key, Placeholders.WindowFunction.class)) {
+            throw new SqlException(
+                    SqlState.WINDOWING_ERROR, node.offset(), "window functions are not allowed in GROUP BY");
+        }
+        if (isAggregated(key)) {
             throw new SqlException(
                     SqlState.GROUPING_ERROR, node.offset(), "aggregate functions are not allowed in GROUP BY");
         }
@@ -118,20 +167,6 @@ final class SelectBinder {
                 context.getCoercions().resolveUnknown(list.expressions().get(outputIndex));
         list.expressions().set(outputIndex, key);
         return key;
-    }
-
-    /** PostgreSQL advances several set-returning functions in lockstep, which a join does not. */
-    private void checkRowSetCount() {
-        Set<Expression> rowSets = new HashSet<>();
-        for (Expression output : list.expressions()) {
-            Expressions.anyMatch(
-                    output,
-                    node -> placeholders.find(node) instanceof RowSet && rowSets.add(node) && rowSets.size() > 1);
-        }
-        if (rowSets.size() > 1) {
-            throw SqlState.FEATURE_NOT_SUPPORTED.toException(
-                    "more than one set-returning function in a select list is not supported");
-        }
     }
 
     private static Result removeDuplicates(BoundQuery query, List<Expression> sortKeys) {

@@ -5,14 +5,19 @@ import static java.util.Objects.requireNonNull;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.TypeKind;
+import com.sonmar.common.type.Value;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expression.CastContext;
 import com.sonmar.functions.resolve.TypeCoercion;
+import com.sonmar.sql.algebra.Relation;
 import com.sonmar.sql.syntax.ExpressionNode.FunctionCall;
+import com.sonmar.sql.syntax.FromItem;
 import com.sonmar.sql.syntax.SqlException;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -20,7 +25,24 @@ import java.util.stream.IntStream;
 /** Resolves the set-returning functions. */
 final class TableFunctions {
     private static final String CUT_OFFSETS = "sonmar.cut_offsets";
-    private static final Set<String> NAMES = Set.of("generate_series", "unnest", CUT_OFFSETS);
+    private static final Map<String, List<DataType>> JSONB_OUTPUT_TYPES = Map.of(
+            "jsonb_array_elements",
+            List.of(DataType.JSONB),
+            "jsonb_array_elements_text",
+            List.of(DataType.TEXT),
+            "jsonb_object_keys",
+            List.of(DataType.TEXT),
+            "jsonb_each",
+            List.of(DataType.TEXT, DataType.JSONB),
+            "jsonb_each_text",
+            List.of(DataType.TEXT, DataType.TEXT));
+    private static final Set<String> NAMES = Set.of(
+            "generate_series",
+            "unnest",
+            "generate_subscripts",
+            "regexp_split_to_table",
+            "string_to_table",
+            CUT_OFFSETS);
     private static final List<String> CUT_OFFSETS_NAMES =
             List.of("table_name", "snapshot_id", "bucket", "archive_offset", "end_offset");
     private static final List<DataType> CUT_OFFSETS_TYPES =
@@ -31,26 +53,90 @@ final class TableFunctions {
     private TableFunctions() {}
 
     static boolean isTableFunction(String name) {
-        return NAMES.contains(name);
+        return NAMES.contains(name) || JSONB_OUTPUT_TYPES.containsKey(name);
     }
 
     /** Binds a function in FROM. A scalar function gives one row. */
-    static BoundQuery bind(ExpressionBinder binder, FunctionCall call) {
+    static BoundQuery bind(ExpressionBinder binder, FromItem.FunctionTable table) {
         BindContext context = binder.getEnvironment().context();
-        String name = call.name();
-        if (!isTableFunction(name)) {
-            return new BoundQuery(context.getRelations().createSingleRow(), List.of(name), List.of(binder.bind(call)));
+        FunctionCall call = table.call();
+        RowSource source = new RowSource(context, context.getRelations().createSingleRow());
+        Relation rows;
+        if (isTableFunction(call.name()) && call.window() == null) {
+            PlanNode.TableFunction function = resolve(binder, call);
+            if (!table.withOrdinality() && function.arguments().stream().allMatch(FunctionBinder::isConstant)) {
+                rows = context.getRelations().createLeaf(function);
+            } else {
+                List<Expression> arguments = source.resolveAll(function.arguments());
+                rows = source.getRelation()
+                        .expand(List.of(new PlanNode.TableFunction(function.function(), arguments, function.types())));
+                rows = rows.project(rows.getColumns()
+                        .subList(
+                                source.getRelation().getColumnCount(),
+                                rows.getColumnCount() - (table.withOrdinality() ? 0 : 1)));
+            }
+        } else {
+            Expression value = source.resolve(binder.bind(call));
+            rows = source.getRelation()
+                    .project(
+                            table.withOrdinality()
+                                    ? List.of(value, new Expression.Constant(Value.ofBigint(1)))
+                                    : List.of(value));
         }
+        List<String> names =
+                new ArrayList<>(getColumnNames(table, rows.getColumnCount() - (table.withOrdinality() ? 1 : 0)));
+        if (table.withOrdinality()) {
+            names.add("ordinality");
+        }
+        return BoundQuery.of(rows, names);
+    }
+
+    private static List<String> getColumnNames(FromItem.FunctionTable table, int columnCount) {
+        return switch (table.call().name()) {
+            case CUT_OFFSETS -> CUT_OFFSETS_NAMES;
+            case "jsonb_array_elements", "jsonb_array_elements_text" -> List.of("value");
+            case "jsonb_each", "jsonb_each_text" -> List.of("key", "value");
+            default ->
+                Collections.nCopies(
+                        columnCount,
+                        columnCount == 1 && table.alias() != null
+                                ? table.alias().name()
+                                : ColumnLabels.getFunctionLabel(table.call()));
+        };
+    }
+
+    /** Resolves a set-returning function. Its arguments may read columns and contain placeholders. */
+    static PlanNode.TableFunction resolve(ExpressionBinder binder, FunctionCall call) {
+        Coercions coercions = binder.getEnvironment().context().getCoercions();
         List<Expression> arguments = binder.bindAll(call.arguments());
-        if (!arguments.stream().allMatch(FunctionBinder::isConstant)) {
-            throw SqlException.forUnsupported(call.offset(), name + " with arguments that are not constants");
-        }
+        return switch (call.name()) {
+            case "generate_subscripts" ->
+                resolveSignature(
+                        coercions,
+                        call,
+                        "generate_series",
+                        List.of(
+                                coercions.createCall("array_lower", arguments),
+                                coercions.createCall("array_upper", arguments)));
+            case "regexp_split_to_table", "string_to_table" ->
+                resolveSignature(
+                        coercions,
+                        call,
+                        "unnest",
+                        List.of(coercions.createCall(call.name().replace("table", "array"), arguments)));
+            default -> resolveSignature(coercions, call, call.name(), arguments);
+        };
+    }
+
+    private static PlanNode.TableFunction resolveSignature(
+            Coercions coercions, FunctionCall call, String name, List<Expression> arguments) {
         List<DataType> types = Coercions.getTypes(arguments);
         List<DataType> targets = switch (name) {
             case CUT_OFFSETS -> List.of(DataType.TEXT);
             case "unnest" ->
                 types.stream().filter(type -> type.kind() == TypeKind.ARRAY).toList();
-            default -> findSeriesSignature(types);
+            case "generate_series" -> findSeriesSignature(types);
+            default -> List.of(DataType.JSONB);
         };
         if (types.isEmpty() || !isConvertible(types, targets)) {
             throw new SqlException(
@@ -64,13 +150,9 @@ final class TableFunctions {
             case CUT_OFFSETS -> CUT_OFFSETS_TYPES;
             case "unnest" ->
                 types.stream().map(type -> requireNonNull(type.elementType())).toList();
-            default -> List.of(targets.getFirst());
+            default -> JSONB_OUTPUT_TYPES.getOrDefault(name, List.of(targets.getFirst()));
         };
-        PlanNode plan =
-                new PlanNode.TableFunction(name, context.getCoercions().convertAll(arguments, targets), outputTypes);
-        List<String> names =
-                name.equals(CUT_OFFSETS) ? CUT_OFFSETS_NAMES : Collections.nCopies(outputTypes.size(), name);
-        return BoundQuery.of(context.getRelations().createLeaf(plan), names);
+        return new PlanNode.TableFunction(name, coercions.convertAll(arguments, targets), outputTypes);
     }
 
     /** Returns the narrowest signature, or none. Dates take timestamptz, which is their category's preferred type. */

@@ -11,6 +11,7 @@ import com.sonmar.sql.algebra.Relation;
 import com.sonmar.sql.statement.BoundStatement;
 import com.sonmar.sql.statement.BoundStatement.OnConflict;
 import com.sonmar.sql.syntax.ExpressionNode;
+import com.sonmar.sql.syntax.FromItem;
 import com.sonmar.sql.syntax.FromItem.TableReference;
 import com.sonmar.sql.syntax.Identifier;
 import com.sonmar.sql.syntax.QueryBody;
@@ -72,7 +73,7 @@ final class WriteBinder {
     }
 
     BoundStatement bindUpdate(UpdateNode update) {
-        FromBinder.Source scan = scanKeyedTable("UPDATE");
+        FromBinder.Source scan = scanKeyedTable("UPDATE", update.from());
         RowSource rows = filterRows(scan, update.where());
         ExpressionBinder binder = new ExpressionBinder(environment, scan.scope(), Clause.UPDATE);
         List<Expression> newRow = rows.resolveAll(bindAssignments(binder, update.assignments()));
@@ -83,14 +84,15 @@ final class WriteBinder {
     }
 
     BoundStatement bindDelete(DeleteNode delete) {
-        Relation rows = filterRows(scanKeyedTable("DELETE"), delete.where()).getRelation();
+        Relation rows = filterRows(scanKeyedTable("DELETE", delete.using()), delete.where())
+                .getRelation();
         List<Expression> key =
                 table.primaryKey().stream().map(rows.getColumns()::get).toList();
         return new BoundStatement.Delete(
                 table, rows.project(key).toPlan(), context.getParameters().build());
     }
 
-    /** Each value is converted to its column's type directly, and constant rows do not go through Calcite. */
+    /** Each value is converted to its column's type directly, and constant rows skip the optimizer. */
     private PlanNode bindValues(Environment valuesEnvironment, QueryBody.ValuesList values, List<Integer> columns) {
         ExpressionBinder binder = new ExpressionBinder(valuesEnvironment, Scope.EMPTY, Clause.VALUES);
         List<Expression> nullRow = createNullRow();
@@ -145,7 +147,8 @@ final class WriteBinder {
         return new OnConflict.DoUpdate(binder.bindCondition("WHERE", clause.where()), newRow);
     }
 
-    private FromBinder.Source scanKeyedTable(String command) {
+    /** The result starts with the table's columns. */
+    private FromBinder.Source scanKeyedTable(String command, List<FromItem> otherItems) {
         if (!table.isKeyed()) {
             throw new SqlException(
                     SqlState.FEATURE_NOT_SUPPORTED,
@@ -154,7 +157,8 @@ final class WriteBinder {
                     command,
                     table.name());
         }
-        return new FromBinder(environment).bindScan(table, reference.alias());
+        FromBinder binder = new FromBinder(environment);
+        return binder.appendItems(binder.bindScan(table, reference.alias()), otherItems);
     }
 
     private RowSource filterRows(FromBinder.Source scan, @Nullable ExpressionNode where) {

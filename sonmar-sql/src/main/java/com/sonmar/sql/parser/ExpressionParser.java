@@ -9,7 +9,6 @@ import com.sonmar.sql.syntax.ExpressionNode.Between;
 import com.sonmar.sql.syntax.ExpressionNode.BooleanTest;
 import com.sonmar.sql.syntax.ExpressionNode.FunctionCall;
 import com.sonmar.sql.syntax.ExpressionNode.InList;
-import com.sonmar.sql.syntax.ExpressionNode.InSubquery;
 import com.sonmar.sql.syntax.ExpressionNode.LogicalOperation;
 import com.sonmar.sql.syntax.ExpressionNode.NotDistinctTest;
 import com.sonmar.sql.syntax.ExpressionNode.NullTest;
@@ -181,10 +180,7 @@ final class ExpressionParser {
     private ExpressionNode parseQuantifiedComparison(int offset, String symbol, ExpressionNode left) {
         boolean all = tokens.next().matches("all");
         if (tokens.isAtParenthesizedQuery()) {
-            if (!symbol.equals(all ? "<>" : "=")) {
-                throw SqlException.forUnsupported(offset, symbol + (all ? " ALL" : " ANY") + " with a subquery");
-            }
-            return negateIf(all, offset, new InSubquery(offset, left, queries.parseParenthesizedQuery()));
+            return new ExpressionNode.SubqueryComparison(offset, symbol, all, left, queries.parseParenthesizedQuery());
         }
         tokens.expect("(");
         ExpressionNode array = parseExpression();
@@ -230,7 +226,8 @@ final class ExpressionParser {
         }
         if (tokens.accept("in")) {
             ExpressionNode membership = tokens.isAtParenthesizedQuery()
-                    ? new InSubquery(offset, operand, queries.parseParenthesizedQuery())
+                    ? new ExpressionNode.SubqueryComparison(
+                            offset, "=", false, operand, queries.parseParenthesizedQuery())
                     : new InList(offset, operand, tokens.parseParenthesizedList(this::parseExpression));
             return negateIf(negated, offset, membership);
         }

@@ -180,7 +180,9 @@ final class OperandParser {
 
     private ExpressionNode parseArray() {
         int offset = tokens.next().start();
-        tokens.refuse("(", "ARRAY with a subquery");
+        if (tokens.isAt("(")) {
+            return new ExpressionNode.ArraySubquery(offset, queries.parseParenthesizedQuery());
+        }
         tokens.expect("[");
         tokens.refuse("[", "a multidimensional array");
         List<ExpressionNode> elements = tokens.isAt("]") ? List.of() : expressions.parseExpressionList();
@@ -315,37 +317,28 @@ final class OperandParser {
         if (name.equals("current_setting")) {
             arguments = arguments.stream().map(shape::pinLiteral).toList();
         }
-        tokens.refuse("order", "ORDER BY in an aggregate");
+        List<QueryNode.SortItem> orderBy = arguments.isEmpty() ? List.of() : queries.parseOrderBy();
         tokens.expect(")");
-        if (name.equals("percentile_cont") || name.equals("percentile_disc")) {
-            arguments = parseWithinGroup(offset, name, arguments);
+        boolean withinGroup = orderBy.isEmpty() && !distinct && tokens.acceptSequence("within", "group", "(");
+        if (withinGroup) {
+            orderBy = queries.parseOrderBy();
+            tokens.expect(orderBy.isEmpty() ? "order" : ")");
         }
-        tokens.refuse("within", "WITHIN GROUP with " + name);
         ExpressionNode filter = null;
         if (tokens.acceptSequence("filter", "(", "where")) {
             filter = expressions.parseExpression();
             tokens.expect(")");
         }
-        tokens.refuse("over", "a window function");
-        return new FunctionCall(offset, name, arguments, distinct, star, filter);
-    }
-
-    /** Returns the arguments in the aggregate resolver's order: the value, the fraction, and TRUE if descending. */
-    private List<ExpressionNode> parseWithinGroup(int offset, String name, List<ExpressionNode> directArguments) {
-        if (directArguments.size() != 1 || !tokens.acceptSequence("within", "group", "(", "order", "by")) {
-            throw new SqlException(
-                    SqlState.UNDEFINED_FUNCTION,
-                    offset,
-                    "function %s takes one argument and WITHIN GROUP (ORDER BY ...)",
-                    name);
-        }
-        QueryNode.SortItem order = queries.parseSortItem();
-        tokens.expect(")");
-        List<ExpressionNode> arguments = new ArrayList<>(List.of(order.expression(), directArguments.getFirst()));
-        if (order.descending()) {
-            arguments.add(new Literal(offset, Value.ofBoolean(true), Literal.NO_SLOT));
-        }
-        return arguments;
+        return new FunctionCall(
+                offset,
+                name,
+                arguments,
+                distinct,
+                star,
+                filter,
+                orderBy,
+                withinGroup,
+                new WindowParser(tokens, queries).parseOverClause());
     }
 
     private static Value toUntypedValue(String text) {

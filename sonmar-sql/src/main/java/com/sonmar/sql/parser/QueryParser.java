@@ -9,7 +9,6 @@ import com.sonmar.sql.syntax.ExpressionNode;
 import com.sonmar.sql.syntax.ExpressionNode.ColumnName;
 import com.sonmar.sql.syntax.ExpressionNode.FunctionCall;
 import com.sonmar.sql.syntax.ExpressionNode.Literal;
-import com.sonmar.sql.syntax.ExpressionNode.RowConstructor;
 import com.sonmar.sql.syntax.ExpressionNode.Star;
 import com.sonmar.sql.syntax.FromItem;
 import com.sonmar.sql.syntax.FromItem.DerivedTable;
@@ -30,6 +29,7 @@ import com.sonmar.sql.syntax.SqlException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -70,14 +70,17 @@ final class QueryParser {
         if (!tokens.accept("with")) {
             return List.of();
         }
-        tokens.refuse("recursive", "WITH RECURSIVE");
+        boolean recursive = tokens.peek(1).isIdentifier() && tokens.accept("recursive");
         return tokens.parseList(() -> {
             Alias alias = parseAliasName();
             tokens.expect("as");
             if (!tokens.accept("materialized")) {
                 tokens.acceptSequence("not", "materialized");
             }
-            return new CommonTable(alias, parseParenthesizedQuery());
+            QueryNode query = parseParenthesizedQuery();
+            tokens.refuse("search", "the SEARCH clause");
+            tokens.refuse("cycle", "the CYCLE clause");
+            return new CommonTable(alias, query, recursive);
         });
     }
 
@@ -85,20 +88,35 @@ final class QueryParser {
     QueryNode parseQuery(List<CommonTable> commonTables) {
         tokens.enterNesting();
         QueryBody body = parseUnions();
-        List<SortItem> orderBy =
-                tokens.acceptSequence("order", "by") ? tokens.parseList(this::parseSortItem) : List.of();
+        List<SortItem> orderBy = parseOrderBy();
         ExpressionNode count = parseLimitCount();
+        boolean withTies = count != null && tokens.acceptSequence("with", "ties");
         ExpressionNode offset = expressions.parseOptionalClause("offset");
         if (offset != null) {
             tokens.acceptAny("row", "rows");
             count = count == null ? parseLimitCount() : count;
+            withTies |= count != null && tokens.acceptSequence("with", "ties");
+        }
+        if (withTies && orderBy.isEmpty()) {
+            throw new SqlException(
+                    SqlState.SYNTAX_ERROR, tokens.getOffset(), "WITH TIES cannot be specified without ORDER BY clause");
         }
         tokens.refuse("for", "a locking clause");
         tokens.leaveNesting();
         if (body instanceof QueryNode inner && inner.commonTables().isEmpty() && !inner.hasOrderOrLimit()) {
             body = inner.body();
         }
-        return new QueryNode(commonTables, body, orderBy, count, offset);
+        return new QueryNode(commonTables, body, orderBy, count, offset, withTies);
+    }
+
+    /** Parses the ORDER BY clause if it is present. */
+    List<SortItem> parseOrderBy() {
+        return tokens.acceptSequence("order", "by") ? tokens.parseList(this::parseSortItem) : List.of();
+    }
+
+    /** Parses the items after {@code keyword} if it is present. */
+    List<FromItem> parseFromItems(String keyword) {
+        return tokens.accept(keyword) ? tokens.parseList(this::parseFromItem) : List.of();
     }
 
     private @Nullable ExpressionNode parseLimitCount() {
@@ -115,12 +133,13 @@ final class QueryParser {
         if (!tokens.accept("row")) {
             tokens.expect("rows");
         }
-        tokens.refuse("with", "WITH TIES");
-        tokens.expect("only");
+        if (!tokens.isAt("with")) {
+            tokens.expect("only");
+        }
         return count;
     }
 
-    SortItem parseSortItem() {
+    private SortItem parseSortItem() {
         ExpressionNode expression = shape.pinLiteral(expressions.parseExpression());
         tokens.refuse("using", "ORDER BY ... USING");
         boolean descending = !tokens.accept("asc") && tokens.accept("desc");
@@ -146,13 +165,8 @@ final class QueryParser {
     }
 
     private SetOperator parseSetOperator() {
-        if (tokens.acceptSequence("union", "all")) {
-            return SetOperator.UNION_ALL;
-        }
-        SetOperator operator = SetOperator.valueOf(tokens.next().text().toUpperCase(Locale.ROOT));
-        tokens.refuse("all", operator + " ALL");
-        tokens.accept("distinct");
-        return operator;
+        String keyword = tokens.next().text().toUpperCase(Locale.ROOT);
+        return SetOperator.valueOf(!tokens.accept("distinct") && tokens.accept("all") ? keyword + "_ALL" : keyword);
     }
 
     /** Extends a chain of one operator instead of nesting it, so that its length does not count as depth. */
@@ -177,17 +191,28 @@ final class QueryParser {
         }
         tokens.expect("select");
         boolean distinct = !tokens.accept("all") && tokens.accept("distinct");
-        tokens.refuse("on", "DISTINCT ON");
+        List<ExpressionNode> distinctOn = distinct && tokens.accept("on")
+                ? tokens.parseParenthesizedList(() -> shape.pinLiteral(expressions.parseExpression()))
+                : List.of();
         boolean hasNoItems =
                 tokens.isAtStatementEnd() || tokens.isAt(")") || tokens.peek().isKeywordIn(SELECT_LIST_ENDS);
         List<SelectItem> items = hasNoItems && !distinct ? List.of() : tokens.parseList(this::parseSelectItem);
         tokens.refuse("into", "SELECT INTO");
-        List<FromItem> from = tokens.accept("from") ? tokens.parseList(this::parseFromItem) : List.of();
+        List<FromItem> from = parseFromItems("from");
         ExpressionNode where = expressions.parseOptionalClause("where");
-        List<ExpressionNode> groupBy = tokens.acceptSequence("group", "by") ? parseGroupBy() : null;
+        QueryBody.GroupBy groupBy = tokens.acceptSequence("group", "by")
+                ? new GroupByParser(tokens, shape, expressions).parseGroupBy()
+                : null;
         ExpressionNode having = expressions.parseOptionalClause("having");
-        tokens.refuse("window", "the WINDOW clause");
-        return new Select(distinct, items, from, where, groupBy, having);
+        return new Select(
+                distinct && distinctOn.isEmpty(),
+                distinctOn,
+                items,
+                from,
+                where,
+                groupBy,
+                having,
+                new WindowParser(tokens, this).parseWindowClause());
     }
 
     /** Returns the query of {@code columns} of {@code table}; of all columns if there are none. */
@@ -197,7 +222,7 @@ final class QueryParser {
                 : columns.stream()
                         .map(column -> new SelectItem(new ColumnName(column.offset(), null, column.name()), null))
                         .toList();
-        return new Select(false, items, List.of(table), null, null, null);
+        return new Select(false, List.of(), items, List.of(table), null, null, null, Map.of());
     }
 
     private ValuesList parseValuesRows(int offset) {
@@ -221,24 +246,6 @@ final class QueryParser {
         boolean hasAlias = tokens.accept("as")
                 || (tokens.peek().isLabel() && !tokens.peek().isKeywordIn(Keywords.LABELS_REQUIRING_AS));
         return new SelectItem(expression, hasAlias ? tokens.parseLabel() : null);
-    }
-
-    private List<ExpressionNode> parseGroupBy() {
-        tokens.acceptAny("all", "distinct");
-        List<ExpressionNode> keys = new ArrayList<>();
-        do {
-            if (((tokens.isAt("rollup") || tokens.isAt("cube"))
-                            && tokens.peek(1).matches("("))
-                    || (tokens.isAt("grouping") && tokens.peek(1).matches("sets"))) {
-                throw tokens.createUnsupportedError("GROUPING SETS, ROLLUP or CUBE");
-            }
-            if (!tokens.acceptSequence("(", ")")) {
-                ExpressionNode key = expressions.parseExpression();
-                List<ExpressionNode> fields = key instanceof RowConstructor row ? row.fields() : List.of(key);
-                fields.forEach(field -> keys.add(shape.pinLiteral(field)));
-            }
-        } while (tokens.accept(","));
-        return keys;
     }
 
     private FromItem parseFromItem() {
@@ -284,32 +291,30 @@ final class QueryParser {
 
     private FromItem parseFromPrimary() {
         int offset = tokens.getOffset();
-        tokens.refuse("lateral", "LATERAL");
+        boolean lateral = tokens.accept("lateral");
+        if (tokens.acceptSequence("rows", "from")) {
+            throw SqlException.forUnsupported(offset, "ROWS FROM");
+        }
         if (tokens.isAtParenthesizedQuery()) {
             QueryNode query = parseParenthesizedQuery();
             Alias alias = parseOptionalAlias();
             if (alias == null) {
                 throw new SqlException(SqlState.SYNTAX_ERROR, offset, "subquery in FROM must have an alias");
             }
-            return new DerivedTable(query, alias);
+            return new DerivedTable(query, alias, lateral);
         }
-        if (tokens.accept("(")) {
+        if (!lateral && tokens.accept("(")) {
             FromItem join = parseFromItem();
             if (!(join instanceof JoinedTable)) {
                 throw tokens.createSyntaxError();
             }
             tokens.expect(")");
-            if (parseOptionalAlias() != null) {
-                throw SqlException.forUnsupported(offset, "an alias of a join");
-            }
-            return join;
+            Alias alias = parseOptionalAlias();
+            return alias == null ? join : new FromItem.AliasedJoin(join, alias);
         }
-        if (tokens.peek(tokens.peek(1).matches(".") ? 3 : 1).matches("(")) {
+        if (lateral || tokens.peek(tokens.peek(1).matches(".") ? 3 : 1).matches("(")) {
             FunctionCall call = expressions.parseFunctionCall();
-            if (tokens.acceptSequence("with", "ordinality")) {
-                throw SqlException.forUnsupported(offset, "WITH ORDINALITY");
-            }
-            return new FunctionTable(call, parseOptionalAlias());
+            return new FunctionTable(call, tokens.acceptSequence("with", "ordinality"), parseOptionalAlias());
         }
         tokens.accept("only");
         TableReference table = parseTableName();

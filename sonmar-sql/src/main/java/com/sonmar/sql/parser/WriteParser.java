@@ -78,15 +78,13 @@ final class WriteParser {
     UpdateNode parseUpdate(List<CommonTable> commonTables) {
         TableReference table = parseTarget();
         List<Assignment> assignments = parseAssignments();
-        tokens.refuse("from", "UPDATE ... FROM");
-        return new UpdateNode(commonTables, table, assignments, parseRowFilter());
+        return new UpdateNode(commonTables, table, assignments, queries.parseFromItems("from"), parseRowFilter());
     }
 
     DeleteNode parseDelete(List<CommonTable> commonTables) {
         tokens.expect("from");
         TableReference table = parseTarget();
-        tokens.refuse("using", "DELETE ... USING");
-        return new DeleteNode(commonTables, table, parseRowFilter());
+        return new DeleteNode(commonTables, table, queries.parseFromItems("using"), parseRowFilter());
     }
 
     private @Nullable ExpressionNode parseRowFilter() {

@@ -31,17 +31,24 @@ public sealed interface ExpressionNode {
     record LogicalOperation(int offset, LogicalOperator operator, List<ExpressionNode> operands)
             implements ExpressionNode {}
 
-    /** {@code name} is without {@code pg_catalog.}; {@code star} marks {@code name(*)}. */
+    /**
+     * @param name without {@code pg_catalog.}
+     * @param star marks {@code name(*)}
+     * @param orderBy from the argument list or, if {@code withinGroup}, from that clause
+     */
     record FunctionCall(
             int offset,
             String name,
             List<ExpressionNode> arguments,
             boolean distinct,
             boolean star,
-            @Nullable ExpressionNode filter)
+            @Nullable ExpressionNode filter,
+            List<QueryNode.SortItem> orderBy,
+            boolean withinGroup,
+            @Nullable WindowNode window)
             implements ExpressionNode {
         public static FunctionCall of(int offset, String name, List<ExpressionNode> arguments) {
-            return new FunctionCall(offset, name, arguments, false, false, null);
+            return new FunctionCall(offset, name, arguments, false, false, null, List.of(), false, null);
         }
     }
 
@@ -60,7 +67,11 @@ public sealed interface ExpressionNode {
 
     record InList(int offset, ExpressionNode operand, List<ExpressionNode> candidates) implements ExpressionNode {}
 
-    record InSubquery(int offset, ExpressionNode operand, QueryNode query) implements ExpressionNode {}
+    /** {@code operand symbol ANY (query)} or, if {@code all}, {@code ALL}. IN is {@code = ANY}. */
+    record SubqueryComparison(int offset, String symbol, boolean all, ExpressionNode operand, QueryNode query)
+            implements ExpressionNode {}
+
+    record ArraySubquery(int offset, QueryNode query) implements ExpressionNode {}
 
     /** {@code operand symbol ANY (array)} or, if {@code all}, {@code operand symbol ALL (array)}. */
     record ArrayComparison(int offset, String symbol, boolean all, ExpressionNode operand, ExpressionNode array)

@@ -19,10 +19,14 @@ public sealed interface FromItem {
         }
     }
 
-    record DerivedTable(QueryNode query, Alias alias) implements FromItem {}
+    record AliasedJoin(FromItem join, Alias alias) implements FromItem {}
+
+    record DerivedTable(QueryNode query, Alias alias, boolean lateral) implements FromItem {}
 
     record FunctionTable(
-            ExpressionNode.FunctionCall call, @Nullable Alias alias) implements FromItem {}
+            ExpressionNode.FunctionCall call,
+            boolean withOrdinality,
+            @Nullable Alias alias) implements FromItem {}
 
     /** A cross join is an inner join that is not natural and has neither {@code condition} nor {@code usingColumns}. */
     record JoinedTable(

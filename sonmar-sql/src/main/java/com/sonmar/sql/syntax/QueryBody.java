@@ -1,18 +1,25 @@
 package com.sonmar.sql.syntax;
 
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The part of a query between WITH and ORDER BY. */
 public sealed interface QueryBody permits QueryNode, QueryBody.Select, QueryBody.ValuesList, QueryBody.SetOperation {
+    /** {@code distinct} is false for DISTINCT ON. */
     record Select(
             boolean distinct,
+            List<ExpressionNode> distinctOn,
             List<SelectItem> items,
             List<FromItem> from,
             @Nullable ExpressionNode where,
-            @Nullable List<ExpressionNode> groupBy,
-            @Nullable ExpressionNode having)
+            @Nullable GroupBy groupBy,
+            @Nullable ExpressionNode having,
+            Map<String, WindowNode> windows)
             implements QueryBody {}
+
+    /** A plain GROUP BY has one set. {@code distinct} removes repeated sets. */
+    record GroupBy(boolean distinct, List<List<ExpressionNode>> sets) {}
 
     /** The rows have equal lengths. */
     record ValuesList(int offset, List<List<ExpressionNode>> rows) implements QueryBody {}
@@ -25,7 +32,9 @@ public sealed interface QueryBody permits QueryNode, QueryBody.Select, QueryBody
     enum SetOperator {
         UNION_ALL,
         UNION,
+        INTERSECT_ALL,
         INTERSECT,
+        EXCEPT_ALL,
         EXCEPT
     }
 }

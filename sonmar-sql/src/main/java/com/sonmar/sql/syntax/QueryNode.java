@@ -9,17 +9,18 @@ public record QueryNode(
         QueryBody body,
         List<SortItem> orderBy,
         @Nullable ExpressionNode limitCount,
-        @Nullable ExpressionNode limitOffset)
+        @Nullable ExpressionNode limitOffset,
+        boolean withTies)
         implements StatementNode, QueryBody {
     public static QueryNode of(QueryBody body) {
-        return body instanceof QueryNode query ? query : new QueryNode(List.of(), body, List.of(), null, null);
+        return body instanceof QueryNode query ? query : new QueryNode(List.of(), body, List.of(), null, null, false);
     }
 
     public boolean hasOrderOrLimit() {
         return !orderBy.isEmpty() || limitCount != null || limitOffset != null;
     }
 
-    public record CommonTable(Alias alias, QueryNode query) {}
+    public record CommonTable(Alias alias, QueryNode query, boolean recursive) {}
 
     public record SortItem(ExpressionNode expression, boolean descending, boolean nullsFirst) {}
 }

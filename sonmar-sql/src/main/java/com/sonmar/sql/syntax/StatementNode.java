@@ -28,13 +28,16 @@ public sealed interface StatementNode
             List<QueryNode.CommonTable> commonTables,
             TableReference table,
             List<Assignment> assignments,
+            List<FromItem> from,
             @Nullable ExpressionNode where)
             implements StatementNode {}
 
     record DeleteNode(
             List<QueryNode.CommonTable> commonTables,
             TableReference table,
-            @Nullable ExpressionNode where) implements StatementNode {}
+            List<FromItem> using,
+            @Nullable ExpressionNode where)
+            implements StatementNode {}
 
     /** {@code primaryKey} is empty if none is declared. */
     record CreateTableNode(
