@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.AsyncCache;
 import com.sonmar.archive.Archive;
 import com.sonmar.archive.ArchiveFile;
 import com.sonmar.archive.ArchiveSnapshot;
+import com.sonmar.archive.SnapshotTotals;
 import com.sonmar.common.batch.BatchStream;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SqlState;
@@ -14,10 +15,12 @@ import com.sonmar.coordinator.protocol.WorkerProtocol.CacheRequest;
 import com.sonmar.execution.fragment.Fragment;
 import com.sonmar.execution.fragment.FragmentOutput;
 import com.sonmar.execution.fragment.FragmentRunner;
+import com.sonmar.execution.fragment.ScanSummary;
 import com.sonmar.execution.memory.MemoryBudget;
 import com.sonmar.metadata.TableEntry;
 import com.sonmar.union.LogRange;
 import com.sonmar.union.SplitPlanner;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
@@ -44,11 +47,40 @@ record CutFragmentRunner(
 
     @Override
     public BatchStream run(Fragment fragment) {
+        return runTraced(fragment).batches();
+    }
+
+    @Override
+    public TracedOutput runTraced(Fragment fragment) {
         TableEntry table = getPlannedTable(fragment.table());
         BatchStream batches = options.cacheEnabled() ? runOnCache(table, fragment) : null;
-        return batches != null
-                ? batches
-                : scanner.streamFragment(table, cut.getCut().positions(), fragment, budget);
+        return new TracedOutput(
+                batches != null
+                        ? batches
+                        : scanner.streamFragment(table, cut.getCut().positions(), fragment, budget),
+                batches != null);
+    }
+
+    @Override
+    public ScanSummary summarizeScan(TableDefinition definition, ScanBounds bounds) {
+        TableEntry table = getPlannedTable(definition);
+        ArchiveSnapshot snapshot = archive.loadSnapshot(table);
+        List<ArchiveFile> files = snapshot.planFiles(bounds);
+        long tailChangeCount =
+                SplitPlanner.getTailRanges(
+                                table.definition(),
+                                archive.loadCoverage(table),
+                                cut.getCut().positions())
+                        .stream()
+                        .filter(range -> !range.isEmpty())
+                        .flatMapToLong(range ->
+                                Arrays.stream(workers.callShardOwner(WorkerProtocol.COUNT_CHANGES, table, range)))
+                        .sum();
+        return new ScanSummary(
+                files.size(),
+                snapshot.findTotals().map(SnapshotTotals::fileCount).orElse(0L),
+                files.stream().mapToLong(ArchiveFile::getLiveRowCount).sum(),
+                tailChangeCount);
     }
 
     @Override

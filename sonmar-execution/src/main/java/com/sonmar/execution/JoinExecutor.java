@@ -63,7 +63,10 @@ final class JoinExecutor {
             boolean isScalar = joinType == JoinType.SINGLE && rows.rowCount() == 1;
             return new Sides(left, rows, right.getTypes(), false, condition).join(isScalar ? JoinType.INNER : joinType);
         }
-        boolean buildsLeft = isSmaller(left, right);
+        return executeJoin(joinType, left, right, condition, isSmaller(left, right));
+    }
+
+    Relation executeJoin(JoinType joinType, Relation left, Relation right, Expression condition, boolean buildsLeft) {
         Relation buildSide = buildsLeft ? left : right;
         Relation probe = buildsLeft ? right : left;
         BufferedRelation buffered = runner.bufferRows(buildSide);

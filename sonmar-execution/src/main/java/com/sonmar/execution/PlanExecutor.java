@@ -7,9 +7,15 @@ import com.sonmar.common.batch.Vector;
 import com.sonmar.common.batch.VectorBuilder;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.common.type.DataType;
+import com.sonmar.common.type.Value;
+import com.sonmar.execution.bounds.ScanBoundsBuilder;
+import com.sonmar.execution.explain.PlanFormatter;
+import com.sonmar.execution.explain.StageRecorder;
 import com.sonmar.execution.fragment.FragmentRunner;
 import com.sonmar.execution.memory.MemoryBudget;
+import com.sonmar.execution.plan.OuterReferences;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.execution.plan.Plans;
 import com.sonmar.execution.plan.PredicatePushdown;
@@ -23,7 +29,9 @@ import com.sonmar.functions.expression.Expressions;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Executes the plan of one query on a gateway.
@@ -34,6 +42,7 @@ import java.util.stream.Stream;
  * and the cut.
  */
 public final class PlanExecutor {
+    private final FragmentRunner fragmentRunner;
     private final TableFunctionResolver tableFunctions;
     private final EvaluationContext context;
     private final PipelineRunner runner;
@@ -56,6 +65,7 @@ public final class PlanExecutor {
             TableFunctionResolver tableFunctions,
             EvaluationContext context,
             MemoryBudget budget) {
+        this.fragmentRunner = fragmentRunner;
         this.tableFunctions = tableFunctions;
         this.context = context;
         this.budget = budget;
@@ -104,6 +114,16 @@ public final class PlanExecutor {
             case PlanNode.Evaluated evaluated -> (Relation) evaluated.rows();
             case PlanNode.Limit limit -> executeLimit(limit);
             case PlanNode.UnionAll union -> Relation.concatenate(executeInputs(union.inputs()));
+            case PlanNode.Explain explain -> explainPlan(explain);
+            case PlanNode.Join join
+            when JoinOrderer.hasChoice(join) && !randomCalls.hasCalls() ->
+                new JoinOrderer(
+                                subplans,
+                                runner,
+                                new JoinExecutor(runner, aggregateExecutor, context, true, 0),
+                                context,
+                                join)
+                        .execute();
             case PlanNode.Join join -> {
                 List<Relation> sides = executeInputs(List.of(join.left(), join.right()));
                 yield new JoinExecutor(runner, aggregateExecutor, context, !randomCalls.hasCalls(), 0)
@@ -125,6 +145,40 @@ public final class PlanExecutor {
         return randomCalls.hasCalls()
                 ? Relation.of(runner.collectRows(groups, TopNBuffer.UNLIMITED), groups.getTypes())
                 : groups;
+    }
+
+    private Relation explainPlan(PlanNode.Explain node) {
+        List<String> lines = new ArrayList<>(List.of("Cut: " + context.cutToken()));
+        lines.addAll(new PlanFormatter(context, plan -> node.analyzes() ? null : summarizeScan(plan))
+                .formatPlan(node.input()));
+        if (node.analyzes()) {
+            StageRecorder recorder = new StageRecorder(fragmentRunner);
+            LongAdder rowCount = new LongAdder();
+            new PlanExecutor(recorder, tableFunctions, context, budget)
+                    .execute(node.input())
+                    .forEach(batch -> rowCount.add(batch.rowCount()));
+            lines.addAll(recorder.formatStages(rowCount.sum()));
+        }
+        return executeNode(new PlanNode.Values(
+                node.getOutputTypes(),
+                lines.stream()
+                        .map(line -> List.<Expression>of(new Expression.Constant(Value.ofText(line))))
+                        .toList()));
+    }
+
+    /** Describes what a filter directly above a scan leaves to be read; null for any other node. */
+    private @Nullable String summarizeScan(PlanNode plan) {
+        if (!(plan instanceof PlanNode.Filter(PlanNode.Scan scan, Expression predicate))
+                || !OuterReferences.findAll(plan).isEmpty()) {
+            return null;
+        }
+        ScanBounds bounds = new ScanBoundsBuilder(
+                        scan.table(),
+                        scan.columns(),
+                        Expressions.splitConjuncts(ConstantFolder.fold(predicate, context)),
+                        context)
+                .build();
+        return fragmentRunner.summarizeScan(scan.table(), bounds).format();
     }
 
     private Relation executeLimit(PlanNode.Limit node) {

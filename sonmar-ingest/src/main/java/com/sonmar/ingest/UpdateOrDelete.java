@@ -61,7 +61,11 @@ final class UpdateOrDelete implements KeyedStatement {
     private void runSource(
             CutEvaluator cut, PlanNode plan, @Nullable Predicate<RowKey> keyFilter, Consumer<InputRows> output) {
         // With FROM or USING, a join can match a row several times. As in PostgreSQL, one match applies.
-        boolean mayRepeatKeys = Plans.containsNode(plan, node -> node instanceof PlanNode.Join || node instanceof PlanNode.Apply || node instanceof PlanNode.Expansion);
+        boolean mayRepeatKeys = Plans.containsNode(
+                plan,
+                node -> node instanceof PlanNode.Join
+                        || node instanceof PlanNode.Apply
+                        || node instanceof PlanNode.Expansion);
         Set<RowKey> seenKeys = new HashSet<>();
         cut.runPlan(plan, batch -> {
             Batch all = deletes ? expandKeys(batch) : batch;

@@ -11,4 +11,16 @@ public interface FragmentRunner {
 
     /** Estimates the number of rows within {@code bounds}. The estimate affects the speed of a query, never its result. */
     long estimateRowCount(TableDefinition table, ScanBounds bounds);
+
+    /** The default is for a runner without an archive. */
+    default ScanSummary summarizeScan(TableDefinition table, ScanBounds bounds) {
+        return new ScanSummary(0, 0, 0, estimateRowCount(table, bounds));
+    }
+
+    /** Like {@link #run}, and reports whether a cache answered. */
+    default TracedOutput runTraced(Fragment fragment) {
+        return new TracedOutput(run(fragment), false);
+    }
+
+    record TracedOutput(BatchStream batches, boolean isCached) {}
 }

@@ -184,4 +184,12 @@ public sealed interface PlanNode {
             return rows.getTypes();
         }
     }
+
+    /** The lines that describe {@code input}; if {@code analyzes}, it is run, and they include what each stage did. */
+    record Explain(PlanNode input, boolean analyzes) implements PlanNode {
+        @Override
+        public List<DataType> getOutputTypes() {
+            return List.of(DataType.TEXT);
+        }
+    }
 }

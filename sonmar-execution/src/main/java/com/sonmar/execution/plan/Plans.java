@@ -38,6 +38,7 @@ public final class Plans {
                     PlanNode.Evaluated _ -> List.of();
             case PlanNode.Apply node -> List.of(node.input(), node.subquery());
             case PlanNode.Window node -> List.of(node.input());
+            case PlanNode.Explain node -> List.of(node.input());
             case PlanNode.Expansion node -> List.of(node.input());
             case PlanNode.Recursion node -> List.of(node.seed(), node.step());
             case PlanNode.Filter node -> List.of(node.input());
@@ -144,6 +145,7 @@ public final class Plans {
                         inputRewriter.apply(node.left()),
                         inputRewriter.apply(node.right()),
                         rewriter.apply(node.condition()));
+            case PlanNode.Explain node -> new PlanNode.Explain(inputRewriter.apply(node.input()), node.analyzes());
             case PlanNode.Sort node -> new PlanNode.Sort(inputRewriter.apply(node.input()), node.keys());
             case PlanNode.Limit node ->
                 new PlanNode.Limit(

@@ -5,8 +5,11 @@ import com.sonmar.functions.expression.Expressions;
 import com.sonmar.functions.resolve.FunctionResolver;
 import com.sonmar.functions.resolve.Volatility;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntPredicate;
 
 /**
@@ -88,7 +91,7 @@ public final class PredicatePushdown {
         List<Expression> right = new ArrayList<>();
         List<Expression> condition = new ArrayList<>();
         List<Expression> above = new ArrayList<>();
-        for (Expression conjunct : Expressions.splitConjuncts(join.condition())) {
+        for (Expression conjunct : factorDisjunctions(Expressions.splitConjuncts(join.condition()))) {
             if (!preservesLeft && isMovable(conjunct, 0, leftCount)) {
                 left.add(conjunct);
             } else if (!preservesRight && isMovable(conjunct, leftCount, Integer.MAX_VALUE)) {
@@ -97,7 +100,7 @@ public final class PredicatePushdown {
                 condition.add(conjunct);
             }
         }
-        for (Expression conjunct : conjuncts) {
+        for (Expression conjunct : factorDisjunctions(conjuncts)) {
             if (!preservesRight && isMovable(conjunct, 0, leftCount)) {
                 left.add(conjunct);
             } else if (!preservesLeft && isMovable(conjunct, leftCount, Integer.MAX_VALUE)) {
@@ -112,6 +115,33 @@ public final class PredicatePushdown {
                 pushConjuncts(join.right(), right),
                 Expressions.and(condition));
         return addFilter(pushed, above);
+    }
+
+    /** Rewrites {@code (a AND b) OR (a AND c)} to {@code a} and {@code b OR c}, so that {@code a} can be a join key. */
+    private static List<Expression> factorDisjunctions(List<Expression> conjuncts) {
+        List<Expression> factors = new ArrayList<>();
+        for (Expression conjunct : conjuncts) {
+            if (!(conjunct instanceof Expression.Logical logical)
+                    || logical.operator() != Expression.LogicalOperator.OR) {
+                factors.add(conjunct);
+                continue;
+            }
+            List<List<Expression>> alternatives =
+                    logical.operands().stream().map(Expressions::splitConjuncts).toList();
+            Set<Expression> common = new LinkedHashSet<>(alternatives.getFirst());
+            alternatives.forEach(alternative -> common.retainAll(new HashSet<>(alternative)));
+            common.removeIf(factor -> FunctionResolver.canFail(factor) || isVolatile(factor));
+            factors.addAll(common);
+            factors.add(
+                    common.isEmpty()
+                            ? conjunct
+                            : Expressions.or(alternatives.stream()
+                                    .map(alternative -> Expressions.and(alternative.stream()
+                                            .filter(factor -> !common.contains(factor))
+                                            .toList()))
+                                    .toList()));
+        }
+        return factors;
     }
 
     private static PlanNode pushIntoInputs(PlanNode plan, List<Expression> conjuncts) {

@@ -147,7 +147,10 @@ final class PlannedStatement implements SessionStatement {
                 return new StatementResult.Completion("COPY " + writer.copyRows(stream, session.getClient()));
             }
         }
-        return new StatementResult.Rows(getColumns(query), stream, rowCount -> "SELECT " + rowCount);
+        return new StatementResult.Rows(
+                getColumns(query),
+                stream,
+                rowCount -> query.plan() instanceof PlanNode.Explain ? "EXPLAIN" : "SELECT " + rowCount);
     }
 
     private BatchStream startQuery(BoundStatement.Query query, List<Value> parameters, PinnedCut cut) {

@@ -11,7 +11,6 @@ import com.sonmar.sql.statement.TableLookup;
 import com.sonmar.sql.syntax.ExpressionNode.Literal;
 import com.sonmar.sql.syntax.FromItem.TableReference;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** The state that all binders of one statement share. */
 final class BindContext {

@@ -53,6 +53,14 @@ public final class StatementBinder {
                 new BoundStatement.CreateTable(new CreateTableBinder(create).bind(), create.ifNotExists(), null);
             case StatementNode.CreateTableAsNode create ->
                 CreateTableBinder.bindWithQuery(create, bindQuery(create.query()));
+            case StatementNode.ExplainNode explain -> {
+                BoundStatement.Query query = bindQuery(explain.query());
+                yield new BoundStatement.Query(
+                        new PlanNode.Explain(query.plan(), explain.analyzes()),
+                        List.of(new OutputColumn("QUERY PLAN", DataType.TEXT)),
+                        query.parameters(),
+                        query.cutHint());
+            }
             case CallNode call -> bindCall(call.call());
         };
     }

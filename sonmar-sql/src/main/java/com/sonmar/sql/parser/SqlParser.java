@@ -30,7 +30,7 @@ public final class SqlParser {
     private static final Pattern CUT_HINT_START = Pattern.compile("(?i)\\bcut\\b");
     private static final Pattern CUT_HINT = Pattern.compile("(?i)\\bcut\\s*\\(\\s*'((?:[^']++|'')*+)'\\s*\\)");
     private static final Set<String> UNSUPPORTED_STATEMENTS = Keywords.toSet("""
-            alter analyse analyze checkpoint close cluster comment declare do execute explain fetch grant import listen
+            alter analyse analyze checkpoint close cluster comment declare do execute fetch grant import listen
             load lock merge move notify prepare reassign refresh reindex revoke security
             unlisten vacuum""");
     private static final Set<String> OBJECT_KEYWORDS = Keywords.toSet("""
@@ -119,6 +119,9 @@ public final class SqlParser {
             shape.disable();
             return new CallNode(queries.getExpressionParser().parseFunctionCall());
         }
+        if (tokens.accept("explain")) {
+            return ExplainParser.parseExplain(tokens, queries);
+        }
         refuseUnsupportedStatement();
         List<QueryNode.CommonTable> commonTables = queries.parseCommonTables();
         if (tokens.accept("insert")) {
@@ -146,7 +149,7 @@ public final class SqlParser {
 
     private static Kind getKind(StatementNode syntax) {
         return switch (syntax) {
-            case QueryNode _ -> Kind.QUERY;
+            case QueryNode _, StatementNode.ExplainNode _ -> Kind.QUERY;
             case InsertNode _ -> Kind.INSERT;
             case UpdateNode _ -> Kind.UPDATE;
             case DeleteNode _ -> Kind.DELETE;

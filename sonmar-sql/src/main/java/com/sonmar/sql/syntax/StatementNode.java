@@ -15,7 +15,8 @@ public sealed interface StatementNode
                 StatementNode.CreateTableAsNode,
                 StatementNode.CopyFromNode,
                 StatementNode.CopyToNode,
-                StatementNode.CallNode {
+                StatementNode.CallNode,
+                StatementNode.ExplainNode {
     record InsertNode(
             List<QueryNode.CommonTable> commonTables,
             TableReference table,
@@ -62,6 +63,8 @@ public sealed interface StatementNode
             implements StatementNode {}
 
     record CopyToNode(QueryNode query, List<Option> options) implements StatementNode {}
+
+    record ExplainNode(QueryNode query, boolean analyzes) implements StatementNode {}
 
     record CallNode(ExpressionNode.FunctionCall call) implements StatementNode {}
 
