@@ -2,9 +2,12 @@ package com.sonmar.ingest;
 
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BinaryVector;
+import com.sonmar.common.batch.BytesVector;
+import com.sonmar.common.batch.DictionaryVector;
+import com.sonmar.common.batch.DoubleVector;
+import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.batch.ObjectVector;
 import com.sonmar.common.batch.Vector;
-import com.sonmar.common.batch.VectorBuilder;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.TableDefinition;
@@ -37,10 +40,15 @@ final class RowValidator {
         }
         Arrays.fill(sizes, fixedBytes);
         for (Vector column : rows.columns()) {
-            if (column instanceof BinaryVector values) {
-                boolean[] nulls = values.nulls();
+            if (column instanceof DictionaryVector values && values.nulls() == null) {
+                int[] offsets = values.dictionary().offsets();
+                int[] indexes = values.indexes();
                 for (int row = 0; row < sizes.length; row++) {
-                    sizes[row] += nulls != null && nulls[row] ? 0 : values.getEnd(row) - values.getStart(row);
+                    sizes[row] += offsets[indexes[row] + 1] - offsets[indexes[row]];
+                }
+            } else if (column instanceof BinaryVector values) {
+                for (int row = 0; row < sizes.length; row++) {
+                    sizes[row] += values.isNull(row) ? 0 : values.getEnd(row) - values.getStart(row);
                 }
             }
         }
@@ -57,7 +65,17 @@ final class RowValidator {
         for (int column = 0; column < table.columns().size(); column++) {
             checkNotNull(rows, column);
         }
-        long[] sizes = getRowSizes(rows.rows());
+        checkRowSizes(rows.rows());
+        rowCount += rows.rows().rowCount();
+        return rows;
+    }
+
+    private void checkRowSizes(Batch rows) {
+        long upperBound = FIXED_VALUE_BYTES;
+        for (Vector column : rows.columns()) {
+            upperBound += OBJECT_VALUE_BYTES + (column instanceof BinaryVector values ? values.data().length : 0L);
+        }
+        long[] sizes = upperBound > InputRows.MAX_ROW_BYTES ? getRowSizes(rows) : new long[0];
         for (int row = 0; row < sizes.length; row++) {
             if (sizes[row] > InputRows.MAX_ROW_BYTES) {
                 throw SqlState.PROGRAM_LIMIT_EXCEEDED.toException(
@@ -65,8 +83,6 @@ final class RowValidator {
                         rowCount + row + 1, sizes[row], InputRows.MAX_ROW_BYTES);
             }
         }
-        rowCount += sizes.length;
-        return rows;
     }
 
     private void checkNotNull(InputRows rows, int column) {
@@ -99,17 +115,25 @@ final class RowValidator {
         List<Vector> columns = new ArrayList<>(input.rows().columns());
         for (int column = 0; column < columns.size(); column++) {
             if (!table.primaryKey().contains(column)) {
-                VectorBuilder builder = new VectorBuilder(table.getColumnType(column), count);
-                for (int row = 0; row < count; row++) {
-                    if (input.isDelete(row)) {
-                        builder.appendNull();
-                    } else {
-                        builder.appendRow(columns.get(column), row);
-                    }
-                }
-                columns.set(column, builder.build());
+                columns.set(column, clearDeletedRows(columns.get(column), input));
             }
         }
         return new InputRows(new Batch(columns, count), input.deletes());
+    }
+
+    private static Vector clearDeletedRows(Vector column, InputRows input) {
+        int count = column.size();
+        boolean[] nulls = new boolean[count];
+        for (int row = 0; row < count; row++) {
+            nulls[row] = input.isDelete(row) || column.isNull(row);
+        }
+        return switch (column) {
+            case LongVector longs -> new LongVector(longs.values(), nulls, count);
+            case DoubleVector doubles -> new DoubleVector(doubles.values(), nulls, count);
+            case BytesVector bytes -> new BytesVector(bytes.data(), bytes.offsets(), nulls, count);
+            case DictionaryVector strings ->
+                new DictionaryVector(strings.dictionary(), strings.indexes(), nulls, count);
+            case ObjectVector objects -> new ObjectVector(objects.values(), nulls, count);
+        };
     }
 }

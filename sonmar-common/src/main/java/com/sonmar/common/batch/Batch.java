@@ -23,7 +23,10 @@ public record Batch(List<Vector> columns, int rowCount) {
                 Math.toIntExact(batches.stream().mapToLong(Batch::rowCount).sum());
         List<Vector> columns = new ArrayList<>(types.size());
         for (int column = 0; column < types.size(); column++) {
-            VectorBuilder builder = new VectorBuilder(types.get(column), rowCount);
+            VectorBuilder builder =
+                    !batches.isEmpty() && batches.getFirst().getColumn(column) instanceof DictionaryVector
+                            ? VectorBuilder.createWithDictionary(types.get(column), rowCount)
+                            : new VectorBuilder(types.get(column), rowCount);
             for (Batch batch : batches) {
                 builder.appendAll(batch.getColumn(column));
             }

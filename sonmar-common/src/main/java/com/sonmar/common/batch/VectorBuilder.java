@@ -9,7 +9,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Appends values of one representation. {@link #build} returns the rows so far, without copying them. */
 public final class VectorBuilder {
+    /** A column with more distinct values than this is stored plain. */
+    private static final int MAX_DICTIONARY_SIZE = 1024;
+
     private final Representation representation;
+
+    /** While it is not null, rows are in {@code indexes}, and not in {@code data} and {@code offsets}. */
+    private @Nullable DictionaryBuilder dictionary;
+
+    private int[] indexes = {};
     private long[] longs = {};
     private double[] doubles = {};
     private Object[] objects = {};
@@ -22,6 +30,16 @@ public final class VectorBuilder {
     public VectorBuilder(DataType type, int expectedSize) {
         representation = type.getRepresentation();
         reserve(expectedSize);
+    }
+
+    /** Returns a builder that keeps variable-length values as a dictionary for as long as few are distinct. */
+    public static VectorBuilder createWithDictionary(DataType type, int expectedSize) {
+        VectorBuilder builder = new VectorBuilder(type, 0);
+        if (builder.representation == Representation.BYTES) {
+            builder.dictionary = new DictionaryBuilder(MAX_DICTIONARY_SIZE);
+        }
+        builder.reserve(expectedSize);
+        return builder;
     }
 
     /** Returns {@code count} copies of a value. */
@@ -51,6 +69,14 @@ public final class VectorBuilder {
 
     public void appendBytes(byte[] source, int start, int end) {
         reserve(1);
+        if (dictionary != null) {
+            int entry = dictionary.findOrAddEntry(source, start, end);
+            if (entry != DictionaryBuilder.FULL) {
+                indexes[size++] = entry;
+                return;
+            }
+            removeDictionary();
+        }
         int dataEnd = Math.addExact(offsets[size], end - start);
         if (dataEnd > data.length) {
             data = Arrays.copyOf(data, Math.max(dataEnd, data.length * 2));
@@ -64,7 +90,7 @@ public final class VectorBuilder {
         if (nulls == null) {
             nulls = new boolean[capacity];
         }
-        if (representation == Representation.BYTES) {
+        if (representation == Representation.BYTES && dictionary == null) {
             offsets[size + 1] = offsets[size];
         }
         nulls[size++] = true;
@@ -100,13 +126,20 @@ public final class VectorBuilder {
 
     public void appendAll(Vector source) {
         reserve(source.size());
-        if (source instanceof LongVector vector && vector.nulls() == null) {
+        if (source instanceof LongVector vector) {
             System.arraycopy(vector.values(), 0, longs, size, vector.size());
-            size += vector.size();
-            return;
-        }
-        for (int row = 0; row < source.size(); row++) {
-            appendRow(source, row);
+            finishRows(source);
+        } else if (source instanceof DictionaryVector vector && copyIndexes(vector)) {
+            finishRows(source);
+        } else if (source instanceof BytesVector vector && vector.nulls() == null) {
+            int[] sourceOffsets = vector.offsets();
+            for (int row = 0; row < vector.size(); row++) {
+                appendBytes(vector.data(), sourceOffsets[row], sourceOffsets[row + 1]);
+            }
+        } else {
+            for (int row = 0; row < source.size(); row++) {
+                appendRow(source, row);
+            }
         }
     }
 
@@ -114,9 +147,61 @@ public final class VectorBuilder {
         return switch (representation) {
             case LONG -> new LongVector(longs, nulls, size);
             case DOUBLE -> new DoubleVector(doubles, nulls, size);
-            case BYTES -> new BytesVector(data, offsets, nulls, size);
+            case BYTES -> buildBinary();
             case OBJECT -> new ObjectVector(objects, nulls, size);
         };
+    }
+
+    private BinaryVector buildBinary() {
+        if (dictionary == null) {
+            return new BytesVector(data, offsets, nulls, size);
+        }
+        // A null row needs a valid index, which an empty dictionary does not have.
+        return dictionary.size() == 0
+                ? new BytesVector(data, new int[size + 1], nulls, size)
+                : new DictionaryVector(dictionary.build(), indexes, nulls, size);
+    }
+
+    /** Writes the indexes of {@code source} after the last row, unless its entries do not fit into the dictionary. */
+    private boolean copyIndexes(DictionaryVector source) {
+        BytesVector entries = source.dictionary();
+        if (dictionary == null || entries.size() > source.size()) {
+            return false;
+        }
+        int[] newIndexes = new int[entries.size()];
+        for (int entry = 0; entry < newIndexes.length; entry++) {
+            newIndexes[entry] =
+                    dictionary.findOrAddEntry(entries.data(), entries.getStart(entry), entries.getEnd(entry));
+            if (newIndexes[entry] == DictionaryBuilder.FULL) {
+                return false;
+            }
+        }
+        int[] sourceIndexes = source.indexes();
+        for (int row = 0; row < source.size(); row++) {
+            indexes[size + row] = newIndexes[sourceIndexes[row]];
+        }
+        return true;
+    }
+
+    /** Adds the rows of {@code source}, whose values have been copied. */
+    private void finishRows(Vector source) {
+        boolean[] sourceNulls = source.nulls();
+        if (sourceNulls != null) {
+            nulls = nulls == null ? new boolean[capacity] : nulls;
+            System.arraycopy(sourceNulls, 0, nulls, size, source.size());
+        }
+        size += source.size();
+    }
+
+    /** Switches to new arrays, so that the vectors that were built stay valid. */
+    private void removeDictionary() {
+        Vector rows = build();
+        dictionary = null;
+        indexes = new int[0];
+        offsets = new int[capacity + 1];
+        nulls = null;
+        size = 0;
+        appendAll(rows);
     }
 
     private void reserve(int count) {
@@ -130,7 +215,13 @@ public final class VectorBuilder {
         switch (representation) {
             case LONG -> longs = Arrays.copyOf(longs, capacity);
             case DOUBLE -> doubles = Arrays.copyOf(doubles, capacity);
-            case BYTES -> offsets = Arrays.copyOf(offsets, capacity + 1);
+            case BYTES -> {
+                if (dictionary == null) {
+                    offsets = Arrays.copyOf(offsets, capacity + 1);
+                } else {
+                    indexes = Arrays.copyOf(indexes, capacity);
+                }
+            }
             case OBJECT -> objects = Arrays.copyOf(objects, capacity);
         }
         if (nulls != null) {

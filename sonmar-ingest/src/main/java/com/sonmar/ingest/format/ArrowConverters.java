@@ -37,8 +37,8 @@ import org.apache.arrow.vector.util.ReusableByteArray;
  * change is an error.
  */
 final class ArrowConverters {
-    private static final long MIN_DAY = LocalDate.of(1, 1, 1).toEpochDay();
-    private static final long MAX_DAY = LocalDate.of(9999, 12, 31).toEpochDay();
+    static final long MIN_DAY = LocalDate.of(1, 1, 1).toEpochDay();
+    static final long MAX_DAY = LocalDate.of(9999, 12, 31).toEpochDay();
     private static final int UUID_BYTES = 16;
     private static final Set<TypeKind> TEXT_KINDS =
             Set.of(TypeKind.TEXT, TypeKind.VARCHAR, TypeKind.UUID, TypeKind.JSONB);

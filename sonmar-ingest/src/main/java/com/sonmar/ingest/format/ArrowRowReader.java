@@ -1,5 +1,7 @@
 package com.sonmar.ingest.format;
 
+import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.Vector;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.functions.time.SqlTimeZone;
@@ -9,6 +11,10 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.Channels;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
 import org.apache.arrow.memory.AllocationListener;
@@ -37,6 +43,7 @@ final class ArrowRowReader implements RowReader {
     private final ArrowConverters converters;
     private final BufferAllocator allocator;
     private final ArrowStreamReader reader;
+    private int[] fields = {};
     private IntConsumer[] fieldConverters = {};
     private int batchRowCount;
     private int nextRow;
@@ -67,7 +74,7 @@ final class ArrowRowReader implements RowReader {
     @Override
     public @Nullable InputRows readNext() {
         try {
-            return assembler.readBatch(this::readRow);
+            return readRows();
         } catch (SonmarException e) {
             throw e;
         } catch (IOException | RuntimeException e) {
@@ -115,13 +122,35 @@ final class ArrowRowReader implements RowReader {
         }
     }
 
-    private boolean readRow() throws IOException {
+    private @Nullable InputRows readRows() throws IOException {
         while (nextRow == batchRowCount) {
             if (!loadBatch()) {
-                return false;
+                return null;
             }
         }
-        for (IntConsumer converter : fieldConverters) {
+        ArrowColumns range = new ArrowColumns(nextRow, Math.min(Batch.TARGET_ROW_COUNT, batchRowCount - nextRow));
+        Map<Integer, Vector> convertedColumns = new HashMap<>();
+        List<IntConsumer> remainingConverters = new ArrayList<>();
+        for (int index = 0; index < fields.length; index++) {
+            Vector column = fields[index] == RowAssembler.OPERATION_FIELD
+                    ? null
+                    : range.convertColumn(
+                            reader.getVectorSchemaRoot().getVector(index), assembler.getType(fields[index]));
+            if (column == null) {
+                remainingConverters.add(fieldConverters[index]);
+            } else {
+                convertedColumns.put(fields[index], column);
+            }
+        }
+        IntConsumer[] rowConverters = remainingConverters.toArray(IntConsumer[]::new);
+        return assembler.readBatch(() -> readRow(rowConverters), convertedColumns);
+    }
+
+    private boolean readRow(IntConsumer[] rowConverters) {
+        if (nextRow == batchRowCount) {
+            return false;
+        }
+        for (IntConsumer converter : rowConverters) {
             converter.accept(nextRow);
         }
         nextRow++;
@@ -130,7 +159,7 @@ final class ArrowRowReader implements RowReader {
 
     private boolean loadBatch() throws IOException {
         VectorSchemaRoot root = reader.getVectorSchemaRoot();
-        int[] fields = assembler.resolveFields(
+        fields = assembler.resolveFields(
                 root.getSchema().getFields().stream().map(Field::getName).toList());
         if (!reader.loadNextBatch()) {
             return false;

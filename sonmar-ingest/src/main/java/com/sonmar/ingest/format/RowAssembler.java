@@ -2,6 +2,7 @@ package com.sonmar.ingest.format;
 
 import com.google.common.base.Ascii;
 import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.Vector;
 import com.sonmar.common.batch.VectorBuilder;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
@@ -12,7 +13,7 @@ import com.sonmar.common.type.TypeKind;
 import com.sonmar.functions.format.TextFormat;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -180,15 +181,25 @@ final class RowAssembler {
     /** Returns the next batch of rows of {@code source}, or null if it has no more. */
     @Nullable
     InputRows readBatch(RowSource source) throws IOException {
+        return readBatch(source, Map.of());
+    }
+
+    /** Is like {@link #readBatch(RowSource)}, but takes some columns from the first rows of {@code convertedColumns}. */
+    @Nullable
+    InputRows readBatch(RowSource source, Map<Integer, Vector> convertedColumns) throws IOException {
         int capacity = Math.max(INITIAL_CAPACITY, rowCount);
-        for (int column = 0; column < types.length; column++) {
-            builders[column] = new VectorBuilder(types[column], capacity);
+        VectorBuilder[] usedBuilders = new VectorBuilder[types.length - convertedColumns.size()];
+        for (int column = 0, usedCount = 0; column < types.length; column++) {
+            if (!convertedColumns.containsKey(column)) {
+                builders[column] = VectorBuilder.createWithDictionary(types[column], capacity);
+                usedBuilders[usedCount++] = builders[column];
+            }
         }
         deletes = null;
         rowCount = 0;
         byteCount = 0;
         while (rowCount < Batch.TARGET_ROW_COUNT && byteCount < MAX_BATCH_BYTES && source.readRow()) {
-            for (VectorBuilder builder : builders) {
+            for (VectorBuilder builder : usedBuilders) {
                 if (builder.size() == rowCount) {
                     builder.appendNull();
                 }
@@ -197,15 +208,18 @@ final class RowAssembler {
             rowCount++;
             rowNumber++;
         }
-        return rowCount == 0
-                ? null
-                : new InputRows(
-                        new Batch(
-                                Arrays.stream(builders)
-                                        .map(VectorBuilder::build)
-                                        .toList(),
-                                rowCount),
-                        deletes);
+        if (rowCount == 0) {
+            return null;
+        }
+        List<Vector> columns = new ArrayList<>(types.length);
+        for (int column = 0; column < types.length; column++) {
+            Vector converted = convertedColumns.get(column);
+            columns.add(
+                    converted == null
+                            ? builders[column].build()
+                            : Batch.of(converted).slice(0, rowCount).getColumn(0));
+        }
+        return new InputRows(new Batch(columns, rowCount), deletes);
     }
 
     SonmarException toValueError(SqlState state, int field, String value, String reason) {

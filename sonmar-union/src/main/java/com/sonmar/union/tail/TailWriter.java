@@ -103,7 +103,7 @@ final class TailWriter {
         openColumns = Stream.concat(
                         Collections.nCopies(TailChunk.FIRST_TABLE_COLUMN, DataType.BIGINT).stream(),
                         table.getColumnTypes().stream())
-                .map(type -> new VectorBuilder(type, expectedSize))
+                .map(type -> VectorBuilder.createWithDictionary(type, expectedSize))
                 .toList();
         openMarks = table.isKeyed() ? new SupersessionMarks(TailChunk.CAPACITY, memory) : null;
     }
