@@ -51,7 +51,7 @@ public final class ArchiveCommitter {
         while (true) {
             checkApplicable(base, head, change);
             ArchivePointer pointer = new SnapshotWriter(archive, locations, head).writeSnapshot(change);
-            CommitOutcome outcome = sendUntilResolved(head, pointer, change instanceof SnapshotChange.Import);
+            CommitOutcome outcome = sendUntilResolved(head, pointer, change.isContentChange());
             if (outcome instanceof CommitOutcome.Committed committed) {
                 return committed.catalog();
             }
@@ -113,6 +113,7 @@ public final class ArchiveCommitter {
                 checkFilesUnchanged(base, head, tiering.deletedRows().keySet());
             }
             case SnapshotChange.Compaction compaction -> checkFilesUnchanged(base, head, compaction.removedFiles());
+            case SnapshotChange.Retention retention -> checkFilesUnchanged(base, head, retention.removedFiles());
             case SnapshotChange.Import imported -> {
                 checkNoConflict(
                         head,

@@ -89,7 +89,7 @@ public final class ArchiveSnapshot {
         }
     }
 
-    /** Returns the location of the import ledger, which changes with each import and only then. */
+    /** Returns the location of the import ledger, which changes with each import or removal of expired rows, and only then. */
     public Optional<String> findLedgerLocation() {
         return Optional.ofNullable(metadata)
                 .map(value -> value.currentSnapshot().summary().get(LEDGER_PROPERTY));

@@ -8,6 +8,11 @@ import org.roaringbitmap.RoaringBitmap;
 public sealed interface SnapshotChange {
     List<WrittenFile> addedFiles();
 
+    /** Returns whether the table's rows change other than through the log, which needs a barrier. */
+    default boolean isContentChange() {
+        return this instanceof Import || this instanceof Retention;
+    }
+
     /**
      * Archives the log from {@code start} to {@code end}.
      *
@@ -22,6 +27,9 @@ public sealed interface SnapshotChange {
 
     /** Replaces files with others that have the same live rows. */
     record Compaction(List<ArchiveFile> removedFiles, List<WrittenFile> addedFiles) implements SnapshotChange {}
+
+    /** Replaces files with others that lack the expired rows. */
+    record Retention(List<ArchiveFile> removedFiles, List<WrittenFile> addedFiles) implements SnapshotChange {}
 
     /** Adds the rows of source files. */
     record Import(List<ImportLedger.Source> sources, List<WrittenFile> addedFiles) implements SnapshotChange {}

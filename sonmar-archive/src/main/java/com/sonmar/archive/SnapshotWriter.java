@@ -21,6 +21,7 @@ import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.FileMetadata;
 import org.apache.iceberg.MetadataColumns;
 import org.apache.iceberg.Metrics;
+import org.apache.iceberg.OverwriteFiles;
 import org.apache.iceberg.PartitionData;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.RewriteFiles;
@@ -64,6 +65,7 @@ final class SnapshotWriter {
         SnapshotUpdate<?> update = switch (change) {
             case SnapshotChange.Tiering tiering when !tiering.deletedRows().isEmpty() -> createRowDelta(tiering);
             case SnapshotChange.Compaction compaction -> createRewrite(compaction);
+            case SnapshotChange.Retention retention -> createOverwrite(retention);
             default -> createAppend(change);
         };
         // Iceberg does not inherit summary properties, so every snapshot repeats both.
@@ -99,11 +101,13 @@ final class SnapshotWriter {
     }
 
     private Optional<String> writeLedger(SnapshotChange change) {
-        if (!(change instanceof SnapshotChange.Import imported)) {
+        if (!change.isContentChange()) {
             return archive.loadSnapshot(parent).findLedgerLocation();
         }
         String location = locations.createLocation(".ledger.json");
-        JsonFiles.write(archive.getStore(), location, archive.loadLedger(parent).withSources(imported.sources()));
+        List<ImportLedger.Source> sources =
+                change instanceof SnapshotChange.Import imported ? imported.sources() : List.of();
+        JsonFiles.write(archive.getStore(), location, archive.loadLedger(parent).withSources(sources));
         return Optional.of(location);
     }
 
@@ -124,6 +128,17 @@ final class SnapshotWriter {
             }
         }
         return rewrite;
+    }
+
+    /** Iceberg drops the deletion vectors of the removed files. */
+    private OverwriteFiles createOverwrite(SnapshotChange.Retention retention) {
+        OverwriteFiles overwrite = table.newOverwrite();
+        retention.addedFiles().forEach(file -> overwrite.addFile(toDataFile(file)));
+        retention
+                .removedFiles()
+                .forEach(
+                        file -> overwrite.deleteFile(createDataFileBuilder(file).build()));
+        return overwrite;
     }
 
     private RowDelta createRowDelta(SnapshotChange.Tiering tiering) {

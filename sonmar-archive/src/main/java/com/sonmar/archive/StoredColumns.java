@@ -48,7 +48,7 @@ public final class StoredColumns {
     }
 
     /** Returns the number of units of the table's time column in a day. */
-    static long getTimeUnitsPerDay(TableDefinition table) {
+    public static long getTimeUnitsPerDay(TableDefinition table) {
         return table.getColumnType(requireNonNull(table.timeColumn())).kind() == TypeKind.DATE
                 ? 1
                 : Interval.MICROS_PER_DAY;

@@ -22,6 +22,7 @@ import picocli.CommandLine.ScopeType;
             DrainCommand.class,
             ImportCommand.class,
             NodeCommand.class,
+            RestoreCommand.class,
             SettingsCommand.class
         })
 public final class Sonmar {

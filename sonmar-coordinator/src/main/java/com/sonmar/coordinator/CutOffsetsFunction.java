@@ -41,7 +41,7 @@ final class CutOffsetsFunction implements TableFunctionResolver {
         if (token == null) {
             return List.of();
         }
-        try (PinnedCut cut = cuts.resolveCut(Cut.parseToken(token.toString()))) {
+        try (PinnedCut cut = cuts.resolveReference(token.toString())) {
             return cut.getCatalog().getTables().stream()
                     .map(table -> listOffsets(table, cut.getCut()))
                     .toList();

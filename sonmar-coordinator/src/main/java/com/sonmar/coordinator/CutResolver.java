@@ -1,5 +1,7 @@
 package com.sonmar.coordinator;
 
+import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.CatalogObject.SavedCut;
 import com.sonmar.metadata.Catalog;
 import com.sonmar.union.Cut;
 
@@ -8,8 +10,22 @@ public interface CutResolver {
     /** Returns a cut that includes every write and schema change acknowledged before the call. */
     PinnedCut resolveFreshCut();
 
-    /** Pins an earlier cut. Throws SQLSTATE 72000 if it has expired, and 22023 if this cluster cannot have issued it. */
+    /** Pins an earlier cut. Throws SQLSTATE 72000 if it has expired and is not saved, and 22023 if this cluster cannot have issued it. */
     PinnedCut resolveCut(Cut cut);
+
+    /** Pins the cut of a token, or the saved cut of that name. An unknown name is SQLSTATE 22023. */
+    default PinnedCut resolveReference(String tokenOrName) {
+        if (Cut.hasTokenPrefix(tokenOrName)) {
+            return resolveCut(Cut.parseToken(tokenOrName));
+        }
+        try (PinnedCut fresh = resolveFreshCut()) {
+            SavedCut saved = fresh.getCatalog()
+                    .findSavedCut(tokenOrName)
+                    .orElseThrow(() -> SqlState.INVALID_PARAMETER_VALUE.toException(
+                            "\"%.64s\" is neither a cut token nor the name of a saved cut", tokenOrName));
+            return resolveCut(Cut.of(saved));
+        }
+    }
 
     /** Returns the catalog version that fresh cuts currently use. It may be stale. */
     Catalog getCatalog();

@@ -1,7 +1,5 @@
 package com.sonmar.coordinator;
 
-import static java.util.Objects.requireNonNull;
-
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
@@ -17,6 +15,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -80,6 +79,30 @@ final class LogCutResolver implements CutResolver, AutoCloseable {
 
     @Override
     public PinnedCut resolveCut(Cut cut) {
+        try {
+            return openUnexpiredCut(cut);
+        } catch (SonmarException e) {
+            if (e.getState() != SqlState.SNAPSHOT_TOO_OLD) {
+                throw e;
+            }
+            return openSavedCut(cut).orElseThrow(() -> e);
+        }
+    }
+
+    /** The pin is on a version that contains the saved cut, so a later drop does not affect a running query. */
+    private Optional<PinnedCut> openSavedCut(Cut cut) {
+        try (PinnedCut fresh = resolveFreshCut()) {
+            Catalog catalog = fresh.getCatalog();
+            return catalog.getSavedCuts().stream()
+                    .map(Cut::of)
+                    .filter(cut::equals)
+                    .findFirst()
+                    .map(_ -> new OpenCut(
+                            cut, catalogStore.getVersion(cut.catalogVersion()), pins.acquire(catalog.getVersion())));
+        }
+    }
+
+    private PinnedCut openUnexpiredCut(Cut cut) {
         Instant takenAt = Instant.EPOCH.plus(cut.timestampMicros(), ChronoUnit.MICROS);
         if (takenAt.plus(retention).isBefore(clock.instant())) {
             throw SqlState.SNAPSHOT_TOO_OLD.toException(
@@ -146,12 +169,10 @@ final class LogCutResolver implements CutResolver, AutoCloseable {
     }
 
     private PinnedCatalog pinAdoptedCatalog() {
-        getCatalog();
+        Catalog catalog = getCatalog();
         try {
-            synchronized (this) {
-                Catalog catalog = requireNonNull(adopted).catalog();
-                return new PinnedCatalog(catalog, pins.acquire(catalog.getVersion()));
-            }
+            // After a lost lease this call blocks, so it must not hold the monitor that other queries need.
+            return new PinnedCatalog(catalog, pins.acquire(catalog.getVersion()));
         } catch (SonmarException e) {
             if (e.getState() != SqlState.SNAPSHOT_TOO_OLD) {
                 throw e;

@@ -23,8 +23,6 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
-import java.util.function.LongPredicate;
-import java.util.function.LongUnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -76,18 +74,30 @@ public final class OffloadStore {
      * Stores a segment. The index is written last, so it implies that the needed entries are stored.
      *
      * @param entries all data entries of {@code range}, in order
-     * @param isNeeded whether anybody can still ask for the entries of the table with that ID
+     * @param retention selects the tables whose entries are stored
      */
-    public void writeSegment(SegmentRange range, List<DataEntry> entries, LongPredicate isNeeded) {
+    public void writeSegment(SegmentRange range, List<DataEntry> entries, SegmentRetention retention) {
         Map<Long, List<DataEntry>> entriesByTable =
                 entries.stream().collect(Collectors.groupingBy(DataEntry::tableId, TreeMap::new, Collectors.toList()));
         runRequests(
-                entriesByTable.keySet().stream().filter(isNeeded::test),
+                entriesByTable.keySet().stream().filter(tableId -> retention.isNeeded(range, tableId)),
                 tableId -> store.write(
                         getEntriesLocation(range, tableId),
-                        SegmentCodec.encodeObject(new TableEntries(requireNonNull(entriesByTable.get(tableId))))));
-        store.write(
-                getIndexLocation(range), SegmentCodec.encodeObject(new Index(List.copyOf(entriesByTable.keySet()))));
+                        RecordCodec.encodeObject(new TableEntries(requireNonNull(entriesByTable.get(tableId))))));
+        store.write(getIndexLocation(range), RecordCodec.encodeObject(new Index(List.copyOf(entriesByTable.keySet()))));
+    }
+
+    /** Declares that {@code range}, whose entries are lost, has none. */
+    public void writeEmptySegment(SegmentRange range) {
+        store.write(getIndexLocation(range), RecordCodec.encodeObject(new Index(List.of())));
+    }
+
+    /** Returns the end of the last stored segment, or 0. */
+    public long findEnd(int shard) {
+        return listSegments(shard).values().stream()
+                .mapToLong(SegmentRange::end)
+                .max()
+                .orElse(0);
     }
 
     /** Returns the first position from {@code position} on that no stored segment covers. */
@@ -119,23 +129,21 @@ public final class OffloadStore {
         return new ReadResult(entries, range.end());
     }
 
-    /**
-     * Deletes what nobody can ask for any more.
-     *
-     * @param firstNeededPosition no table needs the entries before it
-     * @param firstNeededPositionOfTable the same for each table ID
-     */
-    public void deleteSegments(int shard, long firstNeededPosition, LongUnaryOperator firstNeededPositionOfTable) {
+    /** Deletes the objects of {@code shard} that {@code retention} does not need. */
+    public void deleteSegments(int shard, SegmentRetention retention) {
         runRequests(
                 store.list(rootLocation + shard + "/").stream().filter(location -> {
                     Matcher name = OBJECT_NAME.matcher(location);
                     return name.find()
-                            && Long.parseLong(name.group(2))
-                                    <= (name.group(3) == null
-                                            ? firstNeededPosition
-                                            : firstNeededPositionOfTable.applyAsLong(Long.parseLong(name.group(3))));
+                            && !(name.group(3) == null
+                                    ? retention.isNeeded(toRange(shard, name))
+                                    : retention.isNeeded(toRange(shard, name), Long.parseLong(name.group(3))));
                 }),
                 store::delete);
+    }
+
+    private static SegmentRange toRange(int shard, Matcher name) {
+        return new SegmentRange(shard, Long.parseLong(name.group(1)), Long.parseLong(name.group(2)));
     }
 
     private List<DataEntry> loadEntries(SegmentRange range, ReadRequest request) {
@@ -160,7 +168,7 @@ public final class OffloadStore {
 
     private <T extends Record> T loadObject(AsyncCache<String, T> cache, String location, Class<T> type) {
         return Futures.getResult(
-                cache.get(location, _ -> SegmentCodec.decodeObject(location, store.read(location), type)));
+                cache.get(location, _ -> RecordCodec.decodeObject(location, store.read(location), type)));
     }
 
     private NavigableMap<Long, SegmentRange> listSegments(int shard) {
@@ -168,8 +176,7 @@ public final class OffloadStore {
         for (String location : store.list(rootLocation + shard + "/index/")) {
             Matcher name = OBJECT_NAME.matcher(location);
             if (name.find()) {
-                SegmentRange range =
-                        new SegmentRange(shard, Long.parseLong(name.group(1)), Long.parseLong(name.group(2)));
+                SegmentRange range = toRange(shard, name);
                 listing.merge(range.start(), range, (other, _) -> other.end() > range.end() ? other : range);
             }
         }

@@ -48,6 +48,7 @@ public final class LogServer {
     private final ReplicationContext context;
     private final ShardReader reader;
     private final int shardCount;
+    private final List<Long> startPositions;
     private final Duration idempotencyRetention;
     /** The shards whose record is known. */
     private final Map<Integer, Shard> shards = new TreeMap<>();
@@ -66,9 +67,10 @@ public final class LogServer {
             throws IOException {
         this.environment = environment;
         shardCount = cluster.shardCount();
+        startPositions = cluster.startPositions();
         idempotencyRetention = settings.get(LogServerSettings.IDEMPOTENCY_RETENTION);
         EventLoop loop = environment.loop();
-        long diskId = DiskIdentity.loadDiskId(environment.disk(), cluster.clusterId(), environment.random());
+        long diskId = DiskIdentity.loadDiskId(environment.disk(), cluster.logId(), environment.random());
         Replica self = new Replica(member.name(), member.incarnation(), diskId, member.zone(), member.rpcAddress());
         WriteAheadLog wal = new WriteAheadLog(
                 loop,
@@ -258,7 +260,7 @@ public final class LogServer {
                 "the metadata has no record of shard %s, although this node has entries of it",
                 index);
         if (shardsBeingCreated.add(index)) {
-            Shard.createFirstEpoch(context, index, () -> shardsBeingCreated.remove(index));
+            Shard.createFirstEpoch(context, index, startPositions.get(index), () -> shardsBeingCreated.remove(index));
         }
     }
 

@@ -2,6 +2,7 @@ package com.sonmar.metadata;
 
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.CatalogObject;
+import com.sonmar.common.schema.CatalogObject.SavedCut;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -11,7 +12,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 
-/** One immutable version of all tables, views and comments. Versions are dense, and version 0 is the empty catalog. */
+/** One immutable version of all tables, views, comments and saved cuts. Versions are dense, and version 0 is the empty catalog. */
 public final class Catalog {
     public static final Catalog EMPTY = new Catalog(0, 0, List.of());
 
@@ -87,10 +88,18 @@ public final class Catalog {
 
     /** Returns the views in order of ID. */
     public List<CatalogObject.View> getViews() {
-        return objectsById.values().stream()
-                .filter(CatalogObject.View.class::isInstance)
-                .map(CatalogObject.View.class::cast)
-                .toList();
+        return listObjects(CatalogObject.View.class);
+    }
+
+    /** Returns the saved cuts in order of ID. A pin on this version keeps them readable. */
+    public List<SavedCut> getSavedCuts() {
+        return listObjects(SavedCut.class);
+    }
+
+    public Optional<SavedCut> findSavedCut(String name) {
+        return getSavedCuts().stream()
+                .filter(saved -> saved.name().equals(name))
+                .findFirst();
     }
 
     public Optional<CatalogObject.View> findView(String name) {
@@ -117,5 +126,12 @@ public final class Catalog {
         if (hasRelation(name)) {
             throw SqlState.DUPLICATE_TABLE.toException("relation \"%s\" already exists", name);
         }
+    }
+
+    private <T extends CatalogObject> List<T> listObjects(Class<T> type) {
+        return objectsById.values().stream()
+                .filter(type::isInstance)
+                .map(type::cast)
+                .toList();
     }
 }

@@ -21,7 +21,7 @@ public interface CatalogStore {
 
     /**
      * Returns a version, from memory if this process has seen it. Throws SQLSTATE 72000 if it is known to be behind
-     * the horizon, and 22023 if it does not exist.
+     * the horizon and no saved cut names it, and 22023 if it does not exist.
      */
     Catalog getVersion(long version);
 
@@ -61,6 +61,12 @@ public interface CatalogStore {
             ArchivePointer newPointer,
             TaskLease lease,
             boolean isContentChange);
+
+    /** Returns the horizon as of the last {@link #readHistory} or later, without a remote call. */
+    long getCachedHorizon();
+
+    /** Returns a backup of the latest version, with a linearizable read. */
+    CatalogBackup createBackup(ClusterInfo cluster);
 
     /** Returns the history of each table that has a stored entry, dropped tables too, with a linearizable read. */
     List<TableHistory> readHistory();

@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Deletes what no catalog version at or above the horizon needs: log entries, replaced files, dropped tables and the
+ * Deletes what no catalog version at or above the horizon and no saved cut needs: log entries, replaced files, dropped tables and the
  * uncommitted files of ended leases. Each step is idempotent and safe on any number of nodes at once.
  */
 final class Expiry {
@@ -30,16 +30,17 @@ final class Expiry {
         catalogStore = context.metadata().getCatalogStore();
     }
 
-    /** Advances the horizon, and then trims the log and deletes the dropped tables behind it. */
+    /** Advances the horizon, trims the log and deletes the dropped tables behind it, and backs up the catalog. */
     void expireSharedState() {
         long horizon = context.metadata().getPinRegistry().advanceHorizon();
-        List<TableHistory> histories = catalogStore.readHistory();
+        List<TableHistory> histories = context.readBackedUpHistory();
         trimLog(new LogRetention(horizon, histories, context.archive()));
         for (TableHistory history : histories) {
-            if (history.retained().isEmpty() && !hasWriter(history.tableId())) {
+            if (history.retained().isEmpty() && !history.expired().isEmpty() && !hasWriter(history.tableId())) {
                 deleteUnreferencedObjects(history.tableId(), Optional::empty);
             }
         }
+        context.backUpLatestCatalog();
     }
 
     /**
@@ -58,7 +59,7 @@ final class Expiry {
         Set<String> activeLeaseIds =
                 new HashSet<>(context.metadata().getTaskLeases().readLeaseIds());
         idleLeaseId.ifPresent(activeLeaseIds::remove);
-        Optional<TableHistory> history = catalogStore.readHistory().stream()
+        Optional<TableHistory> history = context.readBackedUpHistory().stream()
                 .filter(table -> table.tableId() == tableId)
                 .findFirst();
         if (history.isEmpty()) {
@@ -66,6 +67,10 @@ final class Expiry {
         }
         Set<String> referencedLocations =
                 context.archive().findReferencedLocations(history.get().retained());
+        history.get()
+                .saved()
+                .forEach(saved ->
+                        referencedLocations.addAll(context.archive().findReferencedLocations(List.of(saved.entry()))));
         List<String> garbage = locations.stream()
                 .filter(location -> !referencedLocations.contains(location)
                         && !activeLeaseIds.contains(ObjectLocations.parseLeaseId(tableLocation, location)))
@@ -94,13 +99,12 @@ final class Expiry {
         try (TaskGroup shards = new TaskGroup(LogOffloader.SHARD_PARALLELISM)) {
             IntStream.range(0, context.log().getShardCount())
                     .forEach(shard -> shards.submit(() -> {
-                        long position = retention.getFirstNeededPosition(shard);
-                        if (position > 0) {
+                        long trimPosition = Futures.getResult(context.log().readTrimPosition(shard));
+                        long position = retention.findFirstNeededPosition(shard, trimPosition);
+                        if (position > trimPosition) {
                             Futures.getResult(context.log().trim(shard, position));
                         }
-                        context.offloadStore()
-                                .deleteSegments(
-                                        shard, position, tableId -> retention.getFirstNeededPosition(tableId, shard));
+                        context.offloadStore().deleteSegments(shard, retention);
                     }));
             shards.awaitCompletion();
         }

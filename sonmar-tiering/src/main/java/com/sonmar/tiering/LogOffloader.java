@@ -50,8 +50,9 @@ final class LogOffloader {
         int[] shards = IntStream.range(0, ends.size()).filter(isAssignedShard).toArray();
         if (shards.length > 0) {
             long horizon = context.metadata().getPinRegistry().advanceHorizon();
-            LogRetention retention = new LogRetention(
-                    horizon, context.metadata().getCatalogStore().readHistory(), context.archive());
+            LogRetention retention = new LogRetention(horizon, context.readBackedUpHistory(), context.archive());
+            // A restore must know the tables and schemas of all offloaded entries.
+            context.backUpLatestCatalog();
             try (TaskGroup tasks = new TaskGroup(SHARD_PARALLELISM)) {
                 Arrays.stream(shards)
                         .forEach(shard -> tasks.submit(() -> offloadShard(shard, ends.get(shard), retention)));
@@ -62,8 +63,7 @@ final class LogOffloader {
     }
 
     private void offloadShard(int shard, long endPosition, LogRetention retention) {
-        long start =
-                Math.max(Futures.getResult(walClient.readTrimPosition(shard)), retention.getFirstNeededPosition(shard));
+        long start = retention.findFirstNeededPosition(shard, Futures.getResult(walClient.readTrimPosition(shard)));
         if (start >= endPosition) {
             return;
         }
@@ -89,10 +89,7 @@ final class LogOffloader {
             }
             position = Math.min(maxEnd, result.nextPosition());
         }
-        SegmentRange range = new SegmentRange(shard, start, position);
-        context.offloadStore()
-                .writeSegment(
-                        range, entries, tableId -> retention.getFirstNeededPosition(tableId, shard) < range.end());
+        context.offloadStore().writeSegment(new SegmentRange(shard, start, position), entries, retention);
         context.meterRegistry().counter("sonmar.log.offloaded.bytes").increment((double) byteCount);
         return position;
     }

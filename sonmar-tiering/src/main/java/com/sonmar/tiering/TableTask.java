@@ -14,6 +14,7 @@ import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.schema.TableOption;
 import com.sonmar.common.settings.Setting;
+import com.sonmar.metadata.Catalog;
 import com.sonmar.metadata.LatestPins;
 import com.sonmar.metadata.MetadataSettings;
 import com.sonmar.metadata.Pin;
@@ -53,6 +54,7 @@ final class TableTask implements AutoCloseable {
     private final ObjectLocations locations;
     private final ArchiveCommitter committer;
     private final Compactor compactor;
+    private final TableRetention retention;
     private final Expiry expiry;
     private final ReentrantLock writeLock = new ReentrantLock(true);
     private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
@@ -61,6 +63,7 @@ final class TableTask implements AutoCloseable {
     private final Gauge lag;
     private final Duration idleInterval;
     private long lastTieringCommitNanos = System.nanoTime();
+    private volatile long retentionDueNanos = System.nanoTime();
     private volatile long caughtUpNanos = System.nanoTime();
     /** A new lease starts with a deletion pass, for what the previous lease left uncommitted. */
     private volatile boolean hasDeletedOrphans;
@@ -85,6 +88,7 @@ final class TableTask implements AutoCloseable {
         locations = new ObjectLocations(context.getTableLocation(tableId), lease.getId());
         committer = new ArchiveCommitter(context.archive(), context.metadata().getCatalogStore(), lease, locations);
         compactor = new Compactor(context, locations);
+        retention = new TableRetention(context, locations);
         expiry = new Expiry(context);
         idleInterval = Collections.min(List.of(
                 context.settings().get(TieringSettings.IDLE_INTERVAL),
@@ -105,6 +109,12 @@ final class TableTask implements AutoCloseable {
                 : Setting.parseDuration(intervalOption);
         executor.execute(new PeriodicJob("Tiering of table " + tableId, interval, this::tierNewRows));
         executor.execute(new PeriodicJob("Compaction of table " + tableId, interval, this::compactIncrementally));
+        executor.execute(new PeriodicJob(
+                "Retention of table " + tableId, TieringNode.getExpiryInterval(context.settings()), () -> {
+                    if (options.containsKey(TableOption.RETENTION) && System.nanoTime() - retentionDueNanos >= 0) {
+                        removeExpiredRows();
+                    }
+                }));
         executor.execute(
                 new PeriodicJob("Expiry of table " + tableId, TieringNode.getExpiryInterval(context.settings()), () -> {
                     if (!hasDeletedOrphans || expiry.hasExpiredEntries(tableId)) {
@@ -144,6 +154,7 @@ final class TableTask implements AutoCloseable {
                 case MaintenanceRequest.Tier tier -> tierUpTo(tier.positions());
                 case MaintenanceRequest.Compact _ -> compactFully();
                 case MaintenanceRequest.Expire _ -> {
+                    removeExpiredRows();
                     expiry.expireSharedState();
                     deleteUnreferencedObjects();
                 }
@@ -239,6 +250,22 @@ final class TableTask implements AutoCloseable {
             compactedFiles.increment(compaction.removedFiles().size());
         });
         return change.isPresent();
+    }
+
+    private void removeExpiredRows() {
+        boolean hasRemoved = true;
+        while (hasRemoved) {
+            hasRemoved = runOnHead(head -> !head.tieringPaused() && runRetentionPass(head));
+        }
+        retentionDueNanos = System.nanoTime()
+                + context.settings().get(TieringSettings.RETENTION_INTERVAL).toNanos();
+    }
+
+    /** If the barrier fails here, a gateway completes it when it adopts the version. */
+    private boolean runRetentionPass(TableEntry head) {
+        Optional<Catalog> catalog = retention.writeChange(head).map(change -> committer.commitChange(head, change));
+        catalog.ifPresent(committed -> Futures.getResult(context.log().writeBarrier(committed.getContentVersion())));
+        return catalog.isPresent();
     }
 
     private void deleteUnreferencedObjects() {

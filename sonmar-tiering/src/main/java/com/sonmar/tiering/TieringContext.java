@@ -11,7 +11,9 @@ import com.sonmar.keyed.KeyLocator;
 import com.sonmar.log.LogClient;
 import com.sonmar.logoffload.OffloadStore;
 import com.sonmar.metadata.MetadataClient;
+import com.sonmar.metadata.TableHistory;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.util.List;
 
 /** What the tasks of one tiering node share. */
 record TieringContext(
@@ -19,6 +21,7 @@ record TieringContext(
         MetadataClient metadata,
         LogClient log,
         OffloadStore offloadStore,
+        BackupStore backups,
         Archive archive,
         ArchiveReader reader,
         SpillableMemory memory,
@@ -28,6 +31,17 @@ record TieringContext(
     String getTableLocation(long tableId) {
         return ObjectLocations.getTableLocation(
                 archive.getStore(), metadata.getClusterInfo().clusterId(), tableId);
+    }
+
+    /** Returns the tables' histories, once no restore can need what is expired in them. */
+    List<TableHistory> readBackedUpHistory() {
+        List<TableHistory> histories = metadata.getCatalogStore().readHistory();
+        backups.requireBackup(metadata, metadata.getCatalogStore().getCachedHorizon());
+        return histories;
+    }
+
+    void backUpLatestCatalog() {
+        backups.requireBackup(metadata, metadata.getCatalogStore().readLatest().getVersion());
     }
 
     DataFileWriter createWriter(ObjectLocations locations, TableDefinition table, int shard) {

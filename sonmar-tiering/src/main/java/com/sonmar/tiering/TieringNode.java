@@ -65,6 +65,7 @@ public final class TieringNode implements RoleService {
                 node.metadata(),
                 new OffloadingLogClient(log, offloadStore),
                 offloadStore,
+                new BackupStore(store),
                 new Archive(store),
                 reader,
                 memory,

@@ -1,5 +1,6 @@
 package com.sonmar.tiering;
 
+import com.google.common.collect.Streams;
 import com.sonmar.archive.ArchiveFile;
 import com.sonmar.archive.ArchiveSnapshot;
 import com.sonmar.archive.DataFileWriter;
@@ -29,7 +30,8 @@ final class TieringRound {
     /** An append-only table's shards share a file until it has this many rows. */
     private static final long MIN_JOB_ROW_COUNT = DataFileWriter.MAX_ROW_COUNT / 3;
 
-    private static final int KEY_LOOKUP_PARALLELISM = 16;
+    /** Each lookup decodes a row group on the heap, so their number follows that of the writers, which the heap bounds. */
+    private static final int KEY_LOOKUPS_PER_WRITER = 4;
 
     private final TieringContext context;
     private final ObjectLocations locations;
@@ -102,12 +104,16 @@ final class TieringRound {
     private Map<ArchiveFile, RoaringBitmap> findDeletedRows(List<TailView> views) {
         ArchiveSnapshot snapshot = context.archive().loadSnapshot(base);
         Map<ArchiveFile, RoaringBitmap> deletedRows = new ConcurrentHashMap<>();
-        try (TaskGroup lookups = new TaskGroup(KEY_LOOKUP_PARALLELISM)) {
-            for (TailView view : views) {
-                lookups.submit(() -> snapshot.planFiles(view.getKeyBounds()).stream()
-                        .filter(file -> file.shard() == view.getRange().shard() && file.getLiveRowCount() > 0)
-                        .forEach(file -> lookups.submit(() -> addDeletedRows(file, view, deletedRows))));
-            }
+        // Computing a view's bounds sorts all of its keys on the heap.
+        List<ScanBounds> keyBounds = context.writerPool().runJobs(views, TailView::getKeyBounds);
+        try (TaskGroup lookups =
+                new TaskGroup(KEY_LOOKUPS_PER_WRITER * context.writerPool().getThreadCount())) {
+            Streams.forEachPair(
+                    views.stream(),
+                    keyBounds.stream(),
+                    (view, bounds) -> lookups.submit(() -> snapshot.planFiles(bounds).stream()
+                            .filter(file -> file.shard() == view.getRange().shard() && file.getLiveRowCount() > 0)
+                            .forEach(file -> lookups.submit(() -> addDeletedRows(file, view, deletedRows)))));
             lookups.awaitCompletion();
         }
         return deletedRows;

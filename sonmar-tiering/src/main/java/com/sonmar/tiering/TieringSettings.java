@@ -33,8 +33,19 @@ public final class TieringSettings {
             "2m",
             "Log entries move from the log nodes to the object store when they are between one and two intervals old, if a cut or an untiered table still needs them.");
 
-    public static final List<Setting<?>> ALL =
-            List.of(INTERVAL, IDLE_INTERVAL, ROUND_ROWS_PER_SHARD, THREAD_COUNT, EXPIRY_INTERVAL, OFFLOAD_INTERVAL);
+    public static final Setting<Duration> RETENTION_INTERVAL = Setting.ofDuration(
+            "tiering.retention-interval",
+            "1h",
+            "Time between removals of the rows that are older than their table's retention option.");
+
+    public static final List<Setting<?>> ALL = List.of(
+            INTERVAL,
+            IDLE_INTERVAL,
+            ROUND_ROWS_PER_SHARD,
+            THREAD_COUNT,
+            EXPIRY_INTERVAL,
+            OFFLOAD_INTERVAL,
+            RETENTION_INTERVAL);
 
     private TieringSettings() {}
 }

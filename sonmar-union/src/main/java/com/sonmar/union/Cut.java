@@ -3,6 +3,7 @@ package com.sonmar.union;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.CatalogObject.SavedCut;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -19,6 +20,15 @@ import java.util.zip.CRC32C;
 public record Cut(long catalogVersion, List<Long> positions, long timestampMicros) {
     private static final String TOKEN_PREFIX = "c1_";
     private static final int MAX_QUOTED_LENGTH = 64;
+
+    public static Cut of(SavedCut saved) {
+        return new Cut(saved.catalogVersion(), saved.positions(), saved.timestampMicros());
+    }
+
+    /** Returns whether {@code text} has the prefix of a token, which the name of a saved cut must not have. */
+    public static boolean hasTokenPrefix(String text) {
+        return text.startsWith(TOKEN_PREFIX);
+    }
 
     /** Parses what {@link #toToken} returned. Anything else is SQLSTATE 22023. */
     public static Cut parseToken(String token) {

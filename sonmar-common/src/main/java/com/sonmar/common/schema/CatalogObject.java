@@ -29,6 +29,15 @@ public sealed interface CatalogObject {
         }
     }
 
+    /** A cut that stays readable, whatever {@code cut.retention} is, while a readable catalog version contains it. */
+    record SavedCut(long id, String name, long catalogVersion, List<Long> positions, long timestampMicros)
+            implements CatalogObject {
+        /** Returns whether {@code other} differs at most in its ID and name. */
+        public boolean isSameCut(SavedCut other) {
+            return equals(new SavedCut(id, name, other.catalogVersion, other.positions, other.timestampMicros));
+        }
+    }
+
     /** A table or view that a view reads, with the column names that the view's text uses, by column ID. */
     record Source(long relationId, Map<Integer, String> columnNames) {}
 

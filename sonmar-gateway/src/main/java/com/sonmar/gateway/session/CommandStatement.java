@@ -19,6 +19,7 @@ import com.sonmar.pgwire.TransactionStatus;
 import com.sonmar.sql.statement.Command;
 import com.sonmar.sql.statement.Command.TransactionModes;
 import com.sonmar.sql.statement.SchemaCommand;
+import com.sonmar.union.Cut;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -117,6 +118,10 @@ record CommandStatement(GatewaySession session, Command command) implements Sess
 
     private void setVariable(String name, @Nullable String value, boolean local) {
         SessionVariable variable = session.getVariables().getWritableVariable(name);
+        if (variable == SessionVariable.CUT && value != null && !value.isEmpty() && !Cut.hasTokenPrefix(value)) {
+            // A misspelled name fails here, and not at each later query.
+            session.getServices().cutResolver().resolveReference(value).close();
+        }
         if (Transaction.isTransactionMode(variable)) {
             session.getTransaction().setMode(variable, value);
         } else if (local) {

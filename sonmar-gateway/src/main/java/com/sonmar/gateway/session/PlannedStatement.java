@@ -24,7 +24,6 @@ import com.sonmar.sql.statement.Parameters;
 import com.sonmar.sql.statement.SessionValue;
 import com.sonmar.sql.statement.TableLookup;
 import com.sonmar.sql.syntax.SqlException;
-import com.sonmar.union.Cut;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -171,7 +170,7 @@ final class PlannedStatement implements SessionStatement {
         }
         String token = findCutToken();
         if (token != null) {
-            return new Lease(session.getServices().cutResolver().resolveCut(Cut.parseToken(token)), true);
+            return new Lease(session.getServices().cutResolver().resolveReference(token), true);
         }
         return session.getTransaction().isRepeatableRead()
                 ? new Lease(session.getCuts().getTransactionCut(), false)

@@ -13,6 +13,7 @@ import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.execution.plan.Plans;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.gateway.schema.PendingSchemaChanges;
+import com.sonmar.metadata.Catalog;
 import com.sonmar.metadata.CatalogStore;
 import com.sonmar.metadata.TableEntry;
 import com.sonmar.sql.statement.BoundStatement;
@@ -22,11 +23,24 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 
-/** The {@code CALL sonmar.*} procedures, each of which takes a table's name. */
+/** The {@code CALL sonmar.*} procedures, whose arguments are text. */
 record Procedures(GatewaySession session) {
     private static final String SCHEMA_PREFIX = "public.";
 
     void callProcedure(BoundStatement.Call call, List<Value> values) {
+        switch (call.procedure()) {
+            case "sonmar.save_cut" -> {
+                List<String> arguments = evaluateArguments(call, values, 2);
+                new SavedCuts(session).saveCut(arguments.getFirst(), arguments.getLast());
+            }
+            case "sonmar.drop_cut" ->
+                new SavedCuts(session)
+                        .dropCut(evaluateArguments(call, values, 1).getFirst());
+            default -> callTableProcedure(call, values);
+        }
+    }
+
+    private void callTableProcedure(BoundStatement.Call call, List<Value> values) {
         CatalogStore store = session.getServices().catalogStore();
         MaintenanceClient maintenance = session.getServices().maintenanceClient();
         BiConsumer<Long, Cut> procedure = switch (call.procedure()) {
@@ -39,20 +53,15 @@ record Procedures(GatewaySession session) {
             case "sonmar.expire" -> (tableId, _) -> maintenance.expire(tableId);
             case "sonmar.pause_tiering" -> (tableId, _) -> store.setTieringPaused(tableId, true);
             case "sonmar.resume_tiering" -> (tableId, _) -> store.setTieringPaused(tableId, false);
-            case "sonmar.save_cut", "sonmar.drop_cut" ->
-                throw SqlState.FEATURE_NOT_SUPPORTED.toException("procedure %s is not supported", call.procedure());
             default -> throw toUndefinedProcedure(call);
         };
+        String name = evaluateArguments(call, values, 1).getFirst();
         Cut cut;
         long tableId;
         // The pin ends before the procedure starts, or it would keep sonmar.expire from expiring this version.
         try (PinnedCut pinnedCut = session.getCuts().takeFreshCut()) {
             cut = pinnedCut.getCut();
-            tableId = pinnedCut
-                    .getCatalog()
-                    .getTable(evaluateTableName(call, values, pinnedCut))
-                    .definition()
-                    .id();
+            tableId = getTable(pinnedCut.getCatalog(), name).definition().id();
         }
         procedure.accept(tableId, cut);
     }
@@ -75,27 +84,33 @@ record Procedures(GatewaySession session) {
                 session.getServices().catalogStore().addContentVersion());
     }
 
-    private String evaluateTableName(BoundStatement.Call call, List<Value> values, PinnedCut cut) {
+    private static TableEntry getTable(Catalog catalog, String name) {
+        boolean isQualified =
+                name.startsWith(SCHEMA_PREFIX) && catalog.findTable(name).isEmpty();
+        return catalog.getTable(isQualified ? name.substring(SCHEMA_PREFIX.length()) : name);
+    }
+
+    private List<String> evaluateArguments(BoundStatement.Call call, List<Value> values, int expectedCount) {
         List<DataType> types = call.arguments().stream().map(Expression::type).toList();
-        if (types.size() != 1
-                || !Set.of(TypeKind.TEXT, TypeKind.VARCHAR)
-                        .contains(types.getFirst().kind())) {
+        if (types.size() != expectedCount
+                || !types.stream().map(DataType::kind).allMatch(Set.of(TypeKind.TEXT, TypeKind.VARCHAR)::contains)) {
             throw toUndefinedProcedure(call);
         }
         PlanNode plan = Plans.bindParameters(new PlanNode.Values(types, List.of(call.arguments())), values);
         List<Batch> batches = session.getServices()
                 .queryRunner()
-                .run(plan, cut, new QueryOptions(session.getTimeZone(), false))
+                .run(plan, session.getCuts().getSharedCut(), new QueryOptions(session.getTimeZone(), false))
                 .readAll();
-        Object name = Batch.concatenate(types, batches).getColumn(0).getObject(0);
-        if (name == null) {
-            throw SqlState.NULL_VALUE_NOT_ALLOWED.toException(
-                    "the table name of %s must not be NULL", call.procedure());
-        }
-        String text = name.toString();
-        boolean isQualified = text.startsWith(SCHEMA_PREFIX)
-                && cut.getCatalog().findTable(text).isEmpty();
-        return isQualified ? text.substring(SCHEMA_PREFIX.length()) : text;
+        return Batch.concatenate(types, batches).columns().stream()
+                .map(column -> {
+                    Object argument = column.getObject(0);
+                    if (argument == null) {
+                        throw SqlState.NULL_VALUE_NOT_ALLOWED.toException(
+                                "the arguments of %s must not be NULL", call.procedure());
+                    }
+                    return argument.toString();
+                })
+                .toList();
     }
 
     private static SonmarException toUndefinedProcedure(BoundStatement.Call call) {

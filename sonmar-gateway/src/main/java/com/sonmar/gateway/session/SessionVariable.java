@@ -53,7 +53,7 @@ enum SessionVariable {
     CUT(
             "sonmar.cut",
             "",
-            value -> value.isEmpty() ? value : Cut.parseToken(value).toToken()),
+            value -> Cut.hasTokenPrefix(value) ? Cut.parseToken(value).toToken() : value),
     IDEMPOTENCY_KEY("sonmar.idempotency_key", "", value -> value),
     LAST_CUT("sonmar.last_cut", "", null),
     STANDARD_CONFORMING_STRINGS(

@@ -137,8 +137,12 @@ final class Leader {
         if (sincePosition != null && conflicts.hasConflict(header.tableId(), request.keyHashes(), sincePosition)) {
             return createRefusal(RefusalReason.CONFLICT, "a key may have changed since position " + sincePosition);
         }
-        if (!context.wal().isWritable()
-                || record.epoch().getFollowers().stream().noneMatch(context.peers()::mayBeWritable)) {
+        // Two followers commit without this node's disk, until one of them takes over.
+        long writableCount = record.epoch().getFollowers().stream()
+                        .filter(context.peers()::mayBeWritable)
+                        .count()
+                + (context.wal().isWritable() ? 1 : 0);
+        if (writableCount < 2) {
             return createRefusal(RefusalReason.DISK_FULL, "the log's disks are full or failing");
         }
         long maxBytes = context.options().maxKeyedRecordBytes();

@@ -40,6 +40,7 @@ final class ResealPolicy {
     private final Map<Replica, Long> downTicksByFollower = new HashMap<>();
     private long epochTicks;
     private long claimTicks;
+    private long unwritableTicks;
     private int claimCount;
     private boolean hasReportedLostDisks;
 
@@ -59,6 +60,7 @@ final class ResealPolicy {
     Optional<Reason> runTick(ShardRecord record) {
         epochTicks++;
         claimTicks++;
+        unwritableTicks = peers.mayBeWritable(context.self()) ? 0 : unwritableTicks + 1;
         for (Replica follower : record.epoch().getFollowers()) {
             downTicksByFollower.put(
                     follower, peers.isLive(follower) ? 0 : downTicksByFollower.getOrDefault(follower, 0L) + 1);
@@ -112,10 +114,12 @@ final class ResealPolicy {
             return null;
         }
         List<Replica> nextReplicas = predictNextReplicas(record);
-        if (!isWritable && peers.mayBeWritable(nextReplicas.getFirst())) {
+        // A seal needs two writable disks and stops reads until it ends, so first learn whether the others have failed
+        // too.
+        if (unwritableTicks >= failureTicks && peers.mayBeWritable(nextReplicas.getFirst()) && canWriteTwoCopies()) {
             return Reason.DISK_FULL;
         }
-        if (isSlow && !peers.isSlow(nextReplicas.getFirst())) {
+        if (isSlow && !peers.isSlow(nextReplicas.getFirst()) && canWriteTwoCopies()) {
             return Reason.DISK_SLOW;
         }
         boolean isUnchanged = nextReplicas.getFirst().equals(context.self()) && nextReplicas.containsAll(replicas);
@@ -123,10 +127,16 @@ final class ResealPolicy {
         boolean isReplicated = replicas.stream()
                 .filter(peers::mayBeWritable)
                 .allMatch(replica -> peers.hasSealedEntries(replica, record));
-        if (isReplicated && Placement.countZones(nextReplicas) > Placement.countZones(replicas)) {
+        if (isReplicated
+                && Placement.countZones(nextReplicas) > Placement.countZones(replicas)
+                && canWriteTwoCopies()) {
             return Reason.TOO_FEW_ZONES;
         }
-        return isSettled && isReplicated && !isUnchanged ? Reason.REBALANCE : null;
+        return isSettled && isReplicated && !isUnchanged && canWriteTwoCopies() ? Reason.REBALANCE : null;
+    }
+
+    private boolean canWriteTwoCopies() {
+        return peers.getLiveReplicas().stream().filter(peers::mayBeWritable).count() >= 2;
     }
 
     private List<Replica> predictNextReplicas(ShardRecord record) {

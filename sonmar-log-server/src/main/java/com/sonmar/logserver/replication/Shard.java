@@ -48,10 +48,11 @@ public final class Shard {
     }
 
     /** Proposes the first record of a shard that has none, once enough nodes are live. */
-    public static void createFirstEpoch(ReplicationContext context, int shard, Runnable onCompletion) {
+    public static void createFirstEpoch(
+            ReplicationContext context, int shard, long startPosition, Runnable onCompletion) {
         List<Replica> replicas = context.peers().getPreferredReplicas(shard);
         if (replicas.size() == Placement.REPLICA_COUNT && replicas.getFirst().equals(context.self())) {
-            context.directory().propose(ShardRecord.createFirst(shard, replicas), onCompletion);
+            context.directory().propose(ShardRecord.createFirst(shard, startPosition, replicas), onCompletion);
         } else {
             onCompletion.run();
         }

@@ -262,6 +262,19 @@ class LogScenarioTest {
     }
 
     @Test
+    void refusesNoAppendWhileOnlyTheLeadersDiskIsFull() {
+        LogHost host = cluster.getLeader(0);
+        host.disk.setCapacityBytes(0);
+
+        for (int round = 0; round < 100; round++) {
+            appendEntries(1);
+            scheduler.runFor(Duration.ofMillis(20));
+        }
+
+        assertThat(cluster.getLeader(0)).isNotSameAs(host);
+    }
+
+    @Test
     void movesLeadershipOffAStalledDiskBeforeItsQueueFills() {
         LogHost host = cluster.getLeader(0);
         host.setMaxDiskDelay(Duration.ofDays(1));

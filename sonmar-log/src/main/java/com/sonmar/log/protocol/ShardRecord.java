@@ -29,8 +29,9 @@ public record ShardRecord(
         List<Replica> formerReplicas) {
     private static final byte FORMAT_VERSION = 1;
 
-    public static ShardRecord createFirst(int shard, List<Replica> replicas) {
-        return new ShardRecord(shard, 1, 0, List.of(), new Epoch(1, 0, replicas), null, List.of());
+    public static ShardRecord createFirst(int shard, long startPosition, List<Replica> replicas) {
+        return new ShardRecord(
+                shard, 1, startPosition, List.of(), new Epoch(1, startPosition, replicas), null, List.of());
     }
 
     public ShardRecord withClaimant(Replica newClaimant) {

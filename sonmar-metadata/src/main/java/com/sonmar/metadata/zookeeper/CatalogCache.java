@@ -40,12 +40,16 @@ final class CatalogCache {
         this.listeners = session.createListenerGroup();
     }
 
-    /** Returns the latest version. It is the data version of the catalog node, which every change increments. */
+    /** Returns the latest version. It is the data version of the catalog node, which every change increments, plus the base. */
     static long readLatestVersion(ZooKeeper zooKeeper, @Nullable Watcher watcher)
             throws KeeperException, InterruptedException {
         Stat stat = new Stat();
-        zooKeeper.getData(Znodes.CATALOG, watcher, stat);
-        return stat.getVersion();
+        return decodeBaseVersion(zooKeeper.getData(Znodes.CATALOG, watcher, stat)) + stat.getVersion();
+    }
+
+    /** The catalog node is empty unless a restore has set a base. */
+    static long decodeBaseVersion(byte[] data) {
+        return data.length == 0 ? 0 : Znodes.decode(data, Long.class);
     }
 
     CatalogHistory getHistory() {
@@ -120,9 +124,11 @@ final class CatalogCache {
                         .collect(Collectors.toCollection(HashSet::new));
                 // Read after the listing, it covers every removal that the listing reflects.
                 horizon = Horizon.read(zooKeeper, null, null).version();
-                if (horizon > versions.stream().mapToLong(Long::longValue).max().orElse(0)) {
-                    throw new KeeperException.BadVersionException(Znodes.HORIZON);
-                }
+                // Likewise, the versions up to here include every cut that was saved before the horizon passed it.
+                long lastListedVersion =
+                        versions.stream().mapToLong(Long::longValue).max().orElse(latestVersion);
+                LongStream.rangeClosed(lastListedVersion + 1, readLatestVersion(zooKeeper, null))
+                        .forEach(versions::add);
                 if (known != null) {
                     changes.putAll(known.getChanges());
                     changes.keySet().retainAll(versions);

@@ -2,6 +2,7 @@ package com.sonmar.metadata.zookeeper;
 
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.CatalogObject.SavedCut;
 import com.sonmar.metadata.Catalog;
 import com.sonmar.metadata.CatalogEdit;
 import com.sonmar.metadata.CommitOutcome;
@@ -12,6 +13,7 @@ import java.util.function.Function;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.Op;
 import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.data.Stat;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -93,14 +95,20 @@ final class CatalogCommit {
             unconfirmed = null;
         }
         List<Op> operations = new ArrayList<>();
+        byte[] base = zooKeeper.getData(Znodes.CATALOG, false, null);
         CatalogHistory proposed = history;
         for (CatalogEdit edit : createEdits.apply(latest)) {
             long version = proposed.getLatest().getVersion() + 1;
             CatalogChange change =
                     new CatalogChange(commitId, isContentChange ? version : latest.getContentVersion(), edit);
-            operations.add(Op.setData(Znodes.CATALOG, Znodes.NO_DATA, Math.toIntExact(version - 1)));
+            operations.add(Op.setData(
+                    Znodes.CATALOG, base, Math.toIntExact(version - 1 - CatalogCache.decodeBaseVersion(base))));
             operations.add(Znodes.createPersistent(Znodes.getPath(Znodes.CATALOG, version), Znodes.encode(change)));
             proposed = proposed.withChange(change);
+            if (edit.object() instanceof SavedCut cut
+                    && latest.getSavedCuts().stream().noneMatch(cut::isSameCut)) {
+                operations.add(checkNotExpired(zooKeeper, cut.catalogVersion()));
+            }
         }
         operations.addAll(conditions);
         CatalogHistory earlierAttempt = unconfirmed;
@@ -117,5 +125,15 @@ final class CatalogCommit {
             unconfirmed = null;
             throw new RefusedException(CommitOutcome.Reason.LEASE_LOST);
         }
+    }
+
+    /** Throws SQLSTATE 72000, or returns the operation that fails if the horizon moves before the commit. */
+    private static Op checkNotExpired(ZooKeeper zooKeeper, long catalogVersion)
+            throws KeeperException, InterruptedException {
+        Stat stat = new Stat();
+        if (catalogVersion < Horizon.read(zooKeeper, null, stat).version()) {
+            throw Horizon.createExpiredError(catalogVersion);
+        }
+        return Op.check(Znodes.HORIZON, stat.getVersion());
     }
 }

@@ -3,24 +3,29 @@ package com.sonmar.metadata.zookeeper;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.CatalogObject.SavedCut;
 import com.sonmar.metadata.Catalog;
+import com.sonmar.metadata.CatalogBackup;
 import com.sonmar.metadata.CatalogEdit;
 import com.sonmar.metadata.TableEntry;
 import com.sonmar.metadata.TableHistory;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
  * The stored changes up to one version. Every version from the horizon on has its change, and each table keeps the last
- * change at or behind the horizon, so those versions can be rebuilt. Immutable.
+ * change at or behind the horizon, so those versions can be rebuilt. The same holds for the version of a saved cut, until its drop
+ * is at or behind the horizon. Immutable.
  */
 final class CatalogHistory {
     private static final int MAX_CACHED_VERSIONS = 256;
@@ -28,6 +33,10 @@ final class CatalogHistory {
     private final NavigableMap<Long, CatalogChange> changes;
     private final long horizon;
     private final Catalog latest;
+
+    /** The saved cuts that some version from the horizon on contains, by ID. */
+    private final Map<Long, SavedCut> retainedCuts = new HashMap<>();
+
     private final Cache<Long, Catalog> catalogs =
             CacheBuilder.newBuilder().maximumSize(MAX_CACHED_VERSIONS).build();
 
@@ -35,6 +44,13 @@ final class CatalogHistory {
         this.changes = Collections.unmodifiableNavigableMap(changes);
         this.horizon = horizon;
         this.latest = buildCatalog(changes);
+        changes.forEach((version, change) -> {
+            if (change.edit().object() instanceof SavedCut cut) {
+                retainedCuts.put(cut.id(), cut);
+            } else if (version <= horizon) {
+                retainedCuts.remove(change.edit().id());
+            }
+        });
     }
 
     NavigableMap<Long, CatalogChange> getChanges() {
@@ -61,7 +77,7 @@ final class CatalogHistory {
             throw SqlState.INVALID_PARAMETER_VALUE.toException(
                     "catalog version %d does not exist; the latest is %d", version, latest.getVersion());
         }
-        if (version < horizon) {
+        if (version < horizon && !getBaseVersions().contains(version)) {
             throw Horizon.createExpiredError(version);
         }
         return version == latest.getVersion()
@@ -70,17 +86,20 @@ final class CatalogHistory {
     }
 
     List<TableHistory> listTableHistories() {
-        Map<Long, NavigableMap<Long, CatalogChange>> changesByTable = new TreeMap<>();
-        changes.forEach((version, change) -> changesByTable
-                .computeIfAbsent(change.edit().id(), _ -> new TreeMap<>())
-                .put(version, change));
+        NavigableSet<Long> baseVersions = getBaseVersions();
         List<TableHistory> histories = new ArrayList<>();
-        changesByTable.forEach((tableId, tableChanges) -> {
+        groupChangesById().forEach((tableId, tableChanges) -> {
+            NavigableMap<Long, TableEntry> expired = collectEntries(findUnneededChanges(tableChanges, baseVersions));
             long firstRetained = Objects.requireNonNullElse(tableChanges.floorKey(horizon), horizon);
-            NavigableMap<Long, TableEntry> expired = collectEntries(tableChanges.headMap(firstRetained, false));
             NavigableMap<Long, TableEntry> retained = collectEntries(tableChanges.tailMap(firstRetained, true));
-            if (!expired.isEmpty() || !retained.isEmpty()) {
-                histories.add(new TableHistory(tableId, expired, List.copyOf(retained.values())));
+            List<TableHistory.SavedEntry> saved = retainedCuts.values().stream()
+                    .flatMap(cut -> Optional.ofNullable(tableChanges.floorEntry(cut.catalogVersion()))
+                            .map(change -> change.getValue().edit().entry())
+                            .map(entry -> new TableHistory.SavedEntry(entry, cut.positions()))
+                            .stream())
+                    .toList();
+            if (!expired.isEmpty() || !retained.isEmpty() || !saved.isEmpty()) {
+                histories.add(new TableHistory(tableId, expired, List.copyOf(retained.values()), saved));
             }
         });
         return histories;
@@ -88,25 +107,73 @@ final class CatalogHistory {
 
     /**
      * Returns, in ascending order, the versions behind the horizon that nothing needs: replaced objects, and removals that
-     * hide no stored table entry.
+     * hide no stored table entry or needed object.
      */
     List<Long> listObsoleteVersions() {
-        Map<Long, Long> lastVersionsById = new HashMap<>();
-        changes.headMap(horizon, true)
-                .forEach((version, change) -> lastVersionsById.put(change.edit().id(), version));
-        Set<Long> tablesWithEntry = new HashSet<>();
+        NavigableSet<Long> baseVersions = getBaseVersions();
         List<Long> versions = new ArrayList<>();
-        changes.headMap(horizon, false).forEach((version, change) -> {
-            CatalogEdit edit = change.edit();
-            if (edit.entry() != null) {
-                tablesWithEntry.add(edit.id());
-            } else if (edit.object() == null
-                    ? !tablesWithEntry.contains(edit.id())
-                    : !version.equals(lastVersionsById.get(edit.id()))) {
-                versions.add(version);
+        for (NavigableMap<Long, CatalogChange> changesOfId : groupChangesById().values()) {
+            Set<Long> unneededVersions =
+                    findUnneededChanges(changesOfId, baseVersions).keySet();
+            boolean hidesChange = false;
+            for (Map.Entry<Long, CatalogChange> change :
+                    changesOfId.headMap(horizon, false).entrySet()) {
+                CatalogEdit edit = change.getValue().edit();
+                boolean isObsolete = edit.object() == null
+                        ? edit.entry() == null && !hidesChange && !baseVersions.contains(change.getKey())
+                        : unneededVersions.contains(change.getKey());
+                if (isObsolete) {
+                    versions.add(change.getKey());
+                } else {
+                    hidesChange |= edit.entry() != null || edit.object() != null;
+                }
             }
-        });
+        }
+        Collections.sort(versions);
         return versions;
+    }
+
+    /** Returns the changes that would remain if the horizon were the latest version. */
+    List<CatalogBackup.Version> listBackupVersions() {
+        CatalogHistory advanced = new CatalogHistory(changes, latest.getVersion());
+        NavigableMap<Long, CatalogChange> remaining = new TreeMap<>(changes);
+        advanced.listTableHistories()
+                .forEach(table -> remaining.keySet().removeAll(table.expired().keySet()));
+        new CatalogHistory(remaining, latest.getVersion())
+                .listObsoleteVersions()
+                .forEach(remaining::remove);
+        return remaining.entrySet().stream()
+                .map(change -> new CatalogBackup.Version(
+                        change.getKey(),
+                        change.getValue().contentVersion(),
+                        change.getValue().edit()))
+                .toList();
+    }
+
+    /** Returns the horizon and the saved cuts' versions behind it. Each is rebuilt from the last change of every ID. */
+    private NavigableSet<Long> getBaseVersions() {
+        NavigableSet<Long> versions = new TreeSet<>(Set.of(horizon));
+        retainedCuts.values().forEach(cut -> versions.add(Math.min(horizon, cut.catalogVersion())));
+        return versions;
+    }
+
+    private Map<Long, NavigableMap<Long, CatalogChange>> groupChangesById() {
+        Map<Long, NavigableMap<Long, CatalogChange>> changesById = new TreeMap<>();
+        changes.forEach((version, change) -> changesById
+                .computeIfAbsent(change.edit().id(), _ -> new TreeMap<>())
+                .put(version, change));
+        return changesById;
+    }
+
+    /** Returns the changes of one ID that no readable version contains. */
+    private static NavigableMap<Long, CatalogChange> findUnneededChanges(
+            NavigableMap<Long, CatalogChange> changesOfId, NavigableSet<Long> baseVersions) {
+        NavigableMap<Long, CatalogChange> unneeded = new TreeMap<>(changesOfId.headMap(baseVersions.last(), true));
+        baseVersions.stream()
+                .map(changesOfId::floorKey)
+                .filter(Objects::nonNull)
+                .forEach(unneeded::remove);
+        return unneeded;
     }
 
     private static NavigableMap<Long, TableEntry> collectEntries(Map<Long, CatalogChange> changes) {

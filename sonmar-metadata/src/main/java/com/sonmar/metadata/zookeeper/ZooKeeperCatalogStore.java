@@ -5,8 +5,10 @@ import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.metadata.ArchivePointer;
 import com.sonmar.metadata.Catalog;
+import com.sonmar.metadata.CatalogBackup;
 import com.sonmar.metadata.CatalogEdit;
 import com.sonmar.metadata.CatalogStore;
+import com.sonmar.metadata.ClusterInfo;
 import com.sonmar.metadata.CommitOutcome;
 import com.sonmar.metadata.Subscription;
 import com.sonmar.metadata.TableEntry;
@@ -136,6 +138,16 @@ final class ZooKeeperCatalogStore implements CatalogStore {
         CatalogHistory history = cache.readHistory(Scope.ALL_CHANGES);
         removeChanges(history.listObsoleteVersions());
         return history.listTableHistories();
+    }
+
+    @Override
+    public long getCachedHorizon() {
+        return cache.getHistory().getHorizon();
+    }
+
+    @Override
+    public CatalogBackup createBackup(ClusterInfo cluster) {
+        return new CatalogBackup(cluster, cache.readHistory(Scope.NEW_CHANGES).listBackupVersions());
     }
 
     @Override

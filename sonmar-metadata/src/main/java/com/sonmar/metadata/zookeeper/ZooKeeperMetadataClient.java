@@ -3,6 +3,7 @@ package com.sonmar.metadata.zookeeper;
 import com.google.common.base.Suppliers;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.settings.Settings;
+import com.sonmar.metadata.CatalogBackup;
 import com.sonmar.metadata.CatalogStore;
 import com.sonmar.metadata.ClusterInfo;
 import com.sonmar.metadata.EpochStore;
@@ -84,6 +85,16 @@ public final class ZooKeeperMetadataClient implements MetadataClient, AutoClosea
     /** Adds this node to the membership until it is unregistered or the client is closed. */
     public void registerMember() {
         membership.register(self);
+    }
+
+    /** Throws SQLSTATE 55000 unless {@link #restoreCatalog} is allowed. */
+    public void checkUnused() {
+        session.runUpdate("inspect the metadata", CatalogRestore::checkUnused);
+    }
+
+    /** Replaces the metadata of an unused ensemble. Only clients that connect afterwards may use it. */
+    public void restoreCatalog(CatalogBackup backup) {
+        session.runUpdate("restore the catalog", zooKeeper -> CatalogRestore.writeCatalog(zooKeeper, backup));
     }
 
     public void unregisterMember() {

@@ -1,12 +1,15 @@
 package com.sonmar.sql.binder;
 
+import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.schema.TableOption;
 import com.sonmar.common.settings.Setting;
 import com.sonmar.common.type.DataType;
+import com.sonmar.common.type.Interval;
 import com.sonmar.common.type.TypeKind;
+import com.sonmar.functions.time.IntervalParser;
 import com.sonmar.sql.statement.SchemaCommand;
 import com.sonmar.sql.syntax.Identifier;
 import com.sonmar.sql.syntax.SqlException;
@@ -111,10 +114,12 @@ public final class TableAlterations {
                                         Stream.of(TableOption.values()).map(TableOption::getSqlName))
                                 .collect(Collectors.joining(", "))));
         try {
-            if (value != null && !Setting.parseDuration(value).isPositive()) {
+            if (value != null && option == TableOption.RETENTION) {
+                checkRetention(table, value);
+            } else if (value != null && !Setting.parseDuration(value).isPositive()) {
                 throw new IllegalArgumentException("expected a duration above 0");
             }
-        } catch (IllegalArgumentException | ArithmeticException e) {
+        } catch (IllegalArgumentException | ArithmeticException | SonmarException e) {
             throw SqlState.INVALID_PARAMETER_VALUE.toException(
                     "invalid table option %s = '%s': %s", name, value, e.getMessage());
         }
@@ -161,5 +166,17 @@ public final class TableAlterations {
         List<Column> replaced = new ArrayList<>(columns);
         replaced.set(index, column);
         return replaced;
+    }
+
+    /** PostgreSQL reads '30' as seconds and '6m' as minutes, which must not be taken for days or months. */
+    private static void checkRetention(TableDefinition table, String value) {
+        if (table.timeColumn() == null) {
+            throw new IllegalArgumentException("the table has no time_column");
+        }
+        Interval retention = IntervalParser.parse(value);
+        if (retention.months() < 0 || retention.days() < 0 || retention.micros() < 0 || retention.getTotalDays() < 1) {
+            throw new IllegalArgumentException(
+                    "expected an interval of at least one day, such as '90 days' or '6 years'");
+        }
     }
 }

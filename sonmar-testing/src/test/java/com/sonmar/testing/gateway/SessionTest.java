@@ -291,7 +291,7 @@ class SessionTest {
             0A000 | SET DateStyle = 'German'
             0A000 | SET client_encoding = 'LATIN1'
             0A000 | BEGIN ISOLATION LEVEL SERIALIZABLE
-            0A000 | CALL sonmar.drop_cut('name')
+            42704 | CALL sonmar.drop_cut('name')
             42883 | CALL sonmar.typo('name')
             42883 | CALL sonmar.tier(1)
             42P01 | CALL sonmar.tier('missing')

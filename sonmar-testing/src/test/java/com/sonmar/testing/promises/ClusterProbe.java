@@ -14,6 +14,7 @@ import com.sonmar.common.settings.Settings;
 import com.sonmar.localcluster.NodeStatus;
 import com.sonmar.log.ReadRequest;
 import com.sonmar.log.client.RemoteLogClient;
+import com.sonmar.log.protocol.ShardRecord;
 import com.sonmar.metadata.Catalog;
 import com.sonmar.metadata.LatestPins;
 import com.sonmar.metadata.MetadataSettings;
@@ -28,6 +29,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /** Reads a cluster's catalog, objects and log directly, so that a test can prove which state it has reached. */
 final class ClusterProbe implements AutoCloseable {
@@ -89,6 +91,13 @@ final class ClusterProbe implements AutoCloseable {
             assertThat(e.getState()).isEqualTo(SqlState.SNAPSHOT_TOO_OLD);
             return true;
         }
+    }
+
+    List<ShardRecord> listShardRecords() {
+        return IntStream.range(0, log.getShardCount())
+                .mapToObj(shard -> ShardRecord.decode(
+                        metadata.getEpochStore().read(shard).join().data()))
+                .toList();
     }
 
     /** Returns the sum of a Prometheus metric over the nodes of a role. */

@@ -77,6 +77,14 @@ final class InProcessDatabase implements AutoCloseable {
         cluster.startNode("tiering", Role.TIERING, endpoints, TieringNode::start);
     }
 
+    /** Empties the workers' tails and caches. */
+    void restartWorkers() {
+        for (String name : List.of("worker-1", "worker-2")) {
+            cluster.stopNode(name);
+            cluster.startNode(name, Role.WORKER, endpoints, WorkerNode::start);
+        }
+    }
+
     void execute(String sql) {
         try {
             client.execute(sql);

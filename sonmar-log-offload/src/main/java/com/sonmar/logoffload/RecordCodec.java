@@ -5,13 +5,13 @@ import com.sonmar.common.codec.MessageCodec;
 import com.sonmar.common.error.SqlState;
 import java.nio.ByteBuffer;
 
-/** The bytes of a segment's objects: a format version, a CBOR record and the CRC-32C of both. */
-final class SegmentCodec {
+/** The bytes of a segment's objects and of a catalog backup: a format version, a CBOR record and the CRC-32C of both. */
+public final class RecordCodec {
     private static final byte FORMAT_VERSION = 1;
 
-    private SegmentCodec() {}
+    private RecordCodec() {}
 
-    static byte[] encodeObject(Record content) {
+    public static byte[] encodeObject(Record content) {
         byte[] message = MessageCodec.encode(content);
         ByteBuffer buffer = ByteBuffer.allocate(1 + message.length + Integer.BYTES)
                 .put(FORMAT_VERSION)
@@ -20,7 +20,7 @@ final class SegmentCodec {
                 .array();
     }
 
-    static <T extends Record> T decodeObject(String location, byte[] bytes, Class<T> type) {
+    public static <T extends Record> T decodeObject(String location, byte[] bytes, Class<T> type) {
         int length = bytes.length - Integer.BYTES;
         if (length < 1 || ByteBuffer.wrap(bytes).getInt(length) != Checksums.computeCrc32c(bytes, 0, length)) {
             throw SqlState.DATA_CORRUPTED.toException("object %s is corrupt: its checksum is wrong", location);

@@ -1,0 +1,47 @@
+package com.sonmar.cli;
+
+import com.sonmar.archive.ObjectStore;
+import com.sonmar.common.settings.Settings;
+import com.sonmar.metadata.zookeeper.ZooKeeperMetadataClient;
+import com.sonmar.rpc.NettyTransport;
+import com.sonmar.tiering.ClusterRestore;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(
+        name = "restore",
+        description =
+                "Rebuild a cluster that has lost all its metadata from the backup in the object store. Rows that only the log nodes had are not recovered.")
+final class RestoreCommand implements Runnable {
+    @Option(
+            names = "--config",
+            required = true,
+            paramLabel = "FILE",
+            description = "A tiering node's configuration file.")
+    Path configFile = Path.of("");
+
+    @Option(
+            names = "--cluster-id",
+            paramLabel = "ID",
+            description = "Needed if the bucket has backups of several clusters.")
+    @Nullable
+    String clusterId;
+
+    @Spec
+    CommandSpec command = CommandSpec.create();
+
+    @Override
+    public void run() {
+        Settings settings = NodeCommand.readSettings(configFile);
+        try (NettyTransport transport = new NettyTransport(settings);
+                ZooKeeperMetadataClient metadata = ZooKeeperMetadataClient.connectTool("restore", settings, transport);
+                ObjectStore store = new ObjectStore(settings)) {
+            new ClusterRestore(store, clusterId)
+                    .restoreCluster(metadata, command.commandLine().getOut()::println);
+        }
+    }
+}

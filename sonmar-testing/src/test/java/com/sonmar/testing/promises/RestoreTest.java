@@ -1,0 +1,101 @@
+package com.sonmar.testing.promises;
+
+import static com.sonmar.testing.promises.PromiseClusters.addCutHint;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.sonmar.cli.Sonmar;
+import com.sonmar.localcluster.ClusterOptions;
+import com.sonmar.localcluster.LocalCluster;
+import com.sonmar.metadata.Role;
+import com.sonmar.testing.SqlClient;
+import com.sonmar.testing.TestCluster;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Loses every disk but the object store's, and follows the restore procedure of docs/operations.md. */
+class RestoreTest {
+    private static final String TOTALS_QUERY =
+            "SELECT count(*), sum(amount) FROM tiered UNION ALL SELECT count(*), sum(amount) FROM paused";
+
+    @Test
+    void restoredClusterHasTheArchiveTheOffloadedLogAndCompleteSavedCuts() throws Exception {
+        try (TestCluster cluster = TestCluster.start(options -> options.putSetting("log.shards", "2")
+                .putSetting("tiering.interval", "1h")
+                .putSetting("tiering.offload-interval", "300ms"))) {
+            LocalCluster processes = cluster.getProcesses();
+            cluster.execute(
+                    "CREATE TABLE tiered (id bigint PRIMARY KEY, amount bigint)",
+                    "CREATE TABLE paused (id bigint, amount bigint)",
+                    "CALL sonmar.pause_tiering('paused')",
+                    "INSERT INTO paused SELECT id, 1 FROM generate_series(1, 30) AS id",
+                    "INSERT INTO tiered SELECT id, 1 FROM generate_series(1, 100) AS id",
+                    "CALL sonmar.save_cut('offloaded', sonmar.current_cut())");
+            try (ClusterProbe probe = new ClusterProbe(cluster)) {
+                List<Long> positions =
+                        probe.readCatalog().getSavedCuts().getFirst().positions();
+                await().atMost(Duration.ofMinutes(1))
+                        .until(() -> probe.listShardRecords().stream()
+                                .allMatch(record -> record.trimPosition() >= positions.get(record.shard())));
+            }
+            processes.killNode("tiering-1");
+            cluster.execute(
+                    "INSERT INTO paused VALUES (0, 1000)",
+                    "UPDATE tiered SET amount = 2",
+                    "CALL sonmar.save_cut('incomplete', sonmar.current_cut())");
+            String token =
+                    cluster.queryRows("SELECT sonmar.current_cut()").getFirst().getFirst();
+            processes.getNodes().forEach(node -> processes.killNode(node.name()));
+            LocalCluster.startOwned(
+                    cluster.getDirectory(), new ClusterOptions().putSetting("tiering.offload-interval", "1h"));
+            cluster.execute("CALL sonmar.tier('tiered')", "CALL sonmar.expire('tiered')");
+            assertThat(runRestore(cluster)).contains("cannot restore while");
+
+            processes.getNodes().forEach(node -> processes.killNode(node.name()));
+            processes.getNodes(Role.METADATA).forEach(node -> cluster.wipeNode(node.name()));
+            Stream.of("metadata-1", "metadata-2", "metadata-3", "object-store-1")
+                    .map(name ->
+                            CompletableFuture.runAsync(() -> processes.startNode(name), Thread::startVirtualThread))
+                    .toList()
+                    .forEach(CompletableFuture::join);
+            assertThat(runRestore(cluster)).contains("Dropped the saved cut incomplete", "Restored 2 tables");
+            assertThat(runRestore(cluster)).contains("already hold a cluster");
+            assertThatThrownBy(() -> processes.startNode("log-1")).hasMessageContaining("belongs to another cluster");
+            processes.getNodes(Role.LOG).forEach(node -> cluster.wipeNode(node.name()));
+            LocalCluster.startOwned(cluster.getDirectory(), new ClusterOptions());
+
+            try (SqlClient client = new SqlClient(cluster.openConnection())) {
+                assertThat(client.queryRows(TOTALS_QUERY)).containsExactly(List.of("100", "200"), List.of("30", "30"));
+                client.assertFails("22023", addCutHint(TOTALS_QUERY, "incomplete"));
+                client.assertFails("72000", addCutHint(TOTALS_QUERY, token));
+                client.execute("DELETE FROM tiered WHERE id > 90; INSERT INTO paused VALUES (0, 5)");
+                client.execute(
+                        "CALL sonmar.resume_tiering('paused'); CALL sonmar.tier('paused'); CALL sonmar.tier('tiered')");
+                assertThat(client.queryRows(TOTALS_QUERY)).containsExactly(List.of("90", "180"), List.of("31", "35"));
+                assertThat(client.queryRows(addCutHint(TOTALS_QUERY, "offloaded")))
+                        .containsExactly(List.of("100", "100"), List.of("30", "30"));
+            }
+        }
+    }
+
+    private static String runRestore(TestCluster cluster) {
+        StringWriter output = new StringWriter();
+        PrintWriter writer = new PrintWriter(output, true);
+        Sonmar.createCommandLine()
+                .setOut(writer)
+                .setErr(writer)
+                .execute(
+                        "restore",
+                        "--config",
+                        cluster.getDirectory()
+                                .resolve("config/tiering-1.properties")
+                                .toString());
+        return output.toString();
+    }
+}

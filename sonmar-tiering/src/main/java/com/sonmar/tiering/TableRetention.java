@@ -1,0 +1,101 @@
+package com.sonmar.tiering;
+
+import com.google.common.math.LongMath;
+import com.sonmar.archive.ArchiveFile;
+import com.sonmar.archive.DataFileWriter;
+import com.sonmar.archive.ObjectLocations;
+import com.sonmar.archive.SnapshotChange;
+import com.sonmar.archive.StoredColumns;
+import com.sonmar.archive.WrittenFile;
+import com.sonmar.common.batch.LongVector;
+import com.sonmar.common.schema.ScanBounds;
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.common.schema.TableOption;
+import com.sonmar.common.schema.ValueRange;
+import com.sonmar.common.type.DataType;
+import com.sonmar.common.type.Interval;
+import com.sonmar.common.type.Value;
+import com.sonmar.functions.time.IntervalParser;
+import com.sonmar.metadata.TableEntry;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Removes the archived rows whose time is before a UTC day, in passes of bounded size, without committing them. */
+final class TableRetention {
+    /** A file of one day is removed without being read, so a pass may take many. */
+    private static final int MAX_PASS_FILE_COUNT = 10_000;
+
+    private final TieringContext context;
+    private final ObjectLocations locations;
+
+    TableRetention(TieringContext context, ObjectLocations locations) {
+        this.context = context;
+        this.locations = locations;
+    }
+
+    /** Returns the first day that has a time within {@code retention}, a positive interval, of {@code now}. */
+    static long getFirstRetainedDay(Instant now, Interval retention) {
+        return now.minus(retention.micros(), ChronoUnit.MICROS)
+                .atOffset(ZoneOffset.UTC)
+                .toLocalDate()
+                .minusMonths(retention.months())
+                .minusDays(retention.days())
+                .toEpochDay();
+    }
+
+    /** Returns nothing if the table has no retention or no expired row. Rows whose time is null stay. */
+    Optional<SnapshotChange.Retention> writeChange(TableEntry base) {
+        TableDefinition table = base.definition();
+        String retention = table.options().get(TableOption.RETENTION);
+        Integer timeColumn = table.timeColumn();
+        if (retention == null || timeColumn == null) {
+            return Optional.empty();
+        }
+        long firstTime = LongMath.saturatedMultiply(
+                getFirstRetainedDay(context.metadata().getClock().instant(), IntervalParser.parse(retention)),
+                StoredColumns.getTimeUnitsPerDay(table));
+        DataType type = table.getColumnType(timeColumn);
+        ValueRange expiredTimes =
+                new ValueRange(Value.ofNull(type), new Value(type, LongMath.saturatedSubtract(firstTime, 1)));
+        List<ArchiveFile> expiredFiles = context.archive()
+                .loadSnapshot(base)
+                .planFiles(new ScanBounds(Map.of(timeColumn, List.of(expiredTimes))));
+        List<ArchiveFile> rewrittenFiles = expiredFiles.stream()
+                .filter(file -> file.day() == null)
+                .limit(context.writerPool().getThreadCount())
+                .toList();
+        List<ArchiveFile> removedFiles = Stream.concat(
+                        rewrittenFiles.stream(),
+                        expiredFiles.stream().filter(file -> file.day() != null).limit(MAX_PASS_FILE_COUNT))
+                .toList();
+        List<WrittenFile> addedFiles = new ArrayList<>();
+        context.writerPool()
+                .runJobs(
+                        rewrittenFiles,
+                        file -> copyRetainedRows(table, file, timeColumn, firstTime),
+                        addedFiles::addAll);
+        return removedFiles.isEmpty()
+                ? Optional.empty()
+                : Optional.of(new SnapshotChange.Retention(removedFiles, addedFiles));
+    }
+
+    private List<WrittenFile> copyRetainedRows(
+            TableDefinition table, ArchiveFile file, int timeColumn, long firstTime) {
+        DataFileWriter writer = context.createWriter(locations, table, file.shard());
+        context.reader().readLiveRows(table, file, StoredColumns.getWholeRowColumns(table), batch -> {
+            LongVector times = (LongVector) batch.getColumn(timeColumn);
+            int[] rows = IntStream.range(0, batch.rowCount())
+                    .filter(row -> times.isNull(row) || times.values()[row] >= firstTime)
+                    .toArray();
+            writer.appendRows(batch.select(rows, rows.length));
+        });
+        return writer.finishFiles();
+    }
+}
