@@ -11,6 +11,7 @@ import com.sonmar.coordinator.Coordinator;
 import com.sonmar.execution.memory.MemoryPool;
 import com.sonmar.gateway.http.HttpApi;
 import com.sonmar.gateway.http.IcebergCatalog;
+import com.sonmar.gateway.session.ClusterSessions;
 import com.sonmar.gateway.session.GatewaySession;
 import com.sonmar.gateway.session.SessionServices;
 import com.sonmar.gateway.session.StatementMetrics;
@@ -71,6 +72,7 @@ public final class GatewayNode implements RoleService {
                 new MaintenanceClient(context.rpcClient(), metadata),
                 new StatementMetrics(context.meterRegistry()),
                 systemTables,
+                new ClusterSessions(metadata.getMembership(), context.rpcClient()),
                 Map.of(
                         "sonmar.metadata_address", joinItems(settings.get(MetadataSettings.SERVERS)),
                         "sonmar.object_store_endpoints", joinItems(settings.get(ArchiveSettings.ENDPOINTS))));
@@ -80,6 +82,7 @@ public final class GatewayNode implements RoleService {
                 context.getSqlAddress(),
                 GatewaySession.createFactory(services),
                 new PgwireServer.Limits(settings.get(GatewaySettings.MAX_CONNECTIONS), maxMessageBytes));
+        services.sessions().attachServer(sqlServer, context.rpcServer());
         Gauge.builder("sonmar.sql.sessions", sqlServer, PgwireServer::getSessionCount)
                 .register(context.meterRegistry());
         Gauge.builder("sonmar.shards", log::getShardCount).register(context.meterRegistry());

@@ -5,7 +5,7 @@ import java.io.InputStream;
 
 /** What a running statement can do with its connection. */
 public interface Client {
-    /** Returns the ID in the connection's cancel key, which is unique within the server. */
+    /** Returns the ID in the connection's cancel key, which is random, so that it also tells the sessions of several servers apart. */
     int getProcessId();
 
     void sendNotice(Severity severity, SqlState state, String message);

@@ -1,11 +1,13 @@
 package com.sonmar.pgwire;
 
+import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.pgwire.PgwireServer.CancelKey;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +32,7 @@ final class Connection implements Client {
     private static final int GSS_REQUEST_CODE = 80_877_104;
     private static final int MAX_STARTUP_BYTES = 10_000;
     private static final int STARTUP_TIMEOUT_MILLIS = 60_000;
+    private static final Duration TERMINATION_TIMEOUT = Duration.ofSeconds(5);
 
     private final Socket socket;
     private final CancelKey key;
@@ -39,9 +42,11 @@ final class Connection implements Client {
     private final MessageReader reader;
     private final MessageWriter writer;
     private final PreparedStatements statements = new PreparedStatements();
+    private final ActivityTracker activity = new ActivityTracker();
     private Runnable inputExhaustedListener = () -> {};
     private Map<String, String> reportedParameters = Map.of();
     private boolean skippingUntilSync;
+    private volatile @Nullable SonmarException terminationError;
 
     Connection(Socket socket, CancelKey key, Cancellation cancellation, int maxMessageBytes) throws IOException {
         this.socket = socket;
@@ -82,7 +87,8 @@ final class Connection implements Client {
     void runSession(SessionFactory sessionFactory, StartupMessage startup) {
         try (Session session =
                         sessionFactory.openSession(startup.user(), startup.database(), startup.settings(), this);
-                QueryHandler handler = new QueryHandler(session, statements, writer, cancellation)) {
+                QueryHandler handler = new QueryHandler(session, statements, writer, cancellation, activity)) {
+            activity.setUserName(startup.user());
             inputExhaustedListener = session::onInputExhausted;
             writer.writeAuthenticationOk();
             reportParameters(session);
@@ -96,9 +102,37 @@ final class Connection implements Client {
                     serveMessage(type, session, handler);
                 }
             }
+        } catch (ConnectionLostException e) {
+            SonmarException error = terminationError;
+            if (error == null) {
+                throw e;
+            }
+            sendFatalError(error);
         } catch (SonmarException e) {
             sendFatalError(e);
         }
+    }
+
+    SessionActivity getActivity() {
+        return activity.getActivity(key.processId(), socket);
+    }
+
+    void cancelStatement() {
+        cancellation.cancelOperation("user request");
+    }
+
+    /** Ends the session from another thread. Its own thread sends {@code error}, unless the client has stopped reading. */
+    void terminate(SonmarException error) {
+        terminationError = error;
+        cancelStatement();
+        Thread.startVirtualThread(() -> {
+            try (socket) {
+                socket.shutdownInput();
+                Futures.sleep(TERMINATION_TIMEOUT);
+            } catch (IOException e) {
+                LOGGER.debug("Cannot close {}", socket, e);
+            }
+        });
     }
 
     /**
@@ -106,6 +140,10 @@ final class Connection implements Client {
      * time out and retry would fill an overloaded gateway with work that nobody waits for.
      */
     void checkClient() {
+        if (terminationError == null && activity.hasExceededIdleTimeout()) {
+            terminate(SqlState.IDLE_IN_TRANSACTION_SESSION_TIMEOUT.toException(
+                    "terminating connection due to idle-in-transaction timeout"));
+        }
         if (cancellation.isRunningSinceLastCheck()) {
             Thread.startVirtualThread(() -> {
                 if (input.waitForEnd()) {
@@ -181,6 +219,7 @@ final class Connection implements Client {
         boolean endsCycle = type == 'Q' || type == 'S' || type == 'F';
         try {
             cancellation.startOperation(session.getStatementTimeout());
+            throwIfTerminated();
             dispatchMessage(type, handler);
         } catch (ConnectionLostException e) {
             throw e;
@@ -190,6 +229,10 @@ final class Connection implements Client {
                 LOGGER.error("A message of type {} failed", type, e);
             }
             cancellation.endOperation();
+            // The client must still learn that a write's outcome is unknown.
+            if (error.getState() != SqlState.STATEMENT_COMPLETION_UNKNOWN) {
+                throwIfTerminated();
+            }
             handler.abort(error);
             writer.writeError("ERROR", error);
             skippingUntilSync = true;
@@ -203,6 +246,13 @@ final class Connection implements Client {
             skippingUntilSync = false;
             handler.endImplicitTransaction();
             sendReadyForQuery(session);
+        }
+    }
+
+    private void throwIfTerminated() {
+        SonmarException error = terminationError;
+        if (error != null) {
+            throw error;
         }
     }
 
@@ -227,6 +277,7 @@ final class Connection implements Client {
 
     private void sendReadyForQuery(Session session) {
         reportParameters(session);
+        activity.setIdle(session);
         writer.writeReadyForQuery(session.getTransactionStatus());
         writer.flush();
     }

@@ -10,13 +10,14 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,18 +33,20 @@ public final class PgwireServer implements AutoCloseable {
     private final Limits limits;
     private final Semaphore sessionPermits;
     private final SecureRandom random = new SecureRandom();
-    private final AtomicInteger lastProcessId = new AtomicInteger();
+
     private final Map<CancelKey, Cancellation> cancellations = new ConcurrentHashMap<>();
     private final Set<Connection> sessionConnections = ConcurrentHashMap.newKeySet();
     private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
     private final ScheduledThreadPoolExecutor timer = new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().name("pgwire-timer").daemon().factory());
 
+    private volatile Consumer<CancelKey> foreignCancelHandler = _ -> {};
+
     /** The number of sessions, and the size of a message other than CopyData, above which the server refuses. */
     public record Limits(int maxSessions, int maxMessageBytes) {}
 
     /** What a CancelRequest must present. */
-    record CancelKey(int processId, int secret) {}
+    public record CancelKey(int processId, int secret) {}
 
     private PgwireServer(ServerSocket listener, SessionFactory sessionFactory, Limits limits) {
         this.listener = listener;
@@ -78,6 +81,40 @@ public final class PgwireServer implements AutoCloseable {
         return limits.maxSessions() - sessionPermits.availablePermits();
     }
 
+    public List<SessionActivity> listSessions() {
+        return sessionConnections.stream().map(Connection::getActivity).toList();
+    }
+
+    /** Sets the receiver of each CancelRequest that is for no session of this server. It may block. */
+    public void setForeignCancelHandler(Consumer<CancelKey> handler) {
+        foreignCancelHandler = handler;
+    }
+
+    /** Cancels the statement of the session with {@code key}, and returns whether there is such a session. */
+    public boolean cancelStatement(CancelKey key) {
+        Cancellation cancellation = cancellations.get(key);
+        if (cancellation != null) {
+            cancellation.cancelOperation("user request");
+        }
+        return cancellation != null;
+    }
+
+    /** Cancels a session's statement or, if it {@code terminates}, ends the session. Returns whether the session exists. */
+    public boolean signalSession(int processId, boolean terminates) {
+        for (Connection connection : sessionConnections) {
+            if (connection.getProcessId() == processId) {
+                if (terminates) {
+                    connection.terminate(
+                            SqlState.ADMIN_SHUTDOWN.toException("terminating connection due to administrator command"));
+                } else {
+                    connection.cancelStatement();
+                }
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Stops listening, closes every connection and cancels its statement. */
     @Override
     public void close() {
@@ -103,14 +140,14 @@ public final class PgwireServer implements AutoCloseable {
     }
 
     private void serveConnection(Socket socket) {
-        CancelKey key = new CancelKey(lastProcessId.incrementAndGet() & Integer.MAX_VALUE, random.nextInt());
+        CancelKey key = new CancelKey(random.nextInt(1, Integer.MAX_VALUE), random.nextInt());
         Cancellation cancellation = new Cancellation(timer);
         cancellations.put(key, cancellation);
         try (socket) {
             socket.setTcpNoDelay(true);
             socket.setKeepAlive(true);
             Connection connection = new Connection(socket, key, cancellation, limits.maxMessageBytes());
-            StartupMessage startup = connection.readStartup(this::cancelStatement);
+            StartupMessage startup = connection.readStartup(this::handleCancelRequest);
             if (startup == null || listener.isClosed()) {
                 return;
             }
@@ -134,10 +171,9 @@ public final class PgwireServer implements AutoCloseable {
         }
     }
 
-    private void cancelStatement(CancelKey key) {
-        Cancellation cancellation = cancellations.get(key);
-        if (cancellation != null) {
-            cancellation.cancelOperation("user request");
+    private void handleCancelRequest(CancelKey key) {
+        if (!cancelStatement(key)) {
+            foreignCancelHandler.accept(key);
         }
     }
 

@@ -14,6 +14,7 @@ final class PreparedStatements {
 
     /** The result of a Parse message; {@code statement} is null for an empty query. */
     record Prepared(
+            String sql,
             @Nullable SessionStatement statement,
             SessionStatement.Description description,
             List<Integer> parameterOids) {}

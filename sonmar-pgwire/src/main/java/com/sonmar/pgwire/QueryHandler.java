@@ -25,11 +25,18 @@ final class QueryHandler implements AutoCloseable {
     private final PreparedStatements statements;
     private final MessageWriter writer;
     private final Cancellation cancellation;
+    private final ActivityTracker activity;
     private final Map<String, Portal> portals = new HashMap<>();
     /** The statements whose ParseComplete is in the held output. */
     private final List<String> heldStatementNames = new ArrayList<>();
 
-    QueryHandler(Session session, PreparedStatements statements, MessageWriter writer, Cancellation cancellation) {
+    QueryHandler(
+            Session session,
+            PreparedStatements statements,
+            MessageWriter writer,
+            Cancellation cancellation,
+            ActivityTracker activity) {
+        this.activity = activity;
         this.session = session;
         this.statements = statements;
         this.writer = writer;
@@ -39,6 +46,7 @@ final class QueryHandler implements AutoCloseable {
     void runSimpleQuery(MessageBody body) {
         String sql = body.readString();
         body.requireEnd();
+        activity.startQuery(sql);
         statements.removeStatement("");
         closePortal("");
         List<SessionStatement> parsed = session.parse(sql);
@@ -80,7 +88,8 @@ final class QueryHandler implements AutoCloseable {
                 statement == null ? new Description(declaredTypes, null) : statement.describe(declaredTypes);
         statements.addStatement(
                 name,
-                new Prepared(statement, description, BindParameters.resolveOids(oids, description.parameterTypes())));
+                new Prepared(
+                        sql, statement, description, BindParameters.resolveOids(oids, description.parameterTypes())));
         if (writer.isHoldingOutput() && !name.isEmpty()) {
             heldStatementNames.add(name);
         }
@@ -114,7 +123,12 @@ final class QueryHandler implements AutoCloseable {
     void describeTarget(MessageBody body) {
         boolean isPortal = readIsPortal(body);
         String name = body.readString();
-        if (isPortal) {
+        List<ResultColumn> cursorColumns = isPortal && !portals.containsKey(name)
+                ? session.findCursorColumns(name).orElse(null)
+                : null;
+        if (cursorColumns != null) {
+            writer.writeRowDescription(cursorColumns, Formats.TEXT);
+        } else if (isPortal) {
             Portal portal = getPortal(name);
             describeColumns(portal.getPrepared(), portal.getResultFormats());
         } else {
@@ -134,6 +148,7 @@ final class QueryHandler implements AutoCloseable {
             writer.writeEmptyMessage('I');
             return;
         }
+        activity.startQuery(portal.getPrepared().sql());
         RowSender sender = portal.getRowSender();
         if (sender != null) {
             commitWriteGroup();

@@ -4,6 +4,7 @@ import com.sonmar.common.error.SonmarException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * The SQL side of one connection. One thread calls all methods; interrupting that thread cancels the running call.
@@ -39,6 +40,12 @@ public interface Session extends AutoCloseable {
 
     /** Returns the limit on each statement's duration; zero means none. */
     Duration getStatementTimeout();
+
+    /** Returns how long the client may leave a transaction block idle; zero means no limit. */
+    Duration getIdleInTransactionTimeout();
+
+    /** Returns the columns of a cursor that DECLARE has opened, which a client may describe as a portal. */
+    Optional<List<ResultColumn>> findCursorColumns(String name);
 
     @Override
     void close();

@@ -11,6 +11,7 @@ import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Value;
+import com.sonmar.pgwire.SessionStatement.Description;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -22,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -127,6 +129,16 @@ final class FakeSession implements Session {
     @Override
     public String getTimeZone() {
         return "UTC";
+    }
+
+    @Override
+    public Duration getIdleInTransactionTimeout() {
+        return Duration.ZERO;
+    }
+
+    @Override
+    public Optional<List<ResultColumn>> findCursorColumns(String name) {
+        return Optional.empty();
     }
 
     @Override

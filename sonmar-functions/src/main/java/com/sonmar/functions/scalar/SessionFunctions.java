@@ -43,6 +43,9 @@ final class SessionFunctions {
         defineOfCut(registry, DataType.TIMESTAMP, SessionFunctions::getLocalNow, "localtimestamp");
         defineOfCut(registry, DataType.DATE, site -> Dates.getDay(getLocalNow(site)), "current_date");
         defineOfCut(registry, DataType.TIME, site -> Dates.getMicrosOfDay(getLocalNow(site)), "localtime");
+        defineSessionCall(registry, "pg_cancel_backend", DataType.BOOLEAN, DataType.INTEGER);
+        defineSessionCall(registry, "pg_terminate_backend", DataType.BOOLEAN, DataType.INTEGER);
+        defineSessionCall(registry, "set_config", DataType.TEXT, DataType.TEXT, DataType.TEXT, DataType.BOOLEAN);
         registry.define("random")
                 .withTraits(Trait.VOLATILE, Trait.USES_CUT, Trait.NEVER_FAILS, Trait.ACCEPTS_NULL)
                 .withTypeRule(types -> types.stream().allMatch(type -> Numerics.isInteger(type.kind()))
@@ -62,6 +65,20 @@ final class SessionFunctions {
                         throw new SonmarException(
                                 SqlState.QUERY_CANCELED, "canceling statement due to user request", e);
                     }
+                });
+    }
+
+    /** Declares a function that the gateway takes out of the outermost select list, so the engine sees only other uses. */
+    private static void defineSessionCall(
+            FunctionRegistry registry, String name, DataType result, DataType... parameters) {
+        registry.define(name)
+                .withParameters(parameters)
+                .withResult(result)
+                .withTraits(Trait.VOLATILE, Trait.ACCEPTS_NULL)
+                .implementBoxed(_ -> {
+                    throw SqlState.FEATURE_NOT_SUPPORTED.toException(
+                            "%s is supported only as an item of the outermost select list, without ORDER BY or LIMIT",
+                            name);
                 });
     }
 

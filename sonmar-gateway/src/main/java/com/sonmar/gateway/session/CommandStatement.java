@@ -19,7 +19,6 @@ import com.sonmar.pgwire.TransactionStatus;
 import com.sonmar.sql.statement.Command;
 import com.sonmar.sql.statement.Command.TransactionModes;
 import com.sonmar.sql.statement.SchemaCommand;
-import com.sonmar.union.Cut;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -42,6 +41,7 @@ record CommandStatement(GatewaySession session, Command command) implements Sess
     public StatementResult execute(List<Value> parameters) {
         checkTransactionState();
         SessionVariables variables = session.getVariables();
+        Cursors cursors = session.getTransaction().getCursors();
         return switch (command) {
             case Command.ShowSetting show ->
                 createRows(List.of(List.of(variables
@@ -68,6 +68,16 @@ record CommandStatement(GatewaySession session, Command command) implements Sess
                 complete("RELEASE", () -> session.getTransaction().releaseSavepoint(release.name()));
             case Command.RollbackToSavepoint rollback ->
                 complete("ROLLBACK", () -> session.getTransaction().rollBackToSavepoint(rollback.name()));
+            case Command.FetchRows fetch ->
+                fetch.returnsRows()
+                        ? cursors.fetchRows(fetch.cursorName(), fetch.rowCount())
+                        : new StatementResult.Completion(
+                                "MOVE " + cursors.skipRows(fetch.cursorName(), fetch.rowCount()));
+            case Command.CloseCursor(String name) ->
+                name == null
+                        ? complete("CLOSE CURSOR ALL", cursors::closeAll)
+                        : complete("CLOSE CURSOR", () -> cursors.closeCursor(name));
+            case Command.DeclareCursor _ -> throw new IllegalStateException("DECLARE is a DeclareStatement");
             case SchemaCommand change ->
                 complete(change.getTag(), () -> new SchemaStatements(session).runCommand(change));
         };
@@ -93,6 +103,9 @@ record CommandStatement(GatewaySession session, Command command) implements Sess
                         .map(SessionVariable::getSqlName)
                         .orElse(show.name()));
             case Command.ShowAll _ -> createTextColumns("name", "setting", "description");
+            case Command.FetchRows fetch
+            when fetch.returnsRows() ->
+                session.findCursorColumns(fetch.cursorName()).orElse(null);
             default -> null;
         };
     }
@@ -117,19 +130,10 @@ record CommandStatement(GatewaySession session, Command command) implements Sess
     }
 
     private void setVariable(String name, @Nullable String value, boolean local) {
-        SessionVariable variable = session.getVariables().getWritableVariable(name);
-        if (variable == SessionVariable.CUT && value != null && !value.isEmpty() && !Cut.hasTokenPrefix(value)) {
-            // A misspelled name fails here, and not at each later query.
-            session.getServices().cutResolver().resolveReference(value).close();
-        }
-        if (Transaction.isTransactionMode(variable)) {
-            session.getTransaction().setMode(variable, value);
-        } else if (local) {
+        if (local) {
             warnIfOutsideBlock("SET LOCAL can only be used in transaction blocks");
-            session.getVariables().setLocalValue(variable, value);
-        } else {
-            session.getVariables().setValue(variable, value);
         }
+        session.setVariable(name, value, local);
     }
 
     private void setDefaultModes(TransactionModes modes) {
@@ -180,6 +184,7 @@ record CommandStatement(GatewaySession session, Command command) implements Sess
             if (session.getTransaction().isInBlock()) {
                 throw SqlState.ACTIVE_SQL_TRANSACTION.toException("DISCARD ALL cannot run inside a transaction block");
             }
+            session.getTransaction().getCursors().closeAll();
             session.getVariables().resetAll();
             session.getVariables().overwriteValue(SessionVariable.LAST_CUT, "");
             session.getClient().deallocateAll();

@@ -8,6 +8,7 @@ import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.pgwire.Client;
 import com.sonmar.pgwire.PositionedException;
+import com.sonmar.pgwire.ResultColumn;
 import com.sonmar.pgwire.Session;
 import com.sonmar.pgwire.SessionFactory;
 import com.sonmar.pgwire.SessionStatement;
@@ -17,9 +18,11 @@ import com.sonmar.sql.statement.Command;
 import com.sonmar.sql.statement.DataStatement;
 import com.sonmar.sql.statement.Statement;
 import com.sonmar.sql.syntax.SqlException;
+import com.sonmar.union.Cut;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The state of one SQL connection or HTTP query. */
@@ -66,6 +69,8 @@ public final class GatewaySession implements Session {
         }
         return statements.stream()
                 .<SessionStatement>map(statement -> switch (statement) {
+                    case Command.DeclareCursor declare ->
+                        new DeclareStatement(this, declare, new PlannedStatement(this, declare.query(), sql));
                     case Command command -> new CommandStatement(this, command);
                     case DataStatement data -> new PlannedStatement(this, data, sql);
                 })
@@ -118,8 +123,17 @@ public final class GatewaySession implements Session {
 
     @Override
     public Duration getStatementTimeout() {
-        String value = variables.getValue(SessionVariable.STATEMENT_TIMEOUT);
-        return value.equals("0") ? Duration.ZERO : Duration.ofMillis(SessionVariable.parseTimeoutMillis(value));
+        return getTimeout(SessionVariable.STATEMENT_TIMEOUT);
+    }
+
+    @Override
+    public Duration getIdleInTransactionTimeout() {
+        return getTimeout(SessionVariable.IDLE_IN_TRANSACTION_SESSION_TIMEOUT);
+    }
+
+    @Override
+    public Optional<List<ResultColumn>> findCursorColumns(String name) {
+        return transaction.getCursors().findColumns(name);
     }
 
     /** Returns the token of the cut that the last query read, or null before the first query. */
@@ -144,6 +158,7 @@ public final class GatewaySession implements Session {
     @Override
     public void close() {
         transaction.rollBack();
+        transaction.getCursors().closeAll();
     }
 
     SessionServices getServices() {
@@ -179,5 +194,35 @@ public final class GatewaySession implements Session {
         if (!minimum.equals("error") && !(minimum.equals("warning") && severity == Client.Severity.NOTICE)) {
             client.sendNotice(severity, state, message);
         }
+    }
+
+    /** Sets a variable, for the session or until the end of the transaction; a null {@code value} resets it. */
+    void setVariable(String name, @Nullable String value, boolean local) {
+        SessionVariable variable = variables.getWritableVariable(name);
+        if (variable == SessionVariable.CUT && value != null && !value.isEmpty() && !Cut.hasTokenPrefix(value)) {
+            // A misspelled name fails here, and not at each later query.
+            services.cutResolver().resolveReference(value).close();
+        }
+        if (Transaction.isTransactionMode(variable)) {
+            transaction.setMode(variable, value);
+        } else if (local) {
+            variables.setLocalValue(variable, value);
+        } else {
+            variables.setValue(variable, value);
+        }
+    }
+
+    /** Returns the sessions of all gateways, with a warning for each gateway that does not reply. */
+    List<ClusterSessions.GatewayActivity> listSessions() {
+        return services.sessions()
+                .listSessions(gateway -> sendNotice(
+                        Client.Severity.WARNING,
+                        SqlState.WARNING,
+                        "gateway " + gateway.name() + " did not reply, so its sessions are left out"));
+    }
+
+    private Duration getTimeout(SessionVariable variable) {
+        String value = variables.getValue(variable);
+        return value.equals("0") ? Duration.ZERO : Duration.ofMillis(SessionVariable.parseTimeoutMillis(value));
     }
 }

@@ -160,7 +160,8 @@ final class PlannedStatement implements SessionStatement {
         SessionVariables variables = session.getVariables();
         variables.overwriteValue(SessionVariable.LAST_CUT, cut.getCut().toToken());
         QueryOptions options = new QueryOptions(session.getTimeZone(), variables.isOn(SessionVariable.CACHE));
-        return session.getServices().queryRunner().run(plan, cut, options);
+        return new SessionCalls(session)
+                .runPlan(plan, runnable -> session.getServices().queryRunner().run(runnable, cut, options));
     }
 
     /** Returns, for a read, the cut of the hint, of {@code sonmar.cut} or of the transaction; otherwise a fresh one. */

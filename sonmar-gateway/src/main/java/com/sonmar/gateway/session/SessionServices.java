@@ -23,4 +23,5 @@ public record SessionServices(
         MaintenanceClient maintenanceClient,
         StatementMetrics metrics,
         SystemTables systemTables,
+        ClusterSessions sessions,
         Map<String, String> clusterSettings) {}

@@ -34,12 +34,13 @@ enum SessionVariable {
     DEFAULT_TRANSACTION_READ_ONLY("default_transaction_read_only", "off", SessionVariable::parseBoolean),
     /** Every positive value selects the shortest text that reads back exactly. */
     EXTRA_FLOAT_DIGITS("extra_float_digits", "1", allowOnly("1", "2", "3")),
-    IDLE_IN_TRANSACTION_SESSION_TIMEOUT("idle_in_transaction_session_timeout", "0", allowOnly("0")),
+    IDLE_IN_TRANSACTION_SESSION_TIMEOUT("idle_in_transaction_session_timeout", "0", SessionVariable::parseTimeout),
     IN_HOT_STANDBY("in_hot_standby", "off", null),
     INTEGER_DATETIMES("integer_datetimes", "on", null),
     INTERVAL_STYLE("IntervalStyle", "postgres", allowOnly("postgres")),
     IS_SUPERUSER("is_superuser", "on", null),
     LC_COLLATE("lc_collate", "C", null),
+    LC_CTYPE("lc_ctype", "C", null),
     /** No statement waits for a lock, so every value is honored. */
     LOCK_TIMEOUT("lock_timeout", "0", SessionVariable::parseTimeout),
     MAX_IDENTIFIER_LENGTH("max_identifier_length", "63", null),

@@ -38,6 +38,7 @@ final class Transaction {
 
     private final Set<Long> writtenTableIds = new HashSet<>();
     private final PendingSchemaChanges schemaChanges;
+    private final Cursors cursors = new Cursors();
     private final List<Savepoint> savepoints = new ArrayList<>();
 
     private @Nullable WriteTransaction writes;
@@ -89,6 +90,10 @@ final class Transaction {
 
     PendingSchemaChanges getSchemaChanges() {
         return schemaChanges;
+    }
+
+    Cursors getCursors() {
+        return cursors;
     }
 
     void createSavepoint(String name) {
@@ -189,6 +194,7 @@ final class Transaction {
         savepoints.clear();
         commitChanges();
         variables.commitChanges();
+        cursors.markCommitted();
         releaseResources();
     }
 
@@ -254,7 +260,7 @@ final class Transaction {
         return index;
     }
 
-    private void checkInBlock(String statementName) {
+    void checkInBlock(String statementName) {
         if (!isInBlock()) {
             throw SqlState.NO_ACTIVE_SQL_TRANSACTION.toException(
                     "%s can only be used in transaction blocks", statementName);
@@ -263,6 +269,7 @@ final class Transaction {
 
     private void releaseResources() {
         hasRunQuery = false;
+        cursors.closeUncommitted();
         savepoints.clear();
         schemaChanges.rollBackTo(0);
         variables.discardChanges();

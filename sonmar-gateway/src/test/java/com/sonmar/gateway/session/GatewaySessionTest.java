@@ -34,6 +34,7 @@ class GatewaySessionTest {
                     null,
                     new StatementMetrics(new SimpleMeterRegistry()),
                     new SystemTables(),
+                    null,
                     Map.of()),
             Map.of(),
             null);

@@ -1,6 +1,7 @@
 package com.sonmar.sql.parser;
 
 import com.sonmar.common.error.SqlState;
+import com.sonmar.sql.statement.Command;
 import com.sonmar.sql.statement.DataStatement;
 import com.sonmar.sql.statement.DataStatement.Kind;
 import com.sonmar.sql.statement.SchemaCommand;
@@ -30,8 +31,8 @@ public final class SqlParser {
     private static final Pattern CUT_HINT_START = Pattern.compile("(?i)\\bcut\\b");
     private static final Pattern CUT_HINT = Pattern.compile("(?i)\\bcut\\s*\\(\\s*'((?:[^']++|'')*+)'\\s*\\)");
     private static final Set<String> UNSUPPORTED_STATEMENTS = Keywords.toSet("""
-            alter analyse analyze checkpoint close cluster comment declare do execute fetch grant import listen
-            load lock merge move notify prepare reassign refresh reindex revoke security
+            alter analyse analyze checkpoint cluster comment do execute grant import listen
+            load lock merge notify prepare reassign refresh reindex revoke security
             unlisten vacuum""");
     private static final Set<String> OBJECT_KEYWORDS = Keywords.toSet("""
             access aggregate cast collation constraint conversion database default domain event extension foreign
@@ -81,6 +82,10 @@ public final class SqlParser {
         CommandParser commands = new CommandParser(tokens);
         if (commands.isAtCommand()) {
             return commands.parseCommand();
+        }
+        Command cursorCommand = CursorParser.tryParseCommand(tokens, () -> parseStatement(startOffset));
+        if (cursorCommand != null) {
+            return cursorCommand;
         }
         SchemaCommand schemaCommand = tokens.peek().isKeywordIn(SchemaCommandParser.FIRST_KEYWORDS)
                 ? new SchemaCommandParser(tokens).tryParseCommand()

@@ -19,7 +19,10 @@ public sealed interface Command extends Statement, BoundStatement
                 Command.Discard,
                 Command.Savepoint,
                 Command.ReleaseSavepoint,
-                Command.RollbackToSavepoint {
+                Command.RollbackToSavepoint,
+                Command.DeclareCursor,
+                Command.FetchRows,
+                Command.CloseCursor {
     /** {@code value} is null for DEFAULT; the items of a list are joined with a comma and a space. */
     record SetSetting(String name, @Nullable String value, boolean local) implements Command {}
 
@@ -47,6 +50,14 @@ public sealed interface Command extends Statement, BoundStatement
     record Deallocate(@Nullable String name) implements Command {}
 
     record Discard(DiscardTarget target) implements Command {}
+
+    record DeclareCursor(String name, boolean withHold, DataStatement query) implements Command {}
+
+    /** FETCH or, unless it {@code returnsRows}, MOVE. */
+    record FetchRows(String cursorName, long rowCount, boolean returnsRows) implements Command {}
+
+    /** {@code name} is null for CLOSE ALL. */
+    record CloseCursor(@Nullable String name) implements Command {}
 
     record Savepoint(String name) implements Command {}
 

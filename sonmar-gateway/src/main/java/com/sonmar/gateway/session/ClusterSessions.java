@@ -1,0 +1,92 @@
+package com.sonmar.gateway.session;
+
+import com.sonmar.common.concurrent.Futures;
+import com.sonmar.metadata.Member;
+import com.sonmar.metadata.Membership;
+import com.sonmar.metadata.Role;
+import com.sonmar.pgwire.PgwireServer;
+import com.sonmar.pgwire.PgwireServer.CancelKey;
+import com.sonmar.pgwire.SessionActivity;
+import com.sonmar.rpc.RpcClient;
+import com.sonmar.rpc.RpcMethod;
+import com.sonmar.rpc.RpcServer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** Lists and cancels the SQL sessions of all gateways. A process ID is random, so any gateway may have it. */
+public final class ClusterSessions {
+    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
+    private static final RpcMethod<Boolean, SessionList> LIST =
+            new RpcMethod<>("gateway.list-sessions", Boolean.class, SessionList.class);
+    private static final RpcMethod<Signal, Boolean> SIGNAL =
+            new RpcMethod<>("gateway.signal-session", Signal.class, Boolean.class);
+    private static final RpcMethod<CancelKey, Boolean> CANCEL =
+            new RpcMethod<>("gateway.cancel", CancelKey.class, Boolean.class);
+
+    private final Membership membership;
+    private final RpcClient rpc;
+
+    public record GatewayActivity(Member gateway, SessionActivity activity) {}
+
+    private record SessionList(List<SessionActivity> sessions) {}
+
+    private record Signal(int processId, boolean terminates) {}
+
+    public ClusterSessions(Membership membership, RpcClient rpc) {
+        this.membership = membership;
+        this.rpc = rpc;
+    }
+
+    /** Answers other gateways for the sessions of {@code server}, and forwards the CancelRequests that are for theirs. */
+    public void attachServer(PgwireServer server, RpcServer rpcServer) {
+        rpcServer.register(LIST, _ -> runAsync(() -> new SessionList(server.listSessions())));
+        rpcServer.register(
+                SIGNAL, signal -> runAsync(() -> server.signalSession(signal.processId(), signal.terminates())));
+        rpcServer.register(CANCEL, key -> runAsync(() -> server.cancelStatement(key)));
+        // A load balancer may send a CancelRequest, which is a new connection, to another gateway.
+        server.setForeignCancelHandler(key -> callGateways(CANCEL, key)
+                .values()
+                .forEach(reply -> reply.exceptionally(_ -> false).join()));
+    }
+
+    /** Returns the sessions of every gateway that replies; {@code unreachableHandler} receives the others. */
+    public List<GatewayActivity> listSessions(Consumer<Member> unreachableHandler) {
+        List<GatewayActivity> sessions = new ArrayList<>();
+        callGateways(LIST, true).forEach((gateway, reply) -> {
+            SessionList list = Futures.getResult(reply.exceptionally(_ -> null));
+            if (list == null) {
+                unreachableHandler.accept(gateway);
+            } else {
+                list.sessions().forEach(activity -> sessions.add(new GatewayActivity(gateway, activity)));
+            }
+        });
+        return sessions;
+    }
+
+    /** Cancels a session's statement, or ends the session, and returns whether it still existed. */
+    public boolean signalSession(GatewayActivity session, boolean terminates) {
+        return Futures.getResult(rpc.call(
+                session.gateway().rpcAddress(),
+                SIGNAL,
+                new Signal(session.activity().processId(), terminates),
+                CALL_TIMEOUT));
+    }
+
+    private <Q, R> Map<Member, CompletableFuture<R>> callGateways(RpcMethod<Q, R> method, Q request) {
+        Map<Member, CompletableFuture<R>> replies = new LinkedHashMap<>();
+        for (Member gateway : membership.getMembers(Role.GATEWAY)) {
+            replies.put(gateway, rpc.call(gateway.rpcAddress(), method, request, CALL_TIMEOUT));
+        }
+        return replies;
+    }
+
+    private static <R> CompletableFuture<R> runAsync(Supplier<R> action) {
+        return CompletableFuture.supplyAsync(action, Thread::startVirtualThread);
+    }
+}

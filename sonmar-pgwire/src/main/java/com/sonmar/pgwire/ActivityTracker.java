@@ -1,0 +1,75 @@
+package com.sonmar.pgwire;
+
+import java.net.Socket;
+import java.time.Duration;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Records one session's activity. The session's thread writes it, and any thread reads it. */
+final class ActivityTracker {
+    /** PostgreSQL's default of {@code track_activity_query_size}. */
+    private static final int MAX_QUERY_LENGTH = 1024;
+
+    private final long sessionStartMillis = System.currentTimeMillis();
+    private String userName = "";
+    private String applicationName = "";
+    private String query = "";
+    private @Nullable Long transactionStartMillis;
+    private @Nullable Long queryStartMillis;
+    private long stateChangeMillis = sessionStartMillis;
+    private Duration idleTimeout = Duration.ZERO;
+
+    /** Null while a statement runs. */
+    private @Nullable TransactionStatus idleStatus = TransactionStatus.IDLE;
+
+    synchronized void setUserName(String name) {
+        userName = name;
+    }
+
+    synchronized void startQuery(String sql) {
+        query = sql.substring(0, Math.min(sql.length(), MAX_QUERY_LENGTH));
+        stateChangeMillis = System.currentTimeMillis();
+        queryStartMillis = stateChangeMillis;
+        transactionStartMillis = Objects.requireNonNullElse(transactionStartMillis, queryStartMillis);
+        idleStatus = null;
+    }
+
+    synchronized void setIdle(Session session) {
+        stateChangeMillis = System.currentTimeMillis();
+        applicationName = session.getReportedParameters().getOrDefault("application_name", "");
+        idleStatus = session.getTransactionStatus();
+        if (idleStatus == TransactionStatus.IDLE) {
+            transactionStartMillis = null;
+            idleTimeout = Duration.ZERO;
+        } else {
+            idleTimeout = session.getIdleInTransactionTimeout();
+        }
+    }
+
+    synchronized boolean hasExceededIdleTimeout() {
+        return idleStatus != null
+                && idleTimeout.isPositive()
+                && System.currentTimeMillis() - stateChangeMillis > idleTimeout.toMillis();
+    }
+
+    synchronized SessionActivity getActivity(int processId, Socket socket) {
+        String state = switch (idleStatus) {
+            case null -> "active";
+            case IDLE -> "idle";
+            case IN_TRANSACTION -> "idle in transaction";
+            case FAILED -> "idle in transaction (aborted)";
+        };
+        return new SessionActivity(
+                processId,
+                userName,
+                applicationName,
+                socket.getInetAddress().getHostAddress(),
+                socket.getPort(),
+                sessionStartMillis,
+                transactionStartMillis,
+                queryStartMillis,
+                stateChangeMillis,
+                state,
+                query);
+    }
+}

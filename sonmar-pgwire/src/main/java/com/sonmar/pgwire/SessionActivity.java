@@ -1,0 +1,21 @@
+package com.sonmar.pgwire;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one session is doing, as a row of {@code pg_stat_activity}. Times are milliseconds since 1970.
+ *
+ * @param query the running statement or, in an idle session, the last one
+ */
+public record SessionActivity(
+        int processId,
+        String userName,
+        String applicationName,
+        String clientHost,
+        int clientPort,
+        long sessionStartMillis,
+        @Nullable Long transactionStartMillis,
+        @Nullable Long queryStartMillis,
+        long stateChangeMillis,
+        String state,
+        String query) {}
