@@ -16,7 +16,6 @@ import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.HiddenColumn;
 import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.common.schema.TableDefinition;
-import com.sonmar.common.settings.Settings;
 import com.sonmar.common.type.Representation;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -69,10 +68,6 @@ public final class ArchiveReader {
         byte[] copyBytes(byte[] source, long sourceOffset) {
             return copyRange(source, (int) (offset - sourceOffset), length);
         }
-    }
-
-    public ArchiveReader(ObjectStore store, Settings settings) {
-        this(store, settings.get(ArchiveSettings.CHUNK_CACHE_FRACTION));
     }
 
     /** Creates a reader whose column chunks take at most {@code chunkCacheFraction} of the heap. */

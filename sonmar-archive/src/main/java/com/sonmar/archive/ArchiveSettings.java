@@ -27,12 +27,16 @@ public final class ArchiveSettings {
             "object-store.request-timeout",
             "30s",
             "Time after which a failing object-store request is no longer retried.");
-    public static final Setting<Double> CHUNK_CACHE_FRACTION = Setting.ofFraction(
-            "archive.chunk-cache-fraction",
-            0.25,
-            "Fraction of the heap that may hold compressed Parquet column chunks.");
-    public static final List<Setting<?>> ALL =
-            List.of(ENDPOINTS, BUCKET, REGION, ACCESS_KEY, SECRET_KEY, REQUEST_TIMEOUT, CHUNK_CACHE_FRACTION);
+    public static final Setting<Double> HEAP_CACHE_FRACTION = Setting.ofFraction(
+            "archive.heap-cache-fraction",
+            0.22,
+            "Fraction of a worker's heap that may hold the archive columns that it has scanned.");
+    public static final Setting<Long> DISK_CACHE_SIZE = Setting.ofByteSize(
+            "archive.disk-cache-size",
+            "2GiB",
+            "Space in a worker's data directory for the archive columns that do not fit its heap cache.");
+    public static final List<Setting<?>> ALL = List.of(
+            ENDPOINTS, BUCKET, REGION, ACCESS_KEY, SECRET_KEY, REQUEST_TIMEOUT, HEAP_CACHE_FRACTION, DISK_CACHE_SIZE);
 
     private ArchiveSettings() {}
 

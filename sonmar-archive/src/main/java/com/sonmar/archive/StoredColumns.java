@@ -36,7 +36,8 @@ public final class StoredColumns {
                 .toList();
     }
 
-    static Column getColumn(TableDefinition table, int scanColumn) {
+    /** Returns the stored column of a table column or a {@link HiddenColumn} index. */
+    public static Column getColumn(TableDefinition table, int scanColumn) {
         if (scanColumn >= 0) {
             return table.columns().get(scanColumn);
         }

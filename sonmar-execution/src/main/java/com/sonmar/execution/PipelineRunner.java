@@ -2,6 +2,7 @@ package com.sonmar.execution;
 
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BatchStream;
+import com.sonmar.common.batch.EncodedBatch;
 import com.sonmar.common.concurrent.TaskGroup;
 import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.execution.batch.Batches;
@@ -183,7 +184,9 @@ final class PipelineRunner {
             case Source.Streamed streamed -> {
                 FragmentExecutor executor = new FragmentExecutor(pruned.stages(), pruned.output(), context, budget);
                 streamed.producer()
-                        .readRows(pruned.sourceColumns(), batch -> executor.borrowSink(sink -> sink.accept(batch)));
+                        .readRows(
+                                pruned.sourceColumns(),
+                                batch -> executor.borrowSink(sink -> sink.accept(EncodedBatch.of(batch))));
                 yield executor.finish(Runnable::run);
             }
             case Source.Table table -> {

@@ -1,15 +1,19 @@
 package com.sonmar.union;
 
 import com.sonmar.archive.ArchiveFile;
-import com.sonmar.archive.ArchiveReader;
-import com.sonmar.archive.FileBatch;
 import com.sonmar.archive.RowGroup;
+import com.sonmar.archive.cache.ColumnBlocks;
+import com.sonmar.archive.cache.ColumnCache;
 import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.EncodedBatch;
+import com.sonmar.common.batch.EncodedColumn;
+import com.sonmar.common.batch.LongSummary;
+import com.sonmar.common.schema.LongBounds;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.keyed.SupersessionMarks;
-import java.util.Iterator;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.PeekableIntIterator;
 import org.roaringbitmap.RoaringBitmap;
@@ -17,14 +21,16 @@ import org.roaringbitmap.RoaringBitmap;
 /**
  * A row group at a cut.
  *
+ * @param bounds a block of rows that is outside one of them is skipped
  * @param deletedRows the snapshot's deletion vector
  * @param marks the changes beyond the snapshot; those before {@code endPosition} apply
  */
 record FileRun(
-        ArchiveReader reader,
+        ColumnCache cache,
         TableDefinition table,
         ArchiveFile file,
         RowGroup rowGroup,
+        List<LongBounds> bounds,
         RoaringBitmap deletedRows,
         @Nullable SupersessionMarks marks,
         long endPosition)
@@ -35,17 +41,44 @@ record FileRun(
     }
 
     @Override
-    public Runnable fetchRows(List<Integer> columns, Consumer<Batch> consumer) {
-        Iterator<FileBatch> batches = reader.readRowGroup(table, file, rowGroup, columns);
-        return () ->
-                batches.forEachRemaining(rows -> consumer.accept(selectVisibleRows(rows.batch(), rows.firstRow())));
+    public int estimateRowCount() {
+        return rowGroup.rowCount();
     }
 
-    private Batch selectVisibleRows(Batch batch, int firstRow) {
-        if (marks == null && deletedRows.isEmpty()) {
-            return batch;
+    @Override
+    public FetchedRows fetchRows(List<Integer> columns) {
+        Supplier<List<ColumnBlocks>> fetched = cache.fetchColumns(table, file, rowGroup, columns);
+        return consumer -> {
+            List<ColumnBlocks> blocks = fetched.get();
+            for (int start = 0; start < rowGroup.rowCount(); start += Batch.TARGET_ROW_COUNT) {
+                int block = start / Batch.TARGET_ROW_COUNT;
+                int rowCount = Math.min(Batch.TARGET_ROW_COUNT, rowGroup.rowCount() - start);
+                if (overlapsBounds(columns, blocks, block)) {
+                    List<EncodedColumn> encodedColumns = new ArrayList<>(blocks.size());
+                    blocks.forEach(column -> encodedColumns.add(column.getBlock(block, rowCount)));
+                    consumer.accept(selectVisibleRows(encodedColumns, rowGroup.firstRow() + start, rowCount));
+                }
+            }
+        };
+    }
+
+    private boolean overlapsBounds(List<Integer> columns, List<ColumnBlocks> blocks, int block) {
+        for (LongBounds column : bounds) {
+            int index = columns.indexOf(column.getColumn());
+            LongSummary summary =
+                    index < 0 ? LongSummary.UNKNOWN : blocks.get(index).getSummary(block);
+            if (!column.overlaps(summary.min(), summary.max())) {
+                return false;
+            }
         }
-        int[] rows = new int[batch.rowCount()];
+        return true;
+    }
+
+    private EncodedBatch selectVisibleRows(List<EncodedColumn> columns, int firstRow, int rowCount) {
+        if (marks == null && !deletedRows.intersects(firstRow, (long) firstRow + rowCount)) {
+            return new EncodedBatch(columns, null, rowCount);
+        }
+        int[] rows = new int[rowCount];
         int count = 0;
         PeekableIntIterator deleted = deletedRows.getIntIterator();
         deleted.advanceIfNeeded(firstRow);
@@ -55,9 +88,7 @@ record FileRun(
                 rows[count++] = row++;
             }
         }
-        if (marks != null) {
-            count = marks.retainVisible(firstRow, rows, count, endPosition);
-        }
-        return count == rows.length ? batch : batch.select(rows, count);
+        return new EncodedBatch(
+                columns, rows, marks == null ? count : marks.retainVisible(firstRow, rows, count, endPosition));
     }
 }

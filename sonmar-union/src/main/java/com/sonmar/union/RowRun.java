@@ -1,6 +1,7 @@
 package com.sonmar.union;
 
 import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.EncodedBatch;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -9,13 +10,20 @@ public interface RowRun {
     /** Returns a value that no row's time exceeds; {@code Long.MAX_VALUE} if none is known. */
     long getMaxTime();
 
-    /**
-     * Waits for the data, and returns the step that decodes it and passes the rows that are visible at the cut to {@code
-     * consumer}. {@code columns} may name hidden columns.
-     */
-    Runnable fetchRows(List<Integer> columns, Consumer<Batch> consumer);
+    /** Returns an upper bound of the number of rows that {@link #fetchRows} passes on. */
+    int estimateRowCount();
+
+    /** Waits for the data. {@code columns} may name hidden columns. */
+    FetchedRows fetchRows(List<Integer> columns);
 
     default void readRows(List<Integer> columns, Consumer<Batch> consumer) {
-        fetchRows(columns, consumer).run();
+        fetchRows(columns).scanRows(rows -> consumer.accept(rows.decodeRows()));
+    }
+
+    /** A run whose data is in memory. */
+    @FunctionalInterface
+    interface FetchedRows {
+        /** Passes the rows that are visible at the cut to {@code consumer}, without blocking. */
+        void scanRows(Consumer<EncodedBatch> consumer);
     }
 }

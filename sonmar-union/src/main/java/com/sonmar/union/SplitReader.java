@@ -3,6 +3,8 @@ package com.sonmar.union;
 import com.sonmar.archive.ArchiveFile;
 import com.sonmar.archive.ArchiveReader;
 import com.sonmar.archive.RowGroup;
+import com.sonmar.archive.cache.ColumnCache;
+import com.sonmar.common.schema.LongBounds;
 import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.keyed.KeyLocator;
@@ -18,9 +20,11 @@ import org.roaringbitmap.RoaringBitmap;
 public final class SplitReader {
     private final TailStore tails;
     private final ArchiveReader reader;
+    private final ColumnCache cache;
     private final KeyLocator locator;
 
-    public SplitReader(TailStore tails, ArchiveReader reader, KeyLocator locator) {
+    public SplitReader(TailStore tails, ArchiveReader reader, ColumnCache cache, KeyLocator locator) {
+        this.cache = cache;
         this.tails = tails;
         this.reader = reader;
         this.locator = locator;
@@ -49,9 +53,10 @@ public final class SplitReader {
                 ? null
                 : locator.getMarks(definition, file, changes);
         long endPosition = changes == null ? 0 : changes.getEndPosition();
+        List<LongBounds> blockBounds = LongBounds.listColumns(definition, bounds);
         List<RowRun> runs = rowGroups.stream()
-                .<RowRun>map(
-                        rowGroup -> new FileRun(reader, definition, file, rowGroup, deletedRows, marks, endPosition))
+                .<RowRun>map(rowGroup ->
+                        new FileRun(cache, definition, file, rowGroup, blockBounds, deletedRows, marks, endPosition))
                 .toList();
         return new OpenSplit(
                 runs,

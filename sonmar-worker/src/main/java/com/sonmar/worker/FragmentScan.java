@@ -20,6 +20,7 @@ import com.sonmar.union.RowRun;
 import com.sonmar.union.Split;
 import com.sonmar.union.SplitReader;
 import com.sonmar.union.SplitReceipt;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Queue;
@@ -29,8 +30,11 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 final class FragmentScan {
     /** More than the cores, because a run first waits for the object store. */
     private static final int MAX_THREAD_COUNT = 64;
-    /** Starting a thread costs about as much as scanning a tail chunk. */
-    private static final int TAIL_RUNS_PER_TASK = 8;
+    /** Handing a step to another thread costs about as much as scanning a tenth of this many rows. */
+    private static final int TAIL_ROWS_PER_STEP = 1 << 18;
+
+    /** Opening a chunk costs about as much as scanning this many rows. */
+    private static final int MIN_ROWS_PER_RUN = 1 << 10;
 
     private final ScanRequest request;
     private final SplitReader reader;
@@ -81,7 +85,7 @@ final class FragmentScan {
                 reader.open(request.table(), split, request.fragment().bounds());
         receipts.add(opened.receipt());
         List<? extends List<? extends RowRun>> groups =
-                Lists.partition(opened.runs(), split instanceof Split.Tail ? TAIL_RUNS_PER_TASK : 1);
+                split instanceof Split.Tail ? groupRuns(opened.runs()) : Lists.partition(opened.runs(), 1);
         for (int index = 0; index < groups.size(); index++) {
             List<? extends RowRun> runs = groups.get(index);
             if (index < groups.size() - 1) {
@@ -92,18 +96,42 @@ final class FragmentScan {
         }
     }
 
+    private static List<List<RowRun>> groupRuns(List<? extends RowRun> runs) {
+        List<List<RowRun>> groups = new ArrayList<>();
+        int rowCount = TAIL_ROWS_PER_STEP;
+        for (RowRun run : runs) {
+            if (rowCount >= TAIL_ROWS_PER_STEP) {
+                groups.add(new ArrayList<>());
+                rowCount = 0;
+            }
+            groups.getLast().add(run);
+            rowCount += Math.max(MIN_ROWS_PER_RUN, run.estimateRowCount());
+        }
+        return groups;
+    }
+
     private void scanRuns(List<? extends RowRun> runs) {
         if (request.purpose() == ScanPurpose.QUERY) {
             ticket.awaitAdmission(account.getUsedNanos());
         }
-        List<Runnable> steps = runs.reversed().stream()
-                .filter(run -> run.getMaxTime() >= executor.getMinRequiredTime())
-                .map(run -> run.fetchRows(
-                        request.fragment().columns(), batch -> executor.borrowSink(sink -> sink.accept(batch))))
+        List<? extends RowRun> requiredRuns =
+                runs.reversed().stream().filter(this::isRequired).toList();
+        List<RowRun.FetchedRows> fetched = requiredRuns.stream()
+                .map(run -> run.fetchRows(request.fragment().columns()))
                 .toList();
-        if (!steps.isEmpty()) {
-            account.runStep(() -> steps.forEach(Runnable::run));
+        if (!fetched.isEmpty()) {
+            account.runStep(() -> executor.borrowSink(sink -> {
+                for (int index = 0; index < fetched.size(); index++) {
+                    if (isRequired(requiredRuns.get(index))) {
+                        fetched.get(index).scanRows(sink);
+                    }
+                }
+            }));
         }
+    }
+
+    private boolean isRequired(RowRun run) {
+        return run.getMaxTime() >= executor.getMinRequiredTime();
     }
 
     private long getMaxTime(Split split) {

@@ -3,6 +3,7 @@ package com.sonmar.worker;
 import com.sonmar.archive.Archive;
 import com.sonmar.archive.ArchiveReader;
 import com.sonmar.archive.ObjectStore;
+import com.sonmar.archive.cache.ColumnCache;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.memory.SpillableMemory;
 import com.sonmar.common.settings.Settings;
@@ -50,12 +51,16 @@ public final class WorkerNode implements RoleService {
     private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(500);
     private static final Duration IDLE_TAIL_TIMEOUT = Duration.ofSeconds(30);
 
+    /** Parquet chunks serve only the key locator and the loads of the column cache. */
+    private static final double CHUNK_CACHE_FRACTION = 0.04;
+
     private final NodeContext context;
     private final RemoteLogClient walClient;
     private final LogClient log;
     private final ObjectStore store;
     private final Archive archive;
     private final TailStore tails;
+    private final ColumnCache columnCache;
     private final SplitReader reader;
     private final FragmentCache cache;
     private final ScanScheduler scheduler =
@@ -78,8 +83,9 @@ public final class WorkerNode implements RoleService {
         archive = new Archive(store);
         SpillableMemory memory = SpillableMemory.create(settings, context.dataDirectory());
         tails = new TailStore(log, archive, memory);
-        ArchiveReader archiveReader = new ArchiveReader(store, settings);
-        reader = new SplitReader(tails, archiveReader, new KeyLocator(archiveReader, memory));
+        ArchiveReader archiveReader = new ArchiveReader(store, CHUNK_CACHE_FRACTION);
+        columnCache = new ColumnCache(archiveReader, settings, context.dataDirectory());
+        reader = new SplitReader(tails, archiveReader, columnCache, new KeyLocator(archiveReader, memory));
         cache = new FragmentCache(log, memory, settings);
 
         resources = new ScanResources(
@@ -141,6 +147,7 @@ public final class WorkerNode implements RoleService {
         scans.close();
         cache.close();
         scheduler.close();
+        columnCache.close();
         walClient.close();
         store.close();
     }

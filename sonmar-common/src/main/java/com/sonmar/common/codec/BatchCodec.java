@@ -1,5 +1,6 @@
 package com.sonmar.common.codec;
 
+import com.sonmar.common.batch.ArrayPool;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.error.SqlState;
@@ -19,7 +20,7 @@ public final class BatchCodec {
         sink.putInt(batch.rowCount());
         sink.putInt(batch.columns().size());
         for (Vector column : batch.columns()) {
-            VectorCodec.write(column, sink);
+            VectorCodec.write(column, VectorCodec.TextLayout.COMPRESSED, sink);
         }
         return sink.toBytes();
     }
@@ -32,9 +33,10 @@ public final class BatchCodec {
                     "batch format version %d is not supported; expected %d", version, FORMAT_VERSION);
         }
         int rowCount = buffer.getInt();
+        ArrayPool pool = ArrayPool.createAllocating();
         List<Vector> columns = new ArrayList<>();
         for (int count = buffer.getInt(); count > 0; count--) {
-            columns.add(VectorCodec.read(buffer, rowCount));
+            columns.add(VectorCodec.openColumn(buffer, rowCount).decodeRows(null, rowCount, pool));
         }
         return new Batch(columns, rowCount);
     }

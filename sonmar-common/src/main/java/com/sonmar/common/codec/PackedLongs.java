@@ -1,5 +1,10 @@
 package com.sonmar.common.codec;
 
+import com.sonmar.common.batch.ArrayPool;
+import com.sonmar.common.batch.EncodedColumn;
+import com.sonmar.common.batch.LongSummary;
+import com.sonmar.common.batch.LongVector;
+import com.sonmar.common.batch.SimdKernels;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
@@ -10,27 +15,39 @@ import org.jspecify.annotations.Nullable;
 /** Frame-of-reference bit packing: the minimum, the bit width, then each value's difference from the minimum. */
 final class PackedLongs {
     private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-    /** The widest value that one unaligned 64-bit load holds at every bit offset. */
-    private static final int MAX_PACKED_WIDTH = 56;
+    /** With fewer selected rows than one in this many, reading each is faster than unpacking all. */
+    private static final int MAX_DENSE_STRIDE = 4;
 
-    private PackedLongs() {}
+    /** With fewer selected rows than one in this many, off-heap values are read in place rather than copied. */
+    private static final int MAX_COPIED_STRIDE = 64;
+
+    /** Lets the last values be unpacked with a whole vector load. */
+    private static final int SCRATCH_PADDING_BYTES = 64;
+
+    private final ByteBuffer buffer;
+    private final int size;
+    private final long base;
+    private final int bitWidth;
+    private final int start;
+
+    /** Creates a view of the {@code size} values at the position of {@code buffer}, and moves that past them. */
+    PackedLongs(ByteBuffer buffer, int size) {
+        this.buffer = buffer;
+        this.size = size;
+        base = buffer.getLong();
+        bitWidth = buffer.get();
+        start = buffer.position();
+        buffer.position(start + getByteCount(size, bitWidth));
+    }
 
     /** Writes {@code count} values. Rows flagged in {@code nulls} do not widen the frame. */
     static void write(long[] values, boolean @Nullable [] nulls, int count, ByteSink sink) {
-        long min = Long.MAX_VALUE;
-        long max = Long.MIN_VALUE;
-        for (int i = 0; i < count; i++) {
-            if (nulls == null || !nulls[i]) {
-                min = Math.min(min, values[i]);
-                max = Math.max(max, values[i]);
-            }
-        }
-        if (min > max) {
-            min = 0;
-            max = 0;
-        }
+        LongSummary summary = LongSummary.of(new LongVector(values, nulls, count));
+        boolean isEmpty = summary.min() > summary.max();
+        long min = isEmpty ? 0 : summary.min();
+        long max = isEmpty ? 0 : summary.max();
         int width = Long.SIZE - Long.numberOfLeadingZeros(max - min);
-        if (width > MAX_PACKED_WIDTH) {
+        if (width > SimdKernels.MAX_UNALIGNED_WIDTH) {
             width = Long.SIZE;
         }
         int byteCount = getByteCount(count, width);
@@ -58,33 +75,75 @@ final class PackedLongs {
         LONG.set(bytes, index, word);
     }
 
-    static long[] read(ByteBuffer buffer, int count) {
-        long min = buffer.getLong();
-        int width = buffer.get();
-        byte[] bytes = buffer.array();
-        int start = buffer.position();
-        buffer.position(start + getByteCount(count, width));
-        long[] values = new long[count];
-        if (width == 0) {
-            Arrays.fill(values, min);
-            return values;
-        }
-        long mask = -1L >>> (Long.SIZE - width);
-        long bit = 0;
-        for (int i = 0; i < count; i++) {
-            values[i] = min + ((long) LONG.get(bytes, start + (int) (bit >>> 3)) >>> (bit & 7) & mask);
-            bit += width;
+    /** The arguments are those of {@link EncodedColumn#decodeRows}. */
+    long[] readLongs(int @Nullable [] rows, int count, ArrayPool pool) {
+        long[] values = pool.takeLongs(count);
+        if (bitWidth == 0) {
+            Arrays.fill(values, 0, count, base);
+        } else if (rows == null) {
+            SimdKernels.unpackLongs(loadBytes(pool), getArrayStart(), bitWidth, base, values, count);
+        } else if (count > size / MAX_DENSE_STRIDE) {
+            long[] allValues = pool.getScratchLongs(size);
+            SimdKernels.unpackLongs(loadBytes(pool), getArrayStart(), bitWidth, base, allValues, size);
+            for (int i = 0; i < count; i++) {
+                values[i] = allValues[rows[i]];
+            }
+        } else {
+            readSparseRows(rows, count, values, pool);
         }
         return values;
     }
 
-    static int[] readInts(ByteBuffer buffer, int count) {
-        long[] longs = read(buffer, count);
-        int[] values = new int[count];
-        for (int i = 0; i < count; i++) {
-            values[i] = (int) longs[i];
+    int[] readInts(int @Nullable [] rows, int count, ArrayPool pool) {
+        int[] values = pool.takeInts(count);
+        if (bitWidth == 0) {
+            Arrays.fill(values, 0, count, (int) base);
+        } else if (rows == null) {
+            SimdKernels.unpackInts(loadBytes(pool), getArrayStart(), bitWidth, (int) base, values, count);
+        } else if (count > size / MAX_DENSE_STRIDE / 2) {
+            int[] allValues = pool.getScratchInts(size);
+            SimdKernels.unpackInts(loadBytes(pool), getArrayStart(), bitWidth, (int) base, allValues, size);
+            for (int i = 0; i < count; i++) {
+                values[i] = allValues[rows[i]];
+            }
+        } else {
+            long[] longs = pool.getScratchLongs(count);
+            readSparseRows(rows, count, longs, pool);
+            for (int i = 0; i < count; i++) {
+                values[i] = (int) longs[i];
+            }
         }
         return values;
+    }
+
+    private void readSparseRows(int[] rows, int count, long[] values, ArrayPool pool) {
+        if (buffer.hasArray() || count > size / MAX_COPIED_STRIDE) {
+            byte[] bytes = loadBytes(pool);
+            int arrayStart = getArrayStart();
+            for (int i = 0; i < count; i++) {
+                values[i] = base + SimdKernels.unpackValue(bytes, arrayStart, bitWidth, rows[i]);
+            }
+            return;
+        }
+        for (int i = 0; i < count; i++) {
+            long bit = (long) rows[i] * bitWidth;
+            values[i] = base + (buffer.getLong(start + (int) (bit >>> 3)) >>> (bit & 7) & -1L >>> -bitWidth);
+        }
+    }
+
+    /** Off-heap values are copied, so that the kernels are compiled for arrays alone. */
+    private byte[] loadBytes(ArrayPool pool) {
+        if (buffer.hasArray()) {
+            return buffer.array();
+        }
+        int byteCount = getByteCount(size, bitWidth);
+        byte[] bytes = pool.getScratchBytes(byteCount + SCRATCH_PADDING_BYTES);
+        buffer.get(start, bytes, 0, byteCount);
+        return bytes;
+    }
+
+    private int getArrayStart() {
+        return buffer.hasArray() ? buffer.arrayOffset() + start : 0;
     }
 
     /** Includes the padding that lets the last value be read with a 64-bit load. */

@@ -1,10 +1,12 @@
 package com.sonmar.common.codec;
 
 import com.github.luben.zstd.Zstd;
+import com.sonmar.common.batch.ArrayPool;
 import com.sonmar.common.batch.BinaryVector;
 import com.sonmar.common.batch.BytesVector;
 import com.sonmar.common.batch.DictionaryVector;
 import com.sonmar.common.batch.DoubleVector;
+import com.sonmar.common.batch.EncodedColumn;
 import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.batch.ObjectVector;
 import com.sonmar.common.batch.Vector;
@@ -21,22 +23,23 @@ public final class VectorCodec {
     private static final int BYTES = 2;
     private static final int DICTIONARY = 3;
     private static final int OBJECTS = 4;
+
+    /** Occurs only in a process's own caches, never in the log or in a message. */
+    private static final int UNCOMPRESSED_BYTES = 5;
+
     private static final int MIN_COMPRESSED_SIZE = 2048;
     private static final int COMPRESSION_LEVEL = 1;
 
     private VectorCodec() {}
 
-    public static byte[] encode(Vector vector) {
-        ByteSink sink = new ByteSink(64 + vector.size() * 4);
-        write(vector, sink);
-        return sink.toBytes();
+    /** How text without a dictionary is stored. */
+    public enum TextLayout {
+        COMPRESSED,
+        /** Each row can be read by itself. */
+        UNCOMPRESSED
     }
 
-    public static Vector decode(byte[] bytes, int rowCount) {
-        return read(ByteSink.wrap(bytes), rowCount);
-    }
-
-    static void write(Vector vector, ByteSink sink) {
+    public static void write(Vector vector, TextLayout layout, ByteSink sink) {
         int size = vector.size();
         writeNulls(vector, sink);
         switch (vector) {
@@ -50,7 +53,7 @@ public final class VectorCodec {
                 Arrays.setAll(bits, row -> Double.doubleToLongBits(doubles.values()[row]));
                 PackedLongs.write(bits, doubles.nulls(), size, sink);
             }
-            case BinaryVector binary -> writeBinary(binary, sink);
+            case BinaryVector binary -> writeBinary(binary, layout, sink);
             case ObjectVector objects -> {
                 sink.putByte(OBJECTS);
                 for (int row = 0; row < size; row++) {
@@ -60,21 +63,29 @@ public final class VectorCodec {
         }
     }
 
-    static Vector read(ByteBuffer buffer, int size) {
-        boolean[] nulls = readNulls(buffer, size);
+    /** Returns the column at the position of {@code buffer}, which is little-endian, and moves that past it. */
+    static EncodedColumn openColumn(ByteBuffer buffer, int size) {
+        byte[] nullBits = ByteSink.readBytes(buffer);
         int encoding = buffer.get();
         return switch (encoding) {
-            case LONGS -> new LongVector(PackedLongs.read(buffer, size), nulls, size);
-            case DOUBLES -> {
-                long[] bits = PackedLongs.read(buffer, size);
-                double[] values = new double[size];
-                Arrays.setAll(values, row -> Double.longBitsToDouble(bits[row]));
-                yield new DoubleVector(values, nulls, size);
+            case LONGS -> {
+                PackedLongs values = new PackedLongs(buffer, size);
+                yield (rows, count, pool) ->
+                        new LongVector(values.readLongs(rows, count, pool), readNulls(nullBits, rows, count), count);
             }
-            case BYTES -> readPlainBytes(buffer, nulls, size);
-            case DICTIONARY ->
-                new DictionaryVector(
-                        readPlainBytes(buffer, null, buffer.getInt()), PackedLongs.readInts(buffer, size), nulls, size);
+            case DOUBLES -> {
+                PackedLongs bits = new PackedLongs(buffer, size);
+                yield (rows, count, pool) -> new DoubleVector(
+                        toDoubles(bits.readLongs(rows, count, pool), count), readNulls(nullBits, rows, count), count);
+            }
+            case BYTES -> EncodedColumn.of(readPlainBytes(buffer, readNulls(nullBits, null, size), size));
+            case UNCOMPRESSED_BYTES -> openUncompressedBytes(buffer, nullBits, size);
+            case DICTIONARY -> {
+                BytesVector dictionary = readPlainBytes(buffer, null, buffer.getInt());
+                PackedLongs indexes = new PackedLongs(buffer, size);
+                yield (rows, count, pool) -> new DictionaryVector(
+                        dictionary, indexes.readInts(rows, count, pool), readNulls(nullBits, rows, count), count);
+            }
             case OBJECTS -> {
                 Object[] values = new Object[size];
                 for (int row = 0; row < size; row++) {
@@ -83,9 +94,45 @@ public final class VectorCodec {
                         values[row] = value;
                     }
                 }
-                yield new ObjectVector(values, nulls, size);
+                yield EncodedColumn.of(new ObjectVector(values, readNulls(nullBits, null, size), size));
             }
             default -> throw SqlState.DATA_CORRUPTED.toException("unknown column encoding %d", encoding);
+        };
+    }
+
+    private static double[] toDoubles(long[] bits, int count) {
+        double[] values = new double[count];
+        for (int i = 0; i < count; i++) {
+            values[i] = Double.longBitsToDouble(bits[i]);
+        }
+        return values;
+    }
+
+    private static EncodedColumn openUncompressedBytes(ByteBuffer buffer, byte[] nullBits, int size) {
+        PackedLongs packedOffsets = new PackedLongs(buffer, size + 1);
+        int length = buffer.getInt();
+        int start = buffer.position();
+        buffer.position(start + length);
+        return (rows, count, pool) -> {
+            int[] offsets = packedOffsets.readInts(null, size + 1, pool);
+            if (rows == null) {
+                byte[] data = new byte[length];
+                buffer.get(start, data);
+                return new BytesVector(data, offsets, readNulls(nullBits, null, size), size);
+            }
+            int[] selectedOffsets = new int[count + 1];
+            for (int i = 0; i < count; i++) {
+                selectedOffsets[i + 1] = selectedOffsets[i] + offsets[rows[i] + 1] - offsets[rows[i]];
+            }
+            byte[] data = new byte[selectedOffsets[count]];
+            for (int i = 0; i < count; i++) {
+                buffer.get(
+                        start + offsets[rows[i]],
+                        data,
+                        selectedOffsets[i],
+                        selectedOffsets[i + 1] - selectedOffsets[i]);
+            }
+            return new BytesVector(data, selectedOffsets, readNulls(nullBits, rows, count), count);
         };
     }
 
@@ -100,20 +147,32 @@ public final class VectorCodec {
         sink.putBytes(bits.toByteArray());
     }
 
-    private static boolean @Nullable [] readNulls(ByteBuffer buffer, int size) {
-        byte[] bits = ByteSink.readBytes(buffer);
+    /** {@code bits} omits its trailing zero bytes. */
+    private static boolean @Nullable [] readNulls(byte[] bits, int @Nullable [] rows, int count) {
         if (bits.length == 0) {
             return null;
         }
-        boolean[] nulls = new boolean[size];
-        for (int row = Math.min(size, bits.length * Byte.SIZE) - 1; row >= 0; row--) {
-            nulls[row] = (bits[row >>> 3] >>> (row & 7) & 1) != 0;
+        boolean[] nulls = new boolean[count];
+        for (int i = 0; i < count; i++) {
+            int row = rows == null ? i : rows[i];
+            nulls[i] = row >>> 3 < bits.length && (bits[row >>> 3] >>> (row & 7) & 1) != 0;
         }
         return nulls;
     }
 
-    private static void writeBinary(BinaryVector vector, ByteSink sink) {
+    private static void writeBinary(BinaryVector vector, TextLayout layout, ByteSink sink) {
         DictionaryEncoder.Encoding encoding = DictionaryEncoder.encode(vector);
+        if (encoding == null && layout == TextLayout.UNCOMPRESSED) {
+            sink.putByte(UNCOMPRESSED_BYTES);
+            long[] lengths = getLengths(vector);
+            long[] offsets = new long[lengths.length + 1];
+            for (int row = 0; row < lengths.length; row++) {
+                offsets[row + 1] = offsets[row] + lengths[row];
+            }
+            PackedLongs.write(offsets, null, offsets.length, sink);
+            sink.putBytes(concatenateRows(vector, lengths));
+            return;
+        }
         if (encoding == null) {
             sink.putByte(BYTES);
             writePlainBytes(vector, sink);
@@ -126,23 +185,34 @@ public final class VectorCodec {
     }
 
     private static void writePlainBytes(BinaryVector vector, ByteSink sink) {
+        long[] lengths = getLengths(vector);
+        PackedLongs.write(lengths, null, lengths.length, sink);
+        byte[] data = concatenateRows(vector, lengths);
+        sink.putBytes(data.length < MIN_COMPRESSED_SIZE ? data : Zstd.compress(data, COMPRESSION_LEVEL));
+    }
+
+    private static long[] getLengths(BinaryVector vector) {
         long[] lengths = new long[vector.size()];
-        long totalLength = 0;
         for (int row = 0; row < lengths.length; row++) {
             lengths[row] = vector.isNull(row) ? 0 : vector.getEnd(row) - vector.getStart(row);
-            totalLength += lengths[row];
         }
-        PackedLongs.write(lengths, null, lengths.length, sink);
-        ByteBuffer data = ByteBuffer.allocate(Math.toIntExact(totalLength));
+        return lengths;
+    }
+
+    private static byte[] concatenateRows(BinaryVector vector, long[] lengths) {
+        if (vector instanceof BytesVector flat && flat.nulls() == null) {
+            return Arrays.copyOfRange(flat.data(), flat.offsets()[0], flat.offsets()[flat.size()]);
+        }
+        ByteBuffer data =
+                ByteBuffer.allocate(Math.toIntExact(Arrays.stream(lengths).sum()));
         for (int row = 0; row < lengths.length; row++) {
             data.put(vector.data(), vector.getStart(row), (int) lengths[row]);
         }
-        sink.putBytes(
-                totalLength < MIN_COMPRESSED_SIZE ? data.array() : Zstd.compress(data.array(), COMPRESSION_LEVEL));
+        return data.array();
     }
 
     private static BytesVector readPlainBytes(ByteBuffer buffer, boolean @Nullable [] nulls, int size) {
-        long[] lengths = PackedLongs.read(buffer, size);
+        long[] lengths = new PackedLongs(buffer, size).readLongs(null, size, ArrayPool.createAllocating());
         int[] offsets = new int[size + 1];
         for (int row = 0; row < size; row++) {
             offsets[row + 1] = offsets[row] + (int) lengths[row];

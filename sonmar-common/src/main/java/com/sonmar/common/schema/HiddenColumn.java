@@ -1,5 +1,7 @@
 package com.sonmar.common.schema;
 
+import com.sonmar.common.batch.EncodedColumn;
+import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.type.DataType;
 
 /** The columns that every scan offers beside the table's own. They have negative column indexes. */
@@ -26,6 +28,19 @@ public enum HiddenColumn {
     /** Returns the identity of a logged row. Imported rows have negative identities. */
     public static long toRowIdentity(long bucket, long offset) {
         return bucket << OFFSET_BITS | offset;
+    }
+
+    /** Returns the identities of logged rows. */
+    public static EncodedColumn deriveIdentities(EncodedColumn buckets, EncodedColumn offsets) {
+        return (rows, count, pool) -> {
+            long[] bucketValues = ((LongVector) buckets.decodeRows(rows, count, pool)).values();
+            long[] offsetValues = ((LongVector) offsets.decodeRows(rows, count, pool)).values();
+            long[] identities = pool.takeLongs(count);
+            for (int i = 0; i < count; i++) {
+                identities[i] = toRowIdentity(bucketValues[i], offsetValues[i]);
+            }
+            return new LongVector(identities, null, count);
+        };
     }
 
     public int getIndex() {

@@ -2,7 +2,9 @@ package com.sonmar.common.codec;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sonmar.common.batch.ArrayPool;
 import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.LongSummary;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.batch.VectorBuilder;
 import com.sonmar.common.type.ByteString;
@@ -10,6 +12,7 @@ import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Interval;
 import com.sonmar.common.type.Value;
 import java.math.BigDecimal;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -19,6 +22,8 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class CodecTest {
     sealed interface Shape {
@@ -107,5 +112,43 @@ class CodecTest {
                         .mapToObj(column::getObject)
                         .toList())
                 .toList();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void storedColumnsDecodeAnySelection(VectorCodec.TextLayout layout) {
+        Random random = new Random(2);
+        ArrayPool pool = ArrayPool.createRecycling();
+        for (int width = 0; width <= 64; width++) {
+            int rowCount = 1000 + random.nextInt(3000);
+            long mask = width == 0 ? 0 : -1L >>> -width;
+            double nullFraction = random.nextInt(2) * 0.1;
+            for (Vector vector : List.of(
+                    createVector(DataType.BIGINT, rowCount, random, nullFraction, () -> (random.nextLong() & mask) - 5),
+                    createVector(
+                            DataType.TEXT,
+                            rowCount,
+                            random,
+                            nullFraction,
+                            () -> ByteString.ofUtf8("v" + (random.nextLong() & mask))))) {
+                ByteSink sink = new ByteSink(0);
+                sink.putByte(0);
+                VectorCodec.write(vector, layout, sink);
+                for (ByteBuffer bytes : List.of(
+                        ByteBuffer.wrap(sink.toBytes()),
+                        ByteBuffer.allocateDirect(sink.size()).put(0, sink.toBytes()))) {
+                    StoredColumn column = new StoredColumn(bytes, 1, rowCount, LongSummary.of(vector));
+                    for (double fraction : new double[] {1, 0.9, 0.1, 0.005, 0}) {
+                        int[] rows = IntStream.range(0, rowCount)
+                                .filter(_ -> random.nextDouble() < fraction)
+                                .toArray();
+                        pool.releaseArrays();
+                        assertThat(getColumnValues(Batch.of(column.decodeRows(rows, rows.length, pool))))
+                                .as("width %d, fraction %f", width, fraction)
+                                .isEqualTo(getColumnValues(Batch.of(vector.select(rows, rows.length))));
+                    }
+                }
+            }
+        }
     }
 }

@@ -1,10 +1,11 @@
 package com.sonmar.execution.fragment;
 
+import com.sonmar.common.batch.ArrayPool;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BatchStream;
+import com.sonmar.common.batch.EncodedBatch;
 import com.sonmar.common.concurrent.TaskGroup;
 import com.sonmar.execution.join.BroadcastJoin;
-import com.sonmar.execution.memory.Cancellation;
 import com.sonmar.execution.memory.MemoryBudget;
 import com.sonmar.functions.evaluate.ExpressionCompiler;
 import com.sonmar.functions.evaluate.RowFilter;
@@ -24,7 +25,8 @@ public final class FragmentExecutor {
 
     private final OutputCollector collector;
     private final MemoryBudget.Reservation indexMemory;
-    private final Deque<Consumer<Batch>> idleSinks = new ConcurrentLinkedDeque<>();
+    private final ScanFilter scanFilter;
+    private final Deque<Consumer<EncodedBatch>> idleSinks = new ConcurrentLinkedDeque<>();
 
     public FragmentExecutor(Fragment fragment, long memoryLimitBytes) {
         this(fragment.stages(), fragment.output(), fragment.context(), new MemoryBudget(memoryLimitBytes));
@@ -32,7 +34,12 @@ public final class FragmentExecutor {
 
     public FragmentExecutor(List<Stage> stages, FragmentOutput output, EvaluationContext context, MemoryBudget budget) {
         indexMemory = budget.createReservation();
-        for (Stage stage : stages) {
+        List<Stage.Filter> firstFilters = stages.stream()
+                .takeWhile(Stage.Filter.class::isInstance)
+                .map(Stage.Filter.class::cast)
+                .toList();
+        scanFilter = new ScanFilter(firstFilters, context);
+        for (Stage stage : stages.subList(firstFilters.size(), stages.size())) {
             switch (stage) {
                 case Stage.Filter filter -> {
                     RowFilter predicate = ExpressionCompiler.compileFilter(filter.predicate(), context);
@@ -54,17 +61,19 @@ public final class FragmentExecutor {
 
     /** Returns a consumer of scan batches for one thread at a time. Any thread may call this method. */
     public Consumer<Batch> createSink() {
+        Consumer<EncodedBatch> sink = createEncodedSink();
+        return batch -> sink.accept(EncodedBatch.of(batch));
+    }
+
+    private Consumer<EncodedBatch> createEncodedSink() {
         Consumer<Batch> operator = collector.createSink();
         for (Function<Consumer<Batch>, Consumer<Batch>> factory : operatorFactories.reversed()) {
             operator = factory.apply(operator);
         }
-        Consumer<Batch> firstOperator = operator;
-        return batch -> {
-            Cancellation.checkInterrupted();
-            if (batch.rowCount() > 0) {
-                firstOperator.accept(batch);
-            }
-        };
+        // An aggregation copies what it keeps, so the next batch may overwrite its input.
+        return scanFilter.createOperator(
+                collector instanceof AggregateCollector ? ArrayPool.createRecycling() : ArrayPool.createAllocating(),
+                operator);
     }
 
     /**
@@ -81,8 +90,8 @@ public final class FragmentExecutor {
     }
 
     /** Lends {@code action} the sink that was used last, so that there are no more sinks than concurrent calls. */
-    public void borrowSink(Consumer<Consumer<Batch>> action) {
-        Consumer<Batch> sink = Objects.requireNonNullElseGet(idleSinks.pollFirst(), this::createSink);
+    public void borrowSink(Consumer<Consumer<EncodedBatch>> action) {
+        Consumer<EncodedBatch> sink = Objects.requireNonNullElseGet(idleSinks.pollFirst(), this::createEncodedSink);
         action.accept(sink);
         idleSinks.addFirst(sink);
     }

@@ -4,8 +4,9 @@ import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BytesVector;
 import com.sonmar.common.batch.DictionaryVector;
 import com.sonmar.common.batch.LongVector;
+import com.sonmar.common.batch.SimdKernels;
 import com.sonmar.common.batch.Vector;
-import com.sonmar.common.type.Representation;
+import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.TypeKind;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expression.ColumnReference;
@@ -14,6 +15,7 @@ import com.sonmar.functions.resolve.FunctionResolver;
 import com.sonmar.functions.resolve.Volatility;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,15 +26,15 @@ import org.jspecify.annotations.Nullable;
 record DictionaryEvaluator(int columnIndex, TypeKind columnKind, Evaluator evaluator) implements Evaluator {
     private static final Batch NULL_ROW = Batch.of(new BytesVector(new byte[0], new int[2], new boolean[] {true}, 1));
 
-    /** Returns the only column that {@code expression} reads, or null if this evaluator does not apply to it. */
-    static @Nullable ColumnReference findOnlyColumn(Expression expression) {
+    /** Returns the only column of a computed, non-volatile {@code expression} if it has an accepted type, or else null. */
+    static @Nullable ColumnReference findOnlyColumn(Expression expression, Predicate<DataType> isAccepted) {
         Set<ColumnReference> columns = new HashSet<>();
         boolean isExcluded = expression instanceof ColumnReference
                 || Expressions.anyMatch(
                         expression,
                         node -> node instanceof ColumnReference column
                                 && columns.add(column)
-                                && (columns.size() > 1 || column.type().getRepresentation() != Representation.BYTES));
+                                && (columns.size() > 1 || !isAccepted.test(column.type())));
         return isExcluded || columns.isEmpty() || FunctionResolver.getVolatility(expression) == Volatility.VOLATILE
                 ? null
                 : columns.iterator().next();
@@ -60,9 +62,14 @@ record DictionaryEvaluator(int columnIndex, TypeKind columnKind, Evaluator evalu
             }
             resultIndexes[i] = slots[entry] - 1;
         }
-        Vector results = evaluator.evaluate(Batch.of(column), distinctRows, distinctCount);
+        return expandResults(evaluator.evaluate(Batch.of(column), distinctRows, distinctCount), resultIndexes);
+    }
+
+    /** Returns the element of {@code results} at each of {@code resultIndexes}, without copying text. */
+    static Vector expandResults(Vector results, int[] resultIndexes) {
+        int count = resultIndexes.length;
         if (results instanceof BytesVector values) {
-            BytesVector dictionary = new BytesVector(values.data(), values.offsets(), null, distinctCount);
+            BytesVector dictionary = new BytesVector(values.data(), values.offsets(), null, values.size());
             return new DictionaryVector(dictionary, resultIndexes, values.selectNulls(resultIndexes, count), count);
         }
         return results.select(resultIndexes, count);
@@ -82,6 +89,13 @@ record DictionaryEvaluator(int columnIndex, TypeKind columnKind, Evaluator evalu
         }
         byte[] matches = findMatches(Batch.of(encoded.dictionary()));
         boolean[] nulls = encoded.nulls();
+        if (rows == null && nulls == null && matches.length <= Integer.SIZE) {
+            int members = 0;
+            for (int entry = 0; entry < matches.length; entry++) {
+                members |= matches[entry] << entry;
+            }
+            return SimdKernels.selectMembers(encoded.indexes(), count, members, selected);
+        }
         int nullMatch = nulls == null ? 0 : findMatches(NULL_ROW)[0];
         int[] indexes = encoded.indexes();
         int selectedCount = 0;

@@ -18,8 +18,8 @@ import com.sonmar.functions.expression.Expressions;
 import com.sonmar.functions.resolve.FunctionResolver;
 import com.sonmar.functions.scalar.CallSite;
 import com.sonmar.functions.scalar.Casts;
-import com.sonmar.functions.scalar.ComparisonOperator;
 import com.sonmar.functions.scalar.Kernel;
+import com.sonmar.functions.time.SqlTimeZone;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -50,14 +50,9 @@ public final class ExpressionCompiler {
     }
 
     private RowFilter createFilter(Expression predicate) {
-        ComparisonOperator operator = ComparisonOperator.find(predicate);
-        List<Expression> operands = Expressions.getChildren(predicate);
-        if (operator != null
-                && operands.get(0) instanceof ColumnReference column
-                && operands.get(1) instanceof Constant(Value(DataType type, Long bound))
-                && type.scale() == column.type().scale()
-                && column.type().getRepresentation() == Representation.LONG) {
-            return RowFilters.compareColumn(column.index(), operator, bound);
+        RangeFilter range = RangeFilter.match(predicate);
+        if (range != null) {
+            return range;
         }
         Evaluator evaluator = createEvaluator(predicate);
         return evaluator instanceof DictionaryEvaluator dictionaryEvaluator
@@ -68,11 +63,19 @@ public final class ExpressionCompiler {
     }
 
     private Evaluator createEvaluator(Expression expression) {
-        ColumnReference column = usesDictionaries ? DictionaryEvaluator.findOnlyColumn(expression) : null;
-        if (column != null) {
-            Evaluator evaluator = new ExpressionCompiler(context, false)
-                    .createEvaluator(Expressions.remapColumns(expression, _ -> 0));
-            return new DictionaryEvaluator(column.index(), column.type().kind(), evaluator);
+        ColumnReference column = usesDictionaries
+                ? DictionaryEvaluator.findOnlyColumn(
+                        expression,
+                        type -> type.getRepresentation() == Representation.BYTES || TimeGranules.isTimestamp(type))
+                : null;
+        if (column != null && !TimeGranules.isTimestamp(column.type())) {
+            return new DictionaryEvaluator(column.index(), column.type().kind(), createEntryEvaluator(expression));
+        }
+        long granuleMicros = column == null ? 0 : TimeGranules.findGranuleMicros(expression);
+        if (column != null
+                && granuleMicros > 0
+                && SqlTimeZone.of(context.timeZone()).isAlignedToMinutes()) {
+            return new GranuleEvaluator(column.index(), granuleMicros, createEntryEvaluator(expression));
         }
         return switch (expression) {
             case ColumnReference(int index, DataType _) ->
@@ -99,6 +102,11 @@ public final class ExpressionCompiler {
             case Expression.Coalesce coalesce ->
                 new CoalesceEvaluator(coalesce.type(), createEvaluators(coalesce.operands(), coalesce.type()));
         };
+    }
+
+    /** Returns the evaluator of an expression of one column, for that column's distinct entries. */
+    private Evaluator createEntryEvaluator(Expression expression) {
+        return new ExpressionCompiler(context, false).createEvaluator(Expressions.remapColumns(expression, _ -> 0));
     }
 
     private Evaluator createCallEvaluator(Call call) {

@@ -3,6 +3,7 @@ package com.sonmar.functions.scalar;
 import static java.util.Objects.requireNonNull;
 
 import com.sonmar.common.batch.BinaryVector;
+import com.sonmar.common.batch.DictionaryVector;
 import com.sonmar.common.batch.DoubleVector;
 import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.batch.Vector;
@@ -10,7 +11,7 @@ import com.sonmar.common.batch.VectorBuilder;
 import com.sonmar.common.type.ByteString;
 import com.sonmar.common.type.DataType;
 import java.util.Arrays;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.DoubleBinaryOperator;
 import java.util.function.DoubleToLongFunction;
@@ -19,6 +20,7 @@ import java.util.function.Function;
 import java.util.function.LongBinaryOperator;
 import java.util.function.LongToDoubleFunction;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -212,21 +214,37 @@ final class Kernels {
         }
         return (arguments, count) -> {
             boolean[] nulls = combineNulls(arguments, count);
-            Map<Object, Kernel> kernels = new HashMap<>();
-            VectorBuilder results = new VectorBuilder(site.resultType(), count);
+            Map<Object, IntStream.Builder> rowsByValue = new LinkedHashMap<>();
+            IntStream.Builder valueRows = null;
             for (int i = 0; i < count; i++) {
                 if (nulls != null && nulls[i]) {
-                    results.appendNull();
+                    valueRows = null;
                     continue;
                 }
-                int[] rows = {i};
-                Vector[] row = Stream.of(arguments)
-                        .map(argument -> argument.select(rows, 1))
-                        .toArray(Vector[]::new);
-                Kernel kernel = kernels.computeIfAbsent(requireNonNull(row[index].getObject(0)), specializer);
-                results.appendRow(kernel.apply(row, 1), 0);
+                if (valueRows == null
+                        || !(arguments[index] instanceof DictionaryVector encoded
+                                && encoded.indexes()[i] == encoded.indexes()[i - 1])) {
+                    valueRows = rowsByValue.computeIfAbsent(
+                            requireNonNull(arguments[index].getObject(i)), _ -> IntStream.builder());
+                }
+                valueRows.add(i);
             }
-            return results.build();
+            VectorBuilder results = new VectorBuilder(site.resultType(), count + 1);
+            if (nulls != null) {
+                results.appendNull();
+            }
+            int[] resultIndexes = new int[count];
+            rowsByValue.forEach((value, builder) -> {
+                int[] rows = builder.build().toArray();
+                for (int i = 0; i < rows.length; i++) {
+                    resultIndexes[rows[i]] = results.size() + i;
+                }
+                Vector[] selected = Stream.of(arguments)
+                        .map(argument -> argument.select(rows, rows.length))
+                        .toArray(Vector[]::new);
+                results.appendAll(specializer.apply(value).apply(selected, rows.length));
+            });
+            return results.build().select(resultIndexes, count);
         };
     }
 

@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 public final class SqlTimeZone {
     public static final SqlTimeZone UTC = ofFixedOffset("UTC", 0);
 
+    /** By 1973, every region had abandoned offsets with a fraction of a minute. */
+    public static final long ALIGNMENT_START = Dates.toDay(1973, 1, 1) * Dates.MICROS_PER_DAY;
+
     /** An element of {@link #firstPeriods} covers 2^43 microseconds, about 102 days. */
     private static final int BUCKET_SHIFT = 43;
 
@@ -84,6 +87,17 @@ public final class SqlTimeZone {
     /** Returns the canonical name, which {@link #of} accepts for a zone that it returned. */
     public String getName() {
         return name;
+    }
+
+    /** Returns whether every offset and transition since {@link #ALIGNMENT_START} is a whole number of minutes. */
+    public boolean isAlignedToMinutes() {
+        for (int period = periodEnds.length - 1; period >= 0 && periodEnds[period] >= ALIGNMENT_START; period--) {
+            if (offsetMicros[period] % Dates.MICROS_PER_MINUTE != 0
+                    || (period < periodEnds.length - 1 && periodEnds[period] % Dates.MICROS_PER_MINUTE != 0)) {
+                return false;
+            }
+        }
+        return true;
     }
 
     public int getOffsetSeconds(long utcMicros) {

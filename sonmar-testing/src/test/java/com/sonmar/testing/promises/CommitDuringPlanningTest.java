@@ -1,4 +1,6 @@
 package com.sonmar.testing.promises;
+import com.sonmar.archive.cache.ColumnCache;
+import com.sonmar.common.settings.Settings;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -150,9 +152,7 @@ class CommitDuringPlanningTest {
         SpillableMemory memory = new SpillableMemory(1 << 26, spillDirectory);
         TailStore tails = new TailStore(database.log, database.archive, memory);
         ArchiveReader archiveReader = new ArchiveReader(database.archive.getStore(), 0);
-        SplitReader reader = new SplitReader(tails, archiveReader, new KeyLocator(archiveReader, memory));
-        Set<String> steps = new HashSet<>();
-        try (Coordinator coordinator = startCoordinator(database.node.metadata().getCatalogStore())) {
+        ColumnCache cache = new ColumnCache(archiveReader, Settings.DEFAULTS, spillDirectory); SplitReader reader = new SplitReader(tails, archiveReader, cache, new KeyLocator(archiveReader, memory)); Set<String> steps = new HashSet<>(); try (cache; Coordinator coordinator = startCoordinator(database.node.metadata().getCatalogStore())) {
             for (int stepIndex = 0; ; stepIndex++) {
                 writeRevision();
                 try (PinnedCut cut = coordinator.getCutResolver().resolveFreshCut()) {

@@ -1,9 +1,10 @@
 package com.sonmar.union.tail;
 
 import com.sonmar.common.batch.Batch;
-import com.sonmar.common.batch.Vector;
-import com.sonmar.common.schema.ScanBounds;
+import com.sonmar.common.batch.EncodedColumn;
+import com.sonmar.common.schema.LongBounds;
 import com.sonmar.keyed.SupersessionMarks;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The newest rows of a tail, on the heap until they fill a chunk. It has at least one row. */
@@ -24,8 +25,8 @@ record OpenChunk(Batch storedColumns, @Nullable SupersessionMarks marks) impleme
     }
 
     @Override
-    public Vector readColumn(int storedColumn) {
-        return storedColumns.getColumn(storedColumn);
+    public EncodedColumn getColumn(int storedColumn) {
+        return EncodedColumn.of(storedColumns.getColumn(storedColumn));
     }
 
     @Override
@@ -34,7 +35,7 @@ record OpenChunk(Batch storedColumns, @Nullable SupersessionMarks marks) impleme
     }
 
     @Override
-    public boolean overlaps(ScanBounds bounds) {
-        return true;
+    public int @Nullable [] findCandidateRows(List<LongBounds> bounds) {
+        return null;
     }
 }

@@ -1,46 +1,48 @@
 package com.sonmar.union.tail;
 
+import com.sonmar.common.batch.EncodedColumn;
+import com.sonmar.common.batch.LongSummary;
 import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.batch.Vector;
+import com.sonmar.common.codec.ByteSink;
+import com.sonmar.common.codec.StoredColumn;
 import com.sonmar.common.codec.VectorCodec;
 import com.sonmar.common.memory.SpillableMemory;
-import com.sonmar.common.schema.ScanBounds;
+import com.sonmar.common.schema.LongBounds;
 import com.sonmar.keyed.SupersessionMarks;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
-import java.util.BitSet;
+import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** A full chunk, encoded off heap column by column, with the minimum and maximum of its integer and time columns. */
+/** A full chunk, encoded off heap column by column, with summaries of its integer and time columns. */
 final class SealedChunk implements TailChunk {
-    private final MemorySegment data;
-    private final long[] columnOffsets;
-    private final long[] minimums;
-    private final long[] maximums;
-    private final BitSet columnsWithStatistics = new BitSet();
+    /** It keeps the off-heap segment reachable. */
+    private final ByteBuffer data;
+
+    private final int[] columnOffsets;
+    private final LongSummary[] summaries;
     private final int rowCount;
     private final @Nullable SupersessionMarks marks;
+    private final int timeColumn;
+    private final @Nullable TimeSummary times;
 
-    SealedChunk(OpenChunk chunk, SpillableMemory memory) {
+    SealedChunk(OpenChunk chunk, @Nullable Integer timeColumn, SpillableMemory memory) {
         List<Vector> columns = chunk.storedColumns().columns();
         rowCount = chunk.getRowCount();
         marks = chunk.marks();
-        columnOffsets = new long[columns.size() + 1];
-        minimums = new long[columns.size()];
-        maximums = new long[columns.size()];
-        List<byte[]> encodedColumns = columns.stream().map(VectorCodec::encode).toList();
+        columnOffsets = new int[columns.size()];
+        summaries = columns.stream().map(LongSummary::of).toArray(LongSummary[]::new);
+        this.timeColumn = Objects.requireNonNullElse(timeColumn, -1);
+        times = timeColumn == null
+                ? null
+                : TimeSummary.create((LongVector) columns.get(FIRST_TABLE_COLUMN + timeColumn));
+        ByteSink sink = new ByteSink(2 * rowCount * columns.size());
         for (int column = 0; column < columns.size(); column++) {
-            columnOffsets[column + 1] = columnOffsets[column] + encodedColumns.get(column).length;
-            if (columns.get(column) instanceof LongVector longs) {
-                collectStatistics(column, longs);
-            }
+            columnOffsets[column] = sink.size();
+            VectorCodec.write(columns.get(column), VectorCodec.TextLayout.COMPRESSED, sink);
         }
-        data = memory.allocate(columnOffsets[columns.size()]);
-        for (int column = 0; column < columns.size(); column++) {
-            byte[] bytes = encodedColumns.get(column);
-            MemorySegment.copy(bytes, 0, data, ValueLayout.JAVA_BYTE, columnOffsets[column], bytes.length);
-        }
+        data = memory.allocate(sink.size()).asByteBuffer().put(0, sink.reserve(0), 0, sink.size());
     }
 
     @Override
@@ -50,19 +52,17 @@ final class SealedChunk implements TailChunk {
 
     @Override
     public long getFirstPosition() {
-        return minimums[POSITION_COLUMN];
+        return summaries[POSITION_COLUMN].min();
     }
 
     @Override
     public long getLastPosition() {
-        return maximums[POSITION_COLUMN];
+        return summaries[POSITION_COLUMN].max();
     }
 
     @Override
-    public Vector readColumn(int storedColumn) {
-        long start = columnOffsets[storedColumn];
-        return VectorCodec.decode(
-                data.asSlice(start, columnOffsets[storedColumn + 1] - start).toArray(ValueLayout.JAVA_BYTE), rowCount);
+    public EncodedColumn getColumn(int storedColumn) {
+        return new StoredColumn(data, columnOffsets[storedColumn], rowCount, summaries[storedColumn]);
     }
 
     @Override
@@ -72,35 +72,21 @@ final class SealedChunk implements TailChunk {
 
     @Override
     public long getMax(int tableColumn) {
-        return maximums[FIRST_TABLE_COLUMN + tableColumn];
+        return summaries[FIRST_TABLE_COLUMN + tableColumn].max();
     }
 
     @Override
-    public boolean overlaps(ScanBounds bounds) {
-        for (int tableColumn : bounds.ranges().keySet()) {
-            int column = FIRST_TABLE_COLUMN + tableColumn;
-            if (tableColumn >= 0
-                    && columnsWithStatistics.get(column)
-                    && (minimums[column] > maximums[column]
-                            || !bounds.overlaps(tableColumn, minimums[column], maximums[column]))) {
-                return false;
+    public int @Nullable [] findCandidateRows(List<LongBounds> bounds) {
+        int[] rows = null;
+        for (LongBounds column : bounds) {
+            LongSummary summary = summaries[FIRST_TABLE_COLUMN + column.getColumn()];
+            if (!column.overlaps(summary.min(), summary.max())) {
+                return new int[0];
+            }
+            if (times != null && column.getColumn() == timeColumn) {
+                rows = times.findRows(column);
             }
         }
-        return true;
-    }
-
-    /** The minimum exceeds the maximum if every row is null. */
-    private void collectStatistics(int column, LongVector vector) {
-        long min = Long.MAX_VALUE;
-        long max = Long.MIN_VALUE;
-        for (int row = 0; row < rowCount; row++) {
-            if (!vector.isNull(row)) {
-                min = Math.min(min, vector.values()[row]);
-                max = Math.max(max, vector.values()[row]);
-            }
-        }
-        minimums[column] = min;
-        maximums[column] = max;
-        columnsWithStatistics.set(column);
+        return rows;
     }
 }

@@ -1,10 +1,13 @@
 package com.sonmar.union.tail;
 
+import com.sonmar.common.batch.ArrayPool;
 import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.EncodedColumn;
 import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.batch.Vector;
-import com.sonmar.common.schema.ScanBounds;
+import com.sonmar.common.schema.LongBounds;
 import com.sonmar.keyed.SupersessionMarks;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Consecutive changes of one table in one shard, as columns. */
@@ -24,7 +27,7 @@ sealed interface TailChunk permits OpenChunk, SealedChunk {
 
     long getLastPosition();
 
-    Vector readColumn(int storedColumn);
+    EncodedColumn getColumn(int storedColumn);
 
     /** Returns null for an append-only table. */
     @Nullable
@@ -33,8 +36,12 @@ sealed interface TailChunk permits OpenChunk, SealedChunk {
     /** Returns a value that no row exceeds in a table column of integers or times. */
     long getMax(int tableColumn);
 
-    /** Returns false only if no row is within {@code bounds}. */
-    boolean overlaps(ScanBounds bounds);
+    /** Returns a new array of the ascending rows that may be within all {@code bounds}, or null if any row may be. */
+    int @Nullable [] findCandidateRows(List<LongBounds> bounds);
+
+    default Vector readColumn(int storedColumn) {
+        return getColumn(storedColumn).decodeRows(null, getRowCount(), ArrayPool.createAllocating());
+    }
 
     default long[] readLongs(int storedColumn) {
         return ((LongVector) readColumn(storedColumn)).values();

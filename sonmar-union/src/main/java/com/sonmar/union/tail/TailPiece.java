@@ -1,15 +1,16 @@
 package com.sonmar.union.tail;
 
-import com.sonmar.common.batch.Batch;
-import com.sonmar.common.batch.LongVector;
+import com.sonmar.common.batch.EncodedBatch;
+import com.sonmar.common.batch.EncodedColumn;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.schema.HiddenColumn;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.keyed.SupersessionMarks;
 import com.sonmar.union.RowRun;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The rows of one chunk within a log range: the unit of a tail scan. */
 final class TailPiece implements RowRun {
@@ -18,7 +19,16 @@ final class TailPiece implements RowRun {
     private final long startPosition;
     private final long endPosition;
 
-    TailPiece(TableDefinition table, TailChunk chunk, long startPosition, long endPosition) {
+    /** The only rows that may be within the scan's bounds; null if any row may be. */
+    private final int @Nullable [] candidateRows;
+
+    TailPiece(
+            TableDefinition table,
+            TailChunk chunk,
+            int @Nullable [] candidateRows,
+            long startPosition,
+            long endPosition) {
+        this.candidateRows = candidateRows;
         this.table = table;
         this.chunk = chunk;
         this.startPosition = startPosition;
@@ -32,21 +42,29 @@ final class TailPiece implements RowRun {
     }
 
     @Override
-    public Runnable fetchRows(List<Integer> columns, Consumer<Batch> consumer) {
-        return () -> consumer.accept(readVisibleRows(columns));
+    public int estimateRowCount() {
+        return candidateRows == null ? chunk.getRowCount() : candidateRows.length;
     }
 
-    private Batch readVisibleRows(List<Integer> columns) {
-        Batch rows = new Batch(columns.stream().map(this::readColumn).toList(), chunk.getRowCount());
+    @Override
+    public FetchedRows fetchRows(List<Integer> columns) {
+        return consumer -> consumer.accept(selectVisibleRows(columns));
+    }
+
+    private EncodedBatch selectVisibleRows(List<Integer> columns) {
+        List<EncodedColumn> encodedColumns = new ArrayList<>(columns.size());
+        for (int column : columns) {
+            encodedColumns.add(getColumn(column));
+        }
         SupersessionMarks marks = chunk.marks();
         if (marks == null && isWholeChunk()) {
-            return rows;
+            return new EncodedBatch(encodedColumns, candidateRows, estimateRowCount());
         }
-        int[] selectedRows = findRowsInRange();
-        int count = marks == null
-                ? selectedRows.length
-                : marks.retainVisible(0, selectedRows, selectedRows.length, endPosition);
-        return count == rows.rowCount() ? rows : rows.select(selectedRows, count);
+        int[] rows = findRowsInRange();
+        return new EncodedBatch(
+                encodedColumns,
+                rows,
+                marks == null ? rows.length : marks.retainVisible(0, rows, rows.length, endPosition));
     }
 
     /** Returns one column of every change in the range, deletes and superseded rows too. */
@@ -75,6 +93,10 @@ final class TailPiece implements RowRun {
                 end--;
             }
         }
+        if (candidateRows != null) {
+            return Arrays.copyOfRange(
+                    candidateRows, countRowsBelow(candidateRows, start), countRowsBelow(candidateRows, end));
+        }
         int[] rows = new int[end - start];
         for (int i = 0; i < rows.length; i++) {
             rows[i] = start + i;
@@ -82,20 +104,21 @@ final class TailPiece implements RowRun {
         return rows;
     }
 
-    private Vector readColumn(int column) {
+    private static int countRowsBelow(int[] rows, int row) {
+        int index = Arrays.binarySearch(rows, row);
+        return index < 0 ? -index - 1 : index;
+    }
+
+    private EncodedColumn getColumn(int column) {
         if (column >= 0) {
-            return chunk.readColumn(TailChunk.FIRST_TABLE_COLUMN + column);
+            return chunk.getColumn(TailChunk.FIRST_TABLE_COLUMN + column);
         }
         return switch (HiddenColumn.forIndex(column)) {
-            case BUCKET -> chunk.readColumn(TailChunk.BUCKET_COLUMN);
-            case OFFSET -> chunk.readColumn(TailChunk.OFFSET_COLUMN);
-            case ROW_IDENTITY -> {
-                long[] buckets = chunk.readLongs(TailChunk.BUCKET_COLUMN);
-                long[] offsets = chunk.readLongs(TailChunk.OFFSET_COLUMN);
-                long[] identities = new long[chunk.getRowCount()];
-                Arrays.setAll(identities, row -> HiddenColumn.toRowIdentity(buckets[row], offsets[row]));
-                yield LongVector.of(identities);
-            }
+            case BUCKET -> chunk.getColumn(TailChunk.BUCKET_COLUMN);
+            case OFFSET -> chunk.getColumn(TailChunk.OFFSET_COLUMN);
+            case ROW_IDENTITY ->
+                HiddenColumn.deriveIdentities(
+                        chunk.getColumn(TailChunk.BUCKET_COLUMN), chunk.getColumn(TailChunk.OFFSET_COLUMN));
         };
     }
 }

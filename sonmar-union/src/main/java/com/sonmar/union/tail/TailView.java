@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.batch.Vector;
+import com.sonmar.common.schema.LongBounds;
 import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.keyed.KeyChangeLog;
@@ -110,13 +111,15 @@ public final class TailView implements KeyChangeLog {
 
     private List<TailPiece> getPieces(long start, long end, ScanBounds bounds) {
         List<TailPiece> pieces = new ArrayList<>();
+        List<LongBounds> columnBounds = LongBounds.listColumns(table, bounds);
         for (int index = findFirstChunk(start); index <= sealedChunks.size(); index++) {
             TailChunk chunk = index < sealedChunks.size() ? sealedChunks.get(index) : openChunk;
             if (chunk == null || chunk.getFirstPosition() >= end) {
                 break;
             }
-            if (chunk.getLastPosition() >= start && chunk.overlaps(bounds)) {
-                pieces.add(new TailPiece(table, chunk, start, end));
+            int[] rows = chunk.findCandidateRows(columnBounds);
+            if (chunk.getLastPosition() >= start && (rows == null || rows.length > 0)) {
+                pieces.add(new TailPiece(table, chunk, rows, start, end));
             }
         }
         return pieces;

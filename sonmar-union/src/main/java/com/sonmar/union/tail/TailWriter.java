@@ -149,7 +149,7 @@ final class TailWriter {
     private void sealChunk() {
         List<TailChunk> chunks = new ArrayList<>(sealedChunks.size() + 1);
         chunks.addAll(sealedChunks);
-        chunks.add(new SealedChunk(requireNonNull(getOpenChunk()), memory));
+        chunks.add(new SealedChunk(requireNonNull(getOpenChunk()), table.timeColumn(), memory));
         sealedChunks = Collections.unmodifiableList(chunks);
         openColumns = List.of();
     }

@@ -10,9 +10,11 @@ import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.HiddenColumn;
 import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.common.schema.ValueRange;
 import com.sonmar.common.type.ByteString;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.TypeKind;
+import com.sonmar.common.type.Value;
 import com.sonmar.log.AppendRequest;
 import com.sonmar.log.InMemoryLogClient;
 import com.sonmar.log.entry.RowChanges;
@@ -23,9 +25,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -82,6 +86,55 @@ class ShardTailTest {
         }
         assertThat(memory.getNativeBytes()).isLessThanOrEqualTo(budgetBytes);
         assertThat(memory.getSpilledBytes() > 0).isEqualTo(budgetBytes < 1_000_000);
+    }
+
+    @Test
+    void narrowTimeRangeReadsOnlyTheLateRowsOfLaterChunks(@TempDir Path spillDirectory) {
+        TableDefinition table = new TableDefinition(
+                1, "t", List.of(new Column(1, "time", DataType.TIMESTAMPTZ, true)), List.of(), 1, List.of(), 0);
+        int entryRowCount = 5000;
+        int entryCount = 40;
+        Random random = new Random(1);
+        VectorBuilder builder = new VectorBuilder(DataType.TIMESTAMPTZ, 0);
+        for (long row = 0; row < entryCount * entryRowCount; row++) {
+            builder.appendObject(
+                    switch (random.nextInt(100)) {
+                        case 0 -> null;
+                        case 1, 2 -> random.nextLong(entryCount * entryRowCount);
+                        default -> row;
+                    });
+        }
+        Batch times = Batch.of(builder.build());
+        for (int start = 0; start < times.rowCount(); start += entryRowCount) {
+            RowChanges entry = new RowChanges(times.slice(start, start + entryRowCount), new int[entryRowCount], null);
+            log.append(AppendRequest.of(0, table.id(), 1, entry.encode(table), entryRowCount))
+                    .join();
+        }
+        ShardTail tail = new ShardTail(table, 0, 0, new long[1], log, new SpillableMemory(1 << 26, spillDirectory));
+        tail.readUpTo(entryCount);
+        for (int trial = 0; trial < 50; trial++) {
+            int start = random.nextInt(10);
+            int end = entryCount - random.nextInt(10);
+            long low = random.nextLong(times.rowCount());
+            ValueRange range =
+                    new ValueRange(new Value(DataType.TIMESTAMPTZ, low), new Value(DataType.TIMESTAMPTZ, low + 3000));
+            List<Batch> batches = new ArrayList<>();
+            tail.getView()
+                    .narrow(new LogRange(0, start, end))
+                    .getRuns(new ScanBounds(Map.of(0, List.of(range))))
+                    .forEach(run -> run.readRows(List.of(0), batches::add));
+            Batch rows = Batch.concatenate(table.getColumnTypes(), batches);
+            assertThat(selectTimes(rows, range))
+                    .isEqualTo(selectTimes(times.slice(start * entryRowCount, end * entryRowCount), range));
+            assertThat(rows.rowCount()).isLessThan(6 * TailChunk.CAPACITY);
+        }
+    }
+
+    private static List<Object> selectTimes(Batch rows, ValueRange range) {
+        return IntStream.range(0, rows.rowCount())
+                .mapToObj(rows.getColumn(0)::getObject)
+                .filter(time -> time != null && range.overlaps(time, time))
+                .toList();
     }
 
     private void appendRandomEntry(TableDefinition table, long position, Random random, int keyCount) {

@@ -1,0 +1,25 @@
+package com.sonmar.common.batch;
+
+/** The range of a column of longs. {@code min} exceeds {@code max} if every row is null. */
+public record LongSummary(long min, long max, boolean hasNulls) {
+    /** Stands for a column whose values are not known, or are not longs. */
+    public static final LongSummary UNKNOWN = new LongSummary(Long.MIN_VALUE, Long.MAX_VALUE, true);
+
+    public static LongSummary of(Vector column) {
+        if (!(column instanceof LongVector(long[] values, boolean[] nulls, int size))) {
+            return UNKNOWN;
+        }
+        if (nulls == null) {
+            return SimdKernels.summarizeLongs(values, size);
+        }
+        long min = Long.MAX_VALUE;
+        long max = Long.MIN_VALUE;
+        for (int row = 0; row < size; row++) {
+            if (!nulls[row]) {
+                min = Math.min(min, values[row]);
+                max = Math.max(max, values[row]);
+            }
+        }
+        return new LongSummary(min, max, true);
+    }
+}

@@ -1,0 +1,243 @@
+package com.sonmar.common.batch;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import jdk.incubator.vector.ByteVector;
+import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorOperators;
+import jdk.incubator.vector.VectorShape;
+import jdk.incubator.vector.VectorSpecies;
+
+/**
+ * The scan's inner loops that the JIT compiler does not vectorize. Each method handles a prefix of its input with the
+ * Vector API and the rest with a scalar loop; the prefix is empty on a processor with vectors below 256 bits.
+ */
+public final class SimdKernels {
+    /** The widest value that one unaligned 64-bit load holds at every bit offset. */
+    public static final int MAX_UNALIGNED_WIDTH = 56;
+
+    private static final int MAX_UNALIGNED_INT_WIDTH = 25;
+    private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final int VECTOR_BITS =
+            Math.min(512, VectorShape.preferredShape().vectorBitSize());
+    private static final VectorSpecies<Byte> BYTES =
+            VectorShape.forBitSize(VECTOR_BITS).withLanes(byte.class);
+    private static final VectorSpecies<Integer> INTS = BYTES.withLanes(int.class);
+    private static final VectorSpecies<Long> LONGS = BYTES.withLanes(long.class);
+
+    /** A process that decodes only short arrays, such as log entries, never has to compile the vector loops. */
+    private static final int MIN_VECTORIZED_COUNT = VECTOR_BITS >= 256 ? 512 : Integer.MAX_VALUE;
+
+    /** For each byte, 8 elements that start with the indexes of its set bits. */
+    private static final int[] SET_BITS = new int[256 * Byte.SIZE];
+
+    private static final Unpacker[] LONG_UNPACKERS = new Unpacker[2 * (MAX_UNALIGNED_WIDTH + 1)];
+    private static final Unpacker[] INT_UNPACKERS = new Unpacker[MAX_UNALIGNED_INT_WIDTH + 1];
+
+    static {
+        for (int bits = 0; bits < 256; bits++) {
+            int index = bits * Byte.SIZE;
+            for (int remaining = bits; remaining != 0; remaining &= remaining - 1) {
+                SET_BITS[index++] = Integer.numberOfTrailingZeros(remaining);
+            }
+        }
+        Arrays.setAll(
+                LONG_UNPACKERS, i -> Unpacker.create(i / 2, Long.BYTES, i % 2 * LONGS.length() * (i / 2) % Byte.SIZE));
+        Arrays.setAll(INT_UNPACKERS, width -> Unpacker.create(width, Integer.BYTES, 0));
+    }
+
+    private SimdKernels() {}
+
+    /** The shuffle that moves each packed value's bytes into its lane, and the shift that aligns it there. */
+    private record Unpacker(byte[] shuffle, long[] longShifts, int[] intShifts) {
+        static Unpacker create(int width, int laneBytes, int firstBit) {
+            byte[] shuffle = new byte[BYTES.length()];
+            for (int i = 0; i < shuffle.length; i++) {
+                shuffle[i] = (byte) ((firstBit + i / laneBytes * width) / Byte.SIZE + i % laneBytes);
+            }
+            int[] shifts = new int[shuffle.length / laneBytes];
+            Arrays.setAll(shifts, lane -> (firstBit + lane * width) % Byte.SIZE);
+            return new Unpacker(shuffle, Arrays.stream(shifts).asLongStream().toArray(), shifts);
+        }
+    }
+
+    /** Returns the value at {@code index} of those that are packed from {@code start}, and followed by 8 readable bytes. */
+    public static long unpackValue(byte[] bytes, int start, int width, int index) {
+        long bit = (long) index * width;
+        return (long) WORDS.get(bytes, start + (int) (bit >>> 3)) >>> (bit & 7) & -1L >>> -width;
+    }
+
+    /** Writes {@code base} plus each of {@code count} packed values to {@code values}. */
+    public static void unpackLongs(byte[] bytes, int start, int width, long base, long[] values, int count) {
+        int end = width > MAX_UNALIGNED_WIDTH ? 0 : getUnpackedEnd(bytes.length - start, width, count);
+        for (int lane = 0; lane < Byte.SIZE && end > 0; lane += LONGS.length()) {
+            unpackLanes(bytes, start, width, base, values, lane, end);
+        }
+        for (int i = end; i < count; i++) {
+            values[i] = base + unpackValue(bytes, start, width, i);
+        }
+    }
+
+    /** Like {@link #unpackLongs}, for values that fit an int. */
+    public static void unpackInts(byte[] bytes, int start, int width, int base, int[] values, int count) {
+        int end = width > MAX_UNALIGNED_INT_WIDTH ? 0 : getUnpackedEnd(bytes.length - start, width, count);
+        if (end > 0) {
+            unpackIntPrefix(bytes, start, width, base, values, end);
+        }
+        for (int i = end; i < count; i++) {
+            values[i] = base + (int) unpackValue(bytes, start, width, i);
+        }
+    }
+
+    /** Writes the indexes of the values from {@code first} to {@code last}, which may wrap around, and returns their number. */
+    public static int selectRange(long[] values, int count, long first, long last, int[] selected) {
+        int end = getVectorizedEnd(count);
+        int selectedCount = end == 0 ? 0 : selectRangePrefix(values, end, first, last, selected);
+        for (int i = end; i < count; i++) {
+            selected[selectedCount] = i;
+            selectedCount += testRange(values[i], first, last);
+        }
+        return selectedCount;
+    }
+
+    /** Returns 1 if {@code value} is from {@code first} to {@code last}, which may wrap around, and otherwise 0. */
+    public static int testRange(long value, long first, long last) {
+        long width = last - first;
+        long distance = value - first;
+        // The borrow of the unsigned subtraction width - distance is 1 outside the range.
+        return 1 - (int) (((~width & distance) | (~(width ^ distance) & (width - distance))) >>> 63);
+    }
+
+    /** Writes the indexes of the values, all below 32, whose bit in {@code members} is set, and returns their number. */
+    public static int selectMembers(int[] values, int count, int members, int[] selected) {
+        int end = getVectorizedEnd(count);
+        int selectedCount = end == 0 ? 0 : selectMemberPrefix(values, end, members, selected);
+        for (int i = end; i < count; i++) {
+            selected[selectedCount] = i;
+            selectedCount += members >>> values[i] & 1;
+        }
+        return selectedCount;
+    }
+
+    static LongSummary summarizeLongs(long[] values, int count) {
+        int end = getVectorizedEnd(count);
+        LongSummary prefix =
+                end == 0 ? new LongSummary(Long.MAX_VALUE, Long.MIN_VALUE, false) : summarizePrefix(values, end);
+        long min = prefix.min();
+        long max = prefix.max();
+        for (int i = end; i < count; i++) {
+            min = Math.min(min, values[i]);
+            max = Math.max(max, values[i]);
+        }
+        return new LongSummary(min, max, false);
+    }
+
+    private static LongSummary summarizePrefix(long[] values, int end) {
+        LongVector minimums = LongVector.fromArray(LONGS, values, 0);
+        LongVector maximums = minimums;
+        for (int i = 0; i < end; i += LONGS.length()) {
+            LongVector vector = LongVector.fromArray(LONGS, values, i);
+            minimums = minimums.min(vector);
+            maximums = maximums.max(vector);
+        }
+        return new LongSummary(
+                minimums.reduceLanes(VectorOperators.MIN), maximums.reduceLanes(VectorOperators.MAX), false);
+    }
+
+    private static int getVectorizedEnd(int count) {
+        return count < MIN_VECTORIZED_COUNT ? 0 : count & -Long.SIZE;
+    }
+
+    /** Excludes the last values, whose vector load would pass the end of the array. */
+    private static int getUnpackedEnd(int byteCount, int width, int count) {
+        return getVectorizedEnd((int) Math.min(count, (long) (byteCount - BYTES.length()) * Byte.SIZE / width));
+    }
+
+    /** Unpacks one vector of each 8 values, which take {@code width} bytes. */
+    private static void unpackLanes(byte[] bytes, int start, int width, long base, long[] values, int lane, int end) {
+        Unpacker unpacker = LONG_UNPACKERS[2 * width + Integer.signum(lane)];
+        ByteVector shuffle = ByteVector.fromArray(BYTES, unpacker.shuffle, 0);
+        LongVector shifts = LongVector.fromArray(LONGS, unpacker.longShifts, 0);
+        long mask = -1L >>> -width;
+        int offset = start + lane * width / Byte.SIZE;
+        for (int i = lane; i < end; i += Byte.SIZE) {
+            shuffle.selectFrom(ByteVector.fromArray(BYTES, bytes, offset))
+                    .reinterpretAsLongs()
+                    .lanewise(VectorOperators.LSHR, shifts)
+                    .and(mask)
+                    .add(base)
+                    .intoArray(values, i);
+            offset += width;
+        }
+    }
+
+    private static void unpackIntPrefix(byte[] bytes, int start, int width, int base, int[] values, int end) {
+        Unpacker unpacker = INT_UNPACKERS[width];
+        ByteVector shuffle = ByteVector.fromArray(BYTES, unpacker.shuffle, 0);
+        IntVector shifts = IntVector.fromArray(INTS, unpacker.intShifts, 0);
+        int mask = -1 >>> -width;
+        int offset = start;
+        for (int i = 0; i < end; i += INTS.length()) {
+            shuffle.selectFrom(ByteVector.fromArray(BYTES, bytes, offset))
+                    .reinterpretAsInts()
+                    .lanewise(VectorOperators.LSHR, shifts)
+                    .and(mask)
+                    .add(base)
+                    .intoArray(values, i);
+            offset += INTS.length() / Byte.SIZE * width;
+        }
+    }
+
+    private static int selectRangePrefix(long[] values, int end, long first, long last, int[] selected) {
+        // Moving first to Long.MIN_VALUE turns the range test into one signed comparison.
+        long shift = Long.MIN_VALUE - first;
+        int selectedCount = 0;
+        for (int start = 0; start < end; start += Long.SIZE) {
+            long bits = 0;
+            for (int i = 0; i < Long.SIZE; i += LONGS.length()) {
+                bits |= LongVector.fromArray(LONGS, values, start + i)
+                                .add(shift)
+                                .compare(VectorOperators.LE, last + shift)
+                                .toLong()
+                        << i;
+            }
+            selectedCount = appendSetBits(bits, start, selected, selectedCount);
+        }
+        return selectedCount;
+    }
+
+    private static int selectMemberPrefix(int[] values, int end, int members, int[] selected) {
+        IntVector reversed = IntVector.broadcast(INTS, Integer.reverse(members));
+        int selectedCount = 0;
+        for (int start = 0; start < end; start += Long.SIZE) {
+            long bits = 0;
+            for (int i = 0; i < Long.SIZE; i += INTS.length()) {
+                bits |= reversed.lanewise(VectorOperators.LSHL, IntVector.fromArray(INTS, values, start + i))
+                                .lt(0)
+                                .toLong()
+                        << i;
+            }
+            selectedCount = appendSetBits(bits, start, selected, selectedCount);
+        }
+        return selectedCount;
+    }
+
+    /** Writes at most up to index {@code start + 64}, because {@code selectedCount} never exceeds {@code start}. */
+    private static int appendSetBits(long bits, int start, int[] selected, int selectedCount) {
+        if (bits == 0) {
+            return selectedCount;
+        }
+        int count = selectedCount;
+        for (int i = 0; i < Long.SIZE; i += Byte.SIZE) {
+            int octet = (int) (bits >>> i) & 0xFF;
+            IntVector.fromArray(IntVector.SPECIES_256, SET_BITS, octet * Byte.SIZE)
+                    .add(start + i)
+                    .intoArray(selected, count);
+            count += Integer.bitCount(octet);
+        }
+        return count;
+    }
+}

@@ -1,0 +1,142 @@
+package com.sonmar.execution.fragment;
+
+import com.sonmar.common.batch.ArrayPool;
+import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.EncodedBatch;
+import com.sonmar.common.batch.Vector;
+import com.sonmar.execution.memory.Cancellation;
+import com.sonmar.execution.plan.ColumnMapping;
+import com.sonmar.functions.evaluate.ConstantFolder;
+import com.sonmar.functions.evaluate.ExpressionCompiler;
+import com.sonmar.functions.evaluate.RangeFilter;
+import com.sonmar.functions.evaluate.RowFilter;
+import com.sonmar.functions.expression.EvaluationContext;
+import com.sonmar.functions.expression.Expression;
+import com.sonmar.functions.expression.Expressions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The filters at the start of a fragment, applied to encoded columns. Each conjunct decodes only its own columns, for
+ * the rows that the earlier ones selected, and the output columns are decoded last. Thread-safe.
+ */
+final class ScanFilter {
+    private final List<Conjunct> conjuncts = new ArrayList<>();
+
+    /** Null for all input columns. */
+    private final @Nullable List<Integer> outputColumns;
+
+    /** @param range the values of its only column that {@code filter} selects, if that is all it tests */
+    private record Conjunct(
+            List<Integer> columns,
+            RowFilter filter,
+            @Nullable RangeFilter range) {}
+
+    /** Combines consecutive {@code filters}, of which there may be none. */
+    ScanFilter(List<Stage.Filter> filters, EvaluationContext context) {
+        List<Integer> columns = null;
+        for (Stage.Filter filter : filters) {
+            IntUnaryOperator toInput = columns == null ? column -> column : columns::get;
+            Expression predicate = ConstantFolder.fold(Expressions.remapColumns(filter.predicate(), toInput), context);
+            Expressions.splitConjuncts(predicate).forEach(conjunct -> addConjunct(conjunct, context));
+            columns = filter.outputColumns().stream().map(toInput::applyAsInt).toList();
+        }
+        outputColumns = columns;
+    }
+
+    /** Returns an operator for one thread, which decodes its output into the arrays of {@code outputPool}. */
+    Consumer<EncodedBatch> createOperator(ArrayPool outputPool, Consumer<Batch> output) {
+        return new Operator(outputPool, output);
+    }
+
+    private void addConjunct(Expression predicate, EvaluationContext context) {
+        ColumnMapping mapping = new ColumnMapping(Expressions.getReferencedColumns(predicate));
+        Expression mapped = mapping.mapExpression(predicate);
+        RangeFilter range = RangeFilter.match(mapped);
+        if (range == null || range.first() > range.last()) {
+            conjuncts.add(new Conjunct(mapping.getColumns(), ExpressionCompiler.compileFilter(mapped, context), null));
+            return;
+        }
+        // A range cannot fail, so it may be tested earlier, together with another range of its column.
+        for (int index = 0; index < conjuncts.size(); index++) {
+            Conjunct other = conjuncts.get(index);
+            RangeFilter common = other.range != null && other.columns.equals(mapping.getColumns())
+                    ? new RangeFilter(
+                            0, Math.max(range.first(), other.range.first()), Math.min(range.last(), other.range.last()))
+                    : null;
+            if (common != null && common.first() <= common.last()) {
+                conjuncts.set(index, new Conjunct(other.columns, common, common));
+                return;
+            }
+        }
+        conjuncts.add(new Conjunct(mapping.getColumns(), range, range));
+    }
+
+    private final class Operator implements Consumer<EncodedBatch> {
+        private final ArrayPool filterPool = ArrayPool.createRecycling();
+        private final ArrayPool selectionPool = ArrayPool.createRecycling();
+        private final ArrayPool outputPool;
+        private final Consumer<Batch> output;
+        private int @Nullable [] rows;
+        private int rowCount;
+
+        Operator(ArrayPool outputPool, Consumer<Batch> output) {
+            this.outputPool = outputPool;
+            this.output = output;
+        }
+
+        @Override
+        public void accept(EncodedBatch batch) {
+            Cancellation.checkInterrupted();
+            rows = batch.rows();
+            rowCount = batch.rowCount();
+            if (!conjuncts.isEmpty()) {
+                selectionPool.releaseArrays();
+                int[] first = selectionPool.takeInts(rowCount);
+                int[] second = selectionPool.takeInts(conjuncts.size() > 1 ? rowCount : 0);
+                for (int index = 0; index < conjuncts.size() && rowCount > 0; index++) {
+                    applyConjunct(conjuncts.get(index), batch, rows == first ? second : first);
+                }
+            }
+            if (rowCount > 0) {
+                output.accept(decodeColumns(batch, outputColumns, outputPool));
+            }
+        }
+
+        private void applyConjunct(Conjunct conjunct, EncodedBatch batch, int[] selected) {
+            RangeFilter range = conjunct.range;
+            if (range != null
+                    && batch.columns().get(conjunct.columns.getFirst()).isWithin(range.first(), range.last())) {
+                return;
+            }
+            int count = conjunct.filter.selectRows(
+                    decodeColumns(batch, conjunct.columns, filterPool), null, rowCount, selected);
+            if (count == rowCount) {
+                return;
+            }
+            int[] previousRows = rows;
+            if (previousRows != null) {
+                for (int i = 0; i < count; i++) {
+                    selected[i] = previousRows[selected[i]];
+                }
+            }
+            rows = selected;
+            rowCount = count;
+        }
+
+        private Batch decodeColumns(EncodedBatch batch, @Nullable List<Integer> columns, ArrayPool pool) {
+            pool.releaseArrays();
+            int columnCount = columns == null ? batch.columns().size() : columns.size();
+            List<Vector> vectors = new ArrayList<>(columnCount);
+            for (int index = 0; index < columnCount; index++) {
+                vectors.add(batch.columns()
+                        .get(columns == null ? index : columns.get(index))
+                        .decodeRows(rows, rowCount, pool));
+            }
+            return new Batch(vectors, rowCount);
+        }
+    }
+}
