@@ -12,18 +12,20 @@ import com.sonmar.benchmark.load.MeasuredInterval;
 import com.sonmar.benchmark.load.QueryClient;
 import com.sonmar.benchmark.load.Target;
 import com.sonmar.benchmark.model.Sample;
-import com.sonmar.benchmark.query.PanelGenerator;
 import com.sonmar.benchmark.target.ClusterMonitor;
 import com.sonmar.common.concurrent.TaskGroup;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalTime;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 
 /** The load of the {@code dashboards} workload on one target: continuous ingest, and any number of measured intervals. */
 final class DashboardRun implements AutoCloseable {
     static final int PEAK_HOUR = 12;
+    static final String ALL_PANELS = "all panels";
 
     private static final int SAMPLES_PER_CLASS = 30;
     private static final long FILL_TIMEOUT_MICROS = 10 * Micros.MINUTE;
@@ -79,8 +81,7 @@ final class DashboardRun implements AutoCloseable {
 
     /** Sends queries for {@code warmUp} and then for the measured interval, at whose start {@code action} runs. */
     Measurement measureInterval(double queryRate, Duration warmUp, Runnable action) {
-        int dashboardCount = (int) Math.ceil(
-                queryRate * Micros.toSeconds(DashboardLoad.REFRESH_MICROS) / PanelGenerator.PANELS_PER_DASHBOARD);
+        int dashboardCount = DashboardLoad.countDashboards(queryRate);
         DashboardLoad dashboards =
                 new DashboardLoad(client, dataset, options.seed(), dashboardCount, options.timeout());
         long start = Micros.readClock() + Micros.fromDuration(warmUp);
@@ -148,14 +149,7 @@ final class DashboardRun implements AutoCloseable {
         DashboardLoad.Results results = measurement.dashboards.getResults();
         Latencies adHocQueries = measurement.analysts.getLatencies();
         console.printLatencyHeader();
-        console.printLatencies("all panels", results.queries());
-        results.byClass()
-                .forEach((queryClass, latencies) -> console.printLatencies("  " + queryClass.getLabel(), latencies));
-        console.printLatencies("whole dashboard", results.dashboards());
-        console.printLatencies("first run of new literals", results.newLiterals());
-        console.printLatencies("first run of a new shape", results.newShapes());
-        console.printLatencies("acknowledgement", measurement.acknowledgements);
-        console.printLatencies("ad hoc query", adHocQueries);
+        labelLatencies(results, measurement.acknowledgements, adHocQueries).forEach(console::printLatencies);
         console.printLine("%nAd hoc queries completed: %d", adHocQueries.getCount() - adHocQueries.getFailureCount());
         console.printFailures("Failed panel queries, including the warm-up", results.failures());
         console.printFailures("Failed ad hoc queries", measurement.analysts.getFailures());
@@ -163,9 +157,23 @@ final class DashboardRun implements AutoCloseable {
     }
 
     /** Returns the shift that moves the middle of {@code interval} to the end of the first peak hour of its day. */
-    private static long computeHourShiftSeconds(MeasuredInterval interval) {
+    static long computeHourShiftSeconds(MeasuredInterval interval) {
         Instant middle = Micros.toInstant((interval.startMicros() + interval.endMicros()) / 2);
         return Duration.between(middle, middle.atZone(Holiday.TIME_ZONE).with(LocalTime.of(PEAK_HOUR + 1, 0)))
                 .toSeconds();
+    }
+
+    /** Returns the lines of a report, in order. */
+    static Map<String, Latencies> labelLatencies(
+            DashboardLoad.Results results, Latencies acknowledgements, Latencies adHocQueries) {
+        Map<String, Latencies> lines = new LinkedHashMap<>();
+        lines.put(ALL_PANELS, results.queries());
+        results.byClass().forEach((queryClass, latencies) -> lines.put("  " + queryClass.getLabel(), latencies));
+        lines.put("whole dashboard", results.dashboards());
+        lines.put("first run of new literals", results.newLiterals());
+        lines.put("first run of a new shape", results.newShapes());
+        lines.put("acknowledgement", acknowledgements);
+        lines.put("ad hoc query", adHocQueries);
+        return lines;
     }
 }

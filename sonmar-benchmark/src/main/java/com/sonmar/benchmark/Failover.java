@@ -6,21 +6,15 @@ import com.sonmar.benchmark.load.Console;
 import com.sonmar.benchmark.load.Latencies;
 import com.sonmar.benchmark.load.Target;
 import com.sonmar.benchmark.target.LoadBalancer;
-import com.sonmar.benchmark.target.SonmarTarget;
-import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.localcluster.LocalCluster;
 import com.sonmar.localcluster.NodeStatus;
 import com.sonmar.metadata.Role;
-import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Kills or pauses one node at the start of the measured interval. The node stays down. */
 public final class Failover extends Scenario {
-    /** The time that a load balancer's health check takes to remove a gateway. */
-    private static final Duration HEALTH_CHECK_DELAY = Duration.ofSeconds(1);
-
     private final Role role;
     private final int nodeNumber;
     private final Signal signal;
@@ -43,17 +37,11 @@ public final class Failover extends Scenario {
     @Override
     Target attachCluster(Cluster attached) {
         cluster = attached;
-        NodeStatus node = getNode();
-        if (role != Role.GATEWAY) {
+        if (getNode().role() != Role.GATEWAY) {
             return attached.target();
         }
-        List<NodeStatus> others = attached.nodes().getNodes(Role.GATEWAY).stream()
-                .filter(gateway -> !gateway.equals(node))
-                .toList();
         loadBalancer = new LoadBalancer(
-                new SonmarTarget(attached.nodes(), List.of(node), console),
-                new SonmarTarget(attached.nodes(), others, console),
-                others.size() + 1);
+                attached.nodes().getGateways(), attached.nodes().getStagingDirectory(), console);
         return loadBalancer;
     }
 
@@ -89,10 +77,6 @@ public final class Failover extends Scenario {
         switch (signal) {
             case KILL -> processes.killNode(name);
             case STOP -> processes.pauseNode(name);
-        }
-        if (loadBalancer != null) {
-            Futures.sleep(HEALTH_CHECK_DELAY);
-            loadBalancer.removeGateway();
         }
     }
 }

@@ -21,27 +21,20 @@ import picocli.CommandLine.Spec;
 
 @Command(
         name = "bench",
-        description = "Run a benchmark on a temporary cluster. The last line is its figure.",
+        description = "Run a benchmark. The last line is its figure.",
         subcommands = {
             DashboardCommands.Dashboards.class,
             DashboardCommands.FailoverCommand.class,
             DashboardCommands.LongTailCommand.class,
             BenchCommand.Ingest.class,
+            ClusterLoadCommands.Prepare.class,
+            ClusterLoadCommands.Load.class,
             ScanCommand.class,
             ChaosCommand.class
         })
 final class BenchCommand {
     /** What the workloads' commands share. */
-    abstract static class Workload implements Callable<Integer> {
-        @Option(
-                names = "--seed",
-                paramLabel = "N",
-                description = "The seed of the data and the queries (default: ${DEFAULT-VALUE}).")
-        long seed = 1;
-
-        @Mixin
-        TemporaryClusterOptions cluster = new TemporaryClusterOptions();
-
+    abstract static class Benchmark implements Callable<Integer> {
         @Spec
         @Nullable
         CommandSpec spec;
@@ -63,6 +56,18 @@ final class BenchCommand {
                         "%s is %s; expected %s to %s".formatted(option, value, min, max));
             }
         }
+    }
+
+    /** A benchmark on a temporary cluster. */
+    abstract static class Workload extends Benchmark {
+        @Option(
+                names = "--seed",
+                paramLabel = "N",
+                description = "The seed of the data and the queries (default: ${DEFAULT-VALUE}).")
+        long seed = 1;
+
+        @Mixin
+        TemporaryClusterOptions cluster = new TemporaryClusterOptions();
     }
 
     @Command(

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.sonmar.benchmark.chaos.workload.Gateway;
 import com.sonmar.benchmark.chaos.workload.Workload;
 import com.sonmar.benchmark.load.Console;
+import com.sonmar.benchmark.target.GatewayAddress;
 import com.sonmar.benchmark.target.TemporaryCluster;
 import com.sonmar.localcluster.ClusterOptions;
 import com.sonmar.metadata.Role;
@@ -138,7 +139,11 @@ public final class ChaosCommand implements Callable<Integer> {
                     createClusterOptions(), Objects.requireNonNullElse(faultCount, Integer.MAX_VALUE), historyFile);
         } else if (faultCount == null) {
             hasPassed = run.runOnGateways(
-                    gatewayAddresses.stream().map(Gateway::parseAddress).toList(), historyFile);
+                    gatewayAddresses.stream()
+                            .map(GatewayAddress::parseAddress)
+                            .map(Gateway::new)
+                            .toList(),
+                    historyFile);
         } else {
             throw new ParameterException(
                     spec.commandLine(), "--faults cannot be used with --gateways, which injects none");

@@ -1,7 +1,5 @@
 package com.sonmar.benchmark.chaos;
 
-import static java.util.Objects.requireNonNull;
-
 import com.sonmar.benchmark.chaos.check.Checker;
 import com.sonmar.benchmark.chaos.fault.Fault;
 import com.sonmar.benchmark.chaos.fault.FaultRunner;
@@ -13,7 +11,6 @@ import com.sonmar.benchmark.load.Console;
 import com.sonmar.benchmark.target.TemporaryCluster;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SonmarException;
-import com.sonmar.metadata.Role;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -53,10 +50,8 @@ final class ChaosRun {
             throws IOException {
         try (TemporaryCluster cluster =
                 TemporaryCluster.startCluster(clusterOptions, REQUIRED_DISK_BYTES, REQUIRED_MEMORY_BYTES, console)) {
-            List<Gateway> gateways = cluster.getNodes(Role.GATEWAY).stream()
-                    .map(node -> new Gateway(
-                            node.getHttpUri("/").getHost(), requireNonNull(node.sqlPort()), node.httpPort()))
-                    .toList();
+            List<Gateway> gateways =
+                    cluster.getGateways().stream().map(Gateway::new).toList();
             boolean hasPassed = runWorkload(
                     gateways,
                     workload -> injectFaults(cluster, workload, maxFaultCount),

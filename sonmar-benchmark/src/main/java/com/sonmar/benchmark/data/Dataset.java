@@ -14,6 +14,7 @@ public final class Dataset {
 
     private final long seed;
     private final Size size;
+    private final long historyEndMicros;
     private final long startMicros;
     private final List<Holiday> holidays;
     private final List<RowChunk> eventHistory = new ArrayList<>();
@@ -42,12 +43,18 @@ public final class Dataset {
 
     /** Creates the data of a run that begins at {@code nowMicros}. The peak starts at the local hour {@code peakHour}. */
     public Dataset(long seed, Size size, long nowMicros, int peakHour) {
+        this(seed, size, nowMicros - WINDOW_MICROS, nowMicros - WINDOW_MICROS, peakHour);
+    }
+
+    /** Creates data whose live streams begin at {@code startMicros}, which is not before {@code historyEndMicros}. */
+    public Dataset(long seed, Size size, long historyEndMicros, long startMicros, int peakHour) {
         this.seed = seed;
         this.size = size;
-        startMicros = nowMicros - WINDOW_MICROS;
-        holidays = Holiday.listBefore(startMicros);
+        this.historyEndMicros = historyEndMicros;
+        this.startMicros = startMicros;
+        holidays = Holiday.listBefore(historyEndMicros);
         long time = getHistoryStart();
-        double backgroundRowsPerMicro = (double) size.backgroundRowCount / (startMicros - time);
+        double backgroundRowsPerMicro = (double) size.backgroundRowCount / (historyEndMicros - time);
         for (Holiday holiday : holidays) {
             for (int hour : IntStream.range(peakHour, peakHour + PEAK_HOUR_COUNT)
                     .map(each -> each % 24)
@@ -59,10 +66,10 @@ public final class Dataset {
                 addEventHistory(peakStart, time, size.rowsPerPeakHour);
             }
         }
-        addEventHistory(time, startMicros, (long) ((startMicros - time) * backgroundRowsPerMicro));
+        addEventHistory(time, historyEndMicros, (long) ((historyEndMicros - time) * backgroundRowsPerMicro));
     }
 
-    /** Returns the time at which history ends and the live streams start. */
+    /** Returns the time at which the live streams start. */
     public long getStartMicros() {
         return startMicros;
     }
@@ -84,7 +91,7 @@ public final class Dataset {
     }
 
     public OrderStream getOrderStream() {
-        return new OrderStream(seed, size.orderCount, startMicros, size.getKeyedChangesPerSecond());
+        return new OrderStream(seed, size.orderCount, historyEndMicros, startMicros, size.getKeyedChangesPerSecond());
     }
 
     public ChangeStream getStream(Table table) {

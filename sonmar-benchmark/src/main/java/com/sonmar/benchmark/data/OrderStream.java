@@ -4,7 +4,7 @@ package com.sonmar.benchmark.data;
  * Orders, numbered from 0 in order of creation; the first {@code historyCount} are imported. Half of the changes insert
  * an order, 45% replace one and 5% delete one. A fifth of the replacements and deletes are of imported orders.
  */
-public record OrderStream(long seed, long historyCount, long startMicros, double rowsPerSecond)
+public record OrderStream(long seed, long historyCount, long historyEndMicros, long startMicros, double rowsPerSecond)
         implements ChangeStream {
     /** The version of an imported row. Any other version is 1 more than the index of the change that wrote it. */
     public static final int IMPORTED_VERSION = 0;
@@ -61,6 +61,6 @@ public record OrderStream(long seed, long historyCount, long startMicros, double
     public long getCreationTime(long key) {
         double microsPerKey =
                 key < historyCount ? (double) HISTORY_DURATION / historyCount : 2 * Micros.SECOND / rowsPerSecond;
-        return startMicros + (long) ((key - historyCount) * microsPerKey);
+        return (key < historyCount ? historyEndMicros : startMicros) + (long) ((key - historyCount) * microsPerKey);
     }
 }

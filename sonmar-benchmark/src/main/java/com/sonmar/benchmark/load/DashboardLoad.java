@@ -35,6 +35,7 @@ public final class DashboardLoad {
     private final long timeoutMicros;
     private final List<List<PanelInstance>> dashboards;
     private final Random random;
+    private final Timeline timeline = new Timeline();
     private final Set<Panel> sentPanels = new HashSet<>();
     private final Set<Panel.Shape> sentShapes = new HashSet<>();
     private final Results results = new Results(
@@ -62,6 +63,11 @@ public final class DashboardLoad {
                 .limit(dashboardCount)
                 .toList();
         random = new Random(~seed);
+    }
+
+    /** Returns the number of dashboards that send {@code queryRate} queries a second. */
+    public static int countDashboards(double queryRate) {
+        return (int) Math.ceil(queryRate * Micros.toSeconds(REFRESH_MICROS) / PanelGenerator.PANELS_PER_DASHBOARD);
     }
 
     /** Sends from now until the end of {@code interval}, and returns when every query has ended or timed out. */
@@ -109,6 +115,11 @@ public final class DashboardLoad {
         return results;
     }
 
+    /** Returns the latencies of all panels, also those of the warm-up. */
+    public Timeline getTimeline() {
+        return timeline;
+    }
+
     public int getDistinctPanelCount() {
         return sentPanels.size();
     }
@@ -131,10 +142,12 @@ public final class DashboardLoad {
         try {
             long latency = client.runQuery(query, dueTime + timeoutMicros).arrivalMicros() - dueTime;
             distributions.forEach(latencies -> latencies.recordLatency(latency));
+            timeline.getLatencies(dueTime).recordLatency(latency);
             return OptionalLong.of(latency);
         } catch (RuntimeException e) {
             results.failures.recordFailure(e);
             distributions.forEach(Latencies::recordFailure);
+            timeline.getLatencies(dueTime).recordFailure();
             return OptionalLong.empty();
         }
     }

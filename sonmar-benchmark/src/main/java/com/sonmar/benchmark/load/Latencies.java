@@ -1,5 +1,8 @@
 package com.sonmar.benchmark.load;
 
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Base64;
 import java.util.Locale;
 import org.HdrHistogram.Histogram;
 
@@ -23,6 +26,20 @@ public final class Latencies {
 
     public synchronized void recordFailure() {
         failureCount++;
+    }
+
+    /** Returns the distribution as text for {@link #addEncoded}. */
+    public synchronized String encodeText() {
+        ByteBuffer buffer = ByteBuffer.allocate(Long.BYTES + successes.getNeededByteBufferCapacity())
+                .putLong(failureCount);
+        int length = Long.BYTES + successes.encodeIntoByteBuffer(buffer);
+        return Base64.getEncoder().encodeToString(Arrays.copyOf(buffer.array(), length));
+    }
+
+    public synchronized void addEncoded(String text) {
+        ByteBuffer buffer = ByteBuffer.wrap(Base64.getDecoder().decode(text));
+        failureCount += buffer.getLong();
+        successes.add(Histogram.decodeFromByteBuffer(buffer, 0));
     }
 
     public synchronized long getCount() {

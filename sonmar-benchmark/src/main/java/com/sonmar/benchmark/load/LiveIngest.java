@@ -33,10 +33,15 @@ public final class LiveIngest implements AutoCloseable {
 
     private static final double MIN_CATCH_UP_FACTOR = 2;
 
+    /** How far the clock of another part's host may be ahead. */
+    private static final long MAX_CLOCK_OFFSET_MICROS = Micros.SECOND;
+
     private final Target target;
+    private final Timeline timeline = new Timeline();
     private final long startMicros;
     private final long launchMicros = Micros.readClock();
     private final double catchUpFactor;
+    private final List<Producer> allProducers = new ArrayList<>();
     private final List<Producer> producers = new ArrayList<>();
     private final ExecutorService threads = Executors.newThreadPerTaskExecutor(
             Thread.ofPlatform().name("producer-", 0).daemon().factory());
@@ -48,17 +53,30 @@ public final class LiveIngest implements AutoCloseable {
 
     /** Starts sending, from the beginning of the dataset's streams. */
     public LiveIngest(Target target, Dataset dataset) {
+        this(target, dataset, LoadPart.WHOLE);
+    }
+
+    /** Starts sending the buckets of {@code part}. In the others, nothing counts as acknowledged, and all that is due as sent. */
+    public LiveIngest(Target target, Dataset dataset, LoadPart part) {
         this.target = target;
         startMicros = dataset.getStartMicros();
         double rowsPerSecond = dataset.getEventStream().rowsPerSecond()
                 + dataset.getOrderStream().rowsPerSecond();
         catchUpFactor = Math.max(MIN_CATCH_UP_FACTOR, MAX_CATCH_UP_ROWS_PER_SECOND / rowsPerSecond);
         PRODUCER_COUNTS.forEach((table, count) -> {
-            for (int number = 0; number < count; number++) {
-                producers.add(new Producer(dataset.getStream(table), number, count));
+            for (int number = 0; number < count * part.count(); number++) {
+                Producer producer = new Producer(dataset.getStream(table), number, count * part.count());
+                allProducers.add(producer);
+                if (part.sendsChanges() && number % part.count() == part.index()) {
+                    producers.add(producer);
+                }
             }
         });
         producers.forEach(producer -> threads.submit(producer::sendChanges));
+    }
+
+    public Timeline getTimeline() {
+        return timeline;
     }
 
     /** Returns the age of the oldest change that is due and not acknowledged. */
@@ -99,8 +117,9 @@ public final class LiveIngest implements AutoCloseable {
     }
 
     public StreamProgress getSent(Table table) {
+        long dueTick = Math.max(0, (Micros.readClock() + MAX_CLOCK_OFFSET_MICROS - startMicros) / TICK_MICROS);
         return new StreamProgress(listProducers(table)
-                .mapToLong(producer -> producer.getIndex(producer.sentTick))
+                .mapToLong(producer -> producer.getIndex(producers.contains(producer) ? producer.sentTick : dueTick))
                 .toArray());
     }
 
@@ -123,11 +142,11 @@ public final class LiveIngest implements AutoCloseable {
         return producers.stream()
                 .mapToLong(producer -> producer.getDueTime(producer.acknowledgedTick))
                 .min()
-                .orElseThrow();
+                .orElse(Long.MAX_VALUE);
     }
 
     private Stream<Producer> listProducers(Table table) {
-        return producers.stream().filter(producer -> producer.stream.getTable() == table);
+        return allProducers.stream().filter(producer -> producer.stream.getTable() == table);
     }
 
     /** Sends the changes of a range of buckets. Tick numbers are exclusive ends. */
@@ -166,6 +185,7 @@ public final class LiveIngest implements AutoCloseable {
         private void recordLatencies(long startTick, long endTick) {
             long now = Micros.readClock();
             for (long tick = startTick; tick < endTick; tick++) {
+                timeline.getLatencies(getDueTime(tick)).recordLatency(now - getDueTime(tick));
                 if (interval.containsTime(getDueTime(tick))) {
                     latencies.recordLatency(now - getDueTime(tick));
                 }

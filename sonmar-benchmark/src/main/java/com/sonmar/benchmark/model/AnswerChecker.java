@@ -11,8 +11,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -48,14 +48,15 @@ public final class AnswerChecker {
     private List<Check> createChecks(Table table, Collection<Sample> samples, List<String> problems) {
         OffsetCursor cursor = new OffsetCursor(dataset.getStream(table));
         List<Check> checks = new ArrayList<>();
-        for (Sample sample : samples.stream()
-                .filter(each -> each.getTable() == table)
-                .sorted(Comparator.comparingLong(each -> each.acknowledged().getMinIndex()))
-                .toList()) {
+        List<Sample> tableSamples =
+                samples.stream().filter(sample -> sample.getTable() == table).toList();
+        for (Map.Entry<Sample, Long> prefix : OffsetCursor.findPrefixes(dataset.getStream(table), tableSamples)
+                .entrySet()) {
+            Sample sample = prefix.getKey();
             try {
                 checks.add(new Check(
                         sample,
-                        cursor.findVisibleChanges(sample),
+                        cursor.findVisibleChanges(sample, prefix.getValue()),
                         new ExpectedAnswer(sample.query(), sample.cut().nowMicros(), dataset.getHolidays())));
             } catch (OffsetCursor.InvalidCutException e) {
                 problems.add(describeProblem(sample, String.valueOf(e.getMessage())));

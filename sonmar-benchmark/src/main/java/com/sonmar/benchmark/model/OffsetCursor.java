@@ -5,10 +5,14 @@ import static java.util.Objects.requireNonNull;
 import com.sonmar.benchmark.data.ChangeStream;
 import com.sonmar.benchmark.data.RowChunk;
 import com.sonmar.benchmark.data.Table;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 
-/** Converts cuts' offsets to indexes of a stream. Samples must come in order of their acknowledged prefixes. */
+/** Converts cuts' offsets to indexes of a stream. Samples must come in order of their prefixes. */
 final class OffsetCursor {
     private final ChangeStream stream;
     private final long[] offsets = new long[Table.BUCKET_COUNT];
@@ -25,8 +29,23 @@ final class OffsetCursor {
         this.stream = stream;
     }
 
-    VisibleChanges findVisibleChanges(Sample sample) throws InvalidCutException {
-        advanceTo(sample.acknowledged().getMinIndex());
+    /** Returns, for each sample, an index before which all changes were sent and are in its cut. The indexes ascend. */
+    static Map<Sample, Long> findPrefixes(ChangeStream stream, List<Sample> samples) {
+        OffsetCursor cursor = new OffsetCursor(stream);
+        Map<Sample, Long> prefixes = new LinkedHashMap<>();
+        List<Sample> remaining = new ArrayList<>(samples);
+        while (!remaining.isEmpty()) {
+            long prefixEnd = cursor.nextIndex;
+            cursor.advanceTo(prefixEnd + RowChunk.MAX_ROW_COUNT);
+            List<Sample> passed = remaining.stream().filter(cursor::isBeyond).toList();
+            passed.forEach(sample -> prefixes.put(sample, prefixEnd));
+            remaining.removeAll(passed);
+        }
+        return prefixes;
+    }
+
+    VisibleChanges findVisibleChanges(Sample sample, long prefixEnd) throws InvalidCutException {
+        advanceTo(prefixEnd);
         long[] endOffsets = requireNonNull(sample.cut().endOffsets().get(stream.getTable()));
         long[] reachedOffsets = offsets.clone();
         BitSet suffix = new BitSet();
@@ -55,6 +74,16 @@ final class OffsetCursor {
                     reachedOffsets[bucket] > endOffsets[bucket] ? "acknowledged before the query" : "sent");
         }
         return new VisibleChanges(nextIndex, suffix);
+    }
+
+    private boolean isBeyond(Sample sample) {
+        long[] endOffsets = requireNonNull(sample.cut().endOffsets().get(stream.getTable()));
+        for (int bucket = 0; bucket < offsets.length; bucket++) {
+            if (offsets[bucket] > endOffsets[bucket]) {
+                return true;
+            }
+        }
+        return nextIndex > sample.sent().getMinIndex();
     }
 
     private void advanceTo(long endIndex) {

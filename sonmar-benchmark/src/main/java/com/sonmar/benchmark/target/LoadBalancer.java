@@ -4,11 +4,15 @@ import static java.util.Objects.requireNonNull;
 
 import com.sonmar.benchmark.data.Dataset;
 import com.sonmar.benchmark.data.Rows;
+import com.sonmar.benchmark.load.Console;
 import com.sonmar.benchmark.load.Target;
 import com.sonmar.benchmark.model.Answer;
 import com.sonmar.benchmark.model.ObservedCut;
 import com.sonmar.benchmark.query.Query;
 import com.sonmar.common.concurrent.Futures;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
@@ -20,27 +24,22 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Spreads requests over one gateway that will be lost and the surviving ones. A request that fails on the former, or is
- * still running there when it is removed, is sent again to a survivor, and its latency includes both attempts.
+ * Spreads requests over the gateways that pass a health check. A request that fails on a gateway that then does not pass
+ * it, or is still running there, is sent again to another one, and its latency includes both attempts.
  */
-public final class LoadBalancer implements Target {
-    private final Target lostGateway;
-    private final Target survivors;
-    private final int gatewayCount;
-    private final ExecutorService lostGatewayRequests = Executors.newVirtualThreadPerTaskExecutor();
-    private final Set<Future<?>> pendingRequests = ConcurrentHashMap.newKeySet();
+public final class LoadBalancer implements Target, AutoCloseable {
+    private static final Duration HEALTH_CHECK_INTERVAL = Duration.ofMillis(250);
+    private static final Duration HEALTH_CHECK_TIMEOUT = Duration.ofSeconds(1);
+
+    private final List<Backend> backends;
+    private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
     private final LongAdder movedCount = new LongAdder();
-    private volatile boolean isRemoved;
 
-    public LoadBalancer(Target lostGateway, Target survivors, int gatewayCount) {
-        this.lostGateway = lostGateway;
-        this.survivors = survivors;
-        this.gatewayCount = gatewayCount;
-    }
-
-    public void removeGateway() {
-        isRemoved = true;
-        pendingRequests.forEach(request -> request.cancel(true));
+    public LoadBalancer(List<GatewayAddress> gateways, Path stagingDirectory, Console console) {
+        backends = gateways.stream()
+                .map(gateway -> new Backend(new SonmarTarget(List.of(gateway), stagingDirectory, console)))
+                .toList();
+        backends.forEach(backend -> threads.submit(() -> monitorHealth(backend)));
     }
 
     public long getMovedCount() {
@@ -49,7 +48,7 @@ public final class LoadBalancer implements Target {
 
     @Override
     public void loadHistory(Dataset dataset) {
-        survivors.loadHistory(dataset);
+        backends.getFirst().target.loadHistory(dataset);
     }
 
     @Override
@@ -65,22 +64,66 @@ public final class LoadBalancer implements Target {
         return new RoutedSession();
     }
 
-    private <T> T routeRequest(Function<Target, T> request) {
-        if (isRemoved || ThreadLocalRandom.current().nextInt(gatewayCount) != 0) {
-            return request.apply(survivors);
-        }
-        Future<T> attempt = lostGatewayRequests.submit(() -> request.apply(lostGateway));
-        pendingRequests.add(attempt);
-        try {
-            if (isRemoved) {
-                attempt.cancel(true);
+    @Override
+    public void close() {
+        threads.shutdownNow();
+        backends.forEach(backend -> backend.target.close());
+    }
+
+    public Answer runStatement(String sql) {
+        return routeRequest(target -> target.runStatement(sql));
+    }
+
+    private void monitorHealth(Backend backend) {
+        while (!threads.isShutdown()) {
+            if (shouldLeave(backend)) {
+                backend.pendingRequests.forEach(request -> request.cancel(true));
             }
-            return Futures.getResult(attempt);
-        } catch (RuntimeException _) {
-            movedCount.increment();
-            return request.apply(survivors);
-        } finally {
-            pendingRequests.remove(attempt);
+            Futures.sleep(HEALTH_CHECK_INTERVAL);
+        }
+    }
+
+    /** Checks the health of {@code backend}, and returns whether it has failed while another one is healthy. */
+    private boolean shouldLeave(Backend backend) {
+        backend.isHealthy = backend.target.checkHealth(HEALTH_CHECK_TIMEOUT);
+        return !backend.isHealthy && backends.stream().anyMatch(other -> other.isHealthy);
+    }
+
+    private <T> T routeRequest(Function<SonmarTarget, T> request) {
+        for (int attemptCount = 1; ; attemptCount++) {
+            Backend backend = selectBackend();
+            Future<T> attempt = threads.submit(() -> request.apply(backend.target));
+            backend.pendingRequests.add(attempt);
+            try {
+                return Futures.getResult(attempt);
+            } catch (RuntimeException e) {
+                if (attemptCount == backends.size()
+                        || Thread.currentThread().isInterrupted()
+                        || !(attempt.isCancelled() || shouldLeave(backend))) {
+                    throw e;
+                }
+                movedCount.increment();
+            } finally {
+                attempt.cancel(true);
+                backend.pendingRequests.remove(attempt);
+            }
+        }
+    }
+
+    private Backend selectBackend() {
+        List<Backend> healthy =
+                backends.stream().filter(backend -> backend.isHealthy).toList();
+        List<Backend> candidates = healthy.isEmpty() ? backends : healthy;
+        return candidates.get(ThreadLocalRandom.current().nextInt(candidates.size()));
+    }
+
+    private static final class Backend {
+        final SonmarTarget target;
+        final Set<Future<?>> pendingRequests = ConcurrentHashMap.newKeySet();
+        volatile boolean isHealthy = true;
+
+        Backend(SonmarTarget target) {
+            this.target = target;
         }
     }
 

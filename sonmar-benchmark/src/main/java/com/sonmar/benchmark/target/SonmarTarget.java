@@ -14,12 +14,12 @@ import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.localcluster.NodeStatus;
-import com.sonmar.metadata.Role;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Deque;
@@ -40,7 +40,7 @@ public final class SonmarTarget implements Target, AutoCloseable {
     private static final int MAX_CONNECTION_COUNT = 1024;
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(60);
 
-    private final List<NodeStatus> gateways;
+    private final List<GatewayAddress> gateways;
     private final HistoryImport historyImport;
     private final HttpClient http =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
@@ -56,12 +56,13 @@ public final class SonmarTarget implements Target, AutoCloseable {
     }
 
     public SonmarTarget(TemporaryCluster cluster, Console console) {
-        this(cluster, cluster.getNodes(Role.GATEWAY), console);
+        this(cluster.getGateways(), cluster.getStagingDirectory(), console);
     }
 
-    public SonmarTarget(TemporaryCluster cluster, List<NodeStatus> gateways, Console console) {
+    /** Creates a client whose {@link #loadHistory} writes its Parquet files to {@code stagingDirectory}. */
+    public SonmarTarget(List<GatewayAddress> gateways, Path stagingDirectory, Console console) {
         this.gateways = gateways;
-        historyImport = new HistoryImport(gateways.getFirst().getJdbcUrl(), cluster.getStagingDirectory(), console);
+        historyImport = new HistoryImport(gateways.getFirst().getJdbcUrl(), stagingDirectory, console);
     }
 
     @Override
@@ -175,6 +176,17 @@ public final class SonmarTarget implements Target, AutoCloseable {
                 .toArray();
     }
 
+    /** Returns whether the next gateway reports within {@code timeout} that it is ready. */
+    boolean checkHealth(Duration timeout) {
+        try {
+            sendRequest(HttpRequest.newBuilder(selectGateway().getHttpUri("/health"))
+                    .timeout(timeout));
+            return true;
+        } catch (SonmarException _) {
+            return false;
+        }
+    }
+
     public double sumMetric(List<NodeStatus> nodes, String name) {
         return nodes.stream()
                 .flatMapToDouble(node -> Arrays.stream(readMetric(node, name)))
@@ -194,7 +206,7 @@ public final class SonmarTarget implements Target, AutoCloseable {
         connectionPermits.release();
     }
 
-    private NodeStatus selectGateway() {
+    private GatewayAddress selectGateway() {
         return gateways.get(Math.floorMod(gatewayCounter.getAndIncrement(), gateways.size()));
     }
 

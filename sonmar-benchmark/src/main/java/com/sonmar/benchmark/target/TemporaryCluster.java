@@ -91,6 +91,13 @@ public final class TemporaryCluster implements AutoCloseable {
         return requireNonNull(cluster).getNodes(role);
     }
 
+    public List<GatewayAddress> getGateways() {
+        return getNodes(Role.GATEWAY).stream()
+                .map(node -> new GatewayAddress(
+                        node.getHttpUri("/").getHost(), requireNonNull(node.sqlPort()), node.httpPort()))
+                .toList();
+    }
+
     /** Returns the nodes' processes, to kill, pause or start them. */
     public LocalCluster getProcesses() {
         return requireNonNull(cluster);
@@ -105,7 +112,7 @@ public final class TemporaryCluster implements AutoCloseable {
         keepsData = true;
     }
 
-    Path getStagingDirectory() {
+    public Path getStagingDirectory() {
         return directory.resolve("staging");
     }
 

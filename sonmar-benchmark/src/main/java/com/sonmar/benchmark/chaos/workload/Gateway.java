@@ -3,7 +3,7 @@ package com.sonmar.benchmark.chaos.workload;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.sonmar.benchmark.chaos.history.Table;
-import com.sonmar.common.error.SqlState;
+import com.sonmar.benchmark.target.GatewayAddress;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.URI;
@@ -22,14 +22,12 @@ import java.util.List;
 import java.util.StringJoiner;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.atomic.LongAccumulator;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /** A client of one gateway, with a pool of SQL connections. Thread-safe. */
 public final class Gateway implements AutoCloseable {
-    private static final Pattern ADDRESS = Pattern.compile("(.+):(\\d{1,5}):(\\d{1,5})");
+
     private static final JsonMapper JSON = new JsonMapper();
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
     private static final String NOT_CONNECTED = "08001";
@@ -53,20 +51,10 @@ public final class Gateway implements AutoCloseable {
         T run(Statement statement) throws SQLException, IOException;
     }
 
-    public Gateway(String host, int sqlPort, int httpPort) {
-        this.host = host;
-        this.sqlPort = sqlPort;
-        this.httpPort = httpPort;
-    }
-
-    /** Parses {@code HOST:SQL_PORT:HTTP_PORT}. */
-    public static Gateway parseAddress(String address) {
-        Matcher matcher = ADDRESS.matcher(address);
-        if (!matcher.matches()) {
-            throw SqlState.INVALID_PARAMETER_VALUE.toException(
-                    "the gateway address \"%s\" is not HOST:SQL_PORT:HTTP_PORT", address);
-        }
-        return new Gateway(matcher.group(1), Integer.parseInt(matcher.group(2)), Integer.parseInt(matcher.group(3)));
+    public Gateway(GatewayAddress address) {
+        host = address.host();
+        sqlPort = address.sqlPort();
+        httpPort = address.httpPort();
     }
 
     /** Returns whether a write that failed with {@code failure} may have taken effect. */

@@ -1,0 +1,16 @@
+package com.sonmar.benchmark.load;
+
+import com.sonmar.benchmark.data.Micros;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** A latency distribution for each period of intended send times. Thread-safe. */
+public final class Timeline {
+    public static final long PERIOD_MICROS = 10 * Micros.SECOND;
+
+    private final Map<Long, Latencies> periods = new ConcurrentHashMap<>();
+
+    public Latencies getLatencies(long timeMicros) {
+        return periods.computeIfAbsent(timeMicros / PERIOD_MICROS, _ -> new Latencies());
+    }
+}
