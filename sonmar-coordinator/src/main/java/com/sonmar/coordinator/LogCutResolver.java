@@ -129,9 +129,7 @@ final class LogCutResolver implements CutResolver, AutoCloseable {
 
     @Override
     public void publish(long catalogVersion) {
-        if (getCatalog().getVersion() < catalogVersion) {
-            adoptLatest();
-        }
+        adoptAtLeast(catalogVersion);
         Futures.getResult(log.writeBarrier(getCatalog().getContentVersion()));
     }
 
@@ -162,6 +160,12 @@ final class LogCutResolver implements CutResolver, AutoCloseable {
         }
     }
 
+    private void adoptAtLeast(long catalogVersion) {
+        if (getCatalog().getVersion() < catalogVersion) {
+            adoptLatest();
+        }
+    }
+
     private void adoptLatest() {
         try (Pin pin = LatestPins.pinLatestVersion(catalogStore, pins)) {
             adopt(catalogStore.getVersion(pin.getVersion()));
@@ -188,7 +192,7 @@ final class LogCutResolver implements CutResolver, AutoCloseable {
         Catalog catalog = pinned.catalog();
         CutRound round = runCutRound();
         if (round.getMaxBarrierVersion() > catalog.getContentVersion()) {
-            publish(round.getMaxBarrierVersion());
+            adoptAtLeast(round.getMaxBarrierVersion());
             return null;
         }
         if (round.getMinBarrierVersion() < catalog.getContentVersion()) {

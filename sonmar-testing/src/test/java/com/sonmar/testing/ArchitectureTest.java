@@ -48,7 +48,7 @@ class ArchitectureTest {
     }
 
     @ParameterizedTest
-    @CsvSource({ "org.apache.zookeeper, metadata", "org.apache.curator, metadata"})
+    @CsvSource({"org.apache.zookeeper, metadata", "org.apache.curator, metadata"})
     void libraryIsUsedByOneModule(String libraryPackage, String module) {
         noClasses()
                 .that()

@@ -1,12 +1,14 @@
 package com.sonmar.testing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sonmar.cli.Sonmar;
+import com.sonmar.localcluster.NodeStatus;
 import com.sonmar.metadata.Role;
 import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import com.sonmar.localcluster.NodeStatus;
-import java.io.StringWriter;
-import com.sonmar.cli.Sonmar;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** {@code bench prepare} and {@code bench load}, with two load generators on one cluster. */
 class ClusterLoadTest {
@@ -17,10 +19,14 @@ class ClusterLoadTest {
             String gateways = " --gateways 127.0.0.1:" + gateway.sqlPort() + ":" + gateway.httpPort();
             runCommand("bench prepare --history-scale 0.00001 --change-rate 2000" + gateways);
 
-            String load = "bench load --parts 2 --query-rate 3.2 --analysts 0 --warm-up 0s --duration 5s --timeout 2m" + gateways;
-            CompletableFuture<String> secondOutput = CompletableFuture.supplyAsync(() -> runCommand(load + " --part 2"), Thread::startVirtualThread);
+            String load = "bench load --parts 2 --query-rate 3.2 --analysts 0 --warm-up 0s --duration 5s --timeout 2m"
+                    + gateways;
+            CompletableFuture<String> secondOutput =
+                    CompletableFuture.supplyAsync(() -> runCommand(load + " --part 2"), Thread::startVirtualThread);
 
-            assertThat(runCommand(load + " --part 1")).contains("Report of 2 of 2 parts", ": 0 wrong").containsPattern("all panels +16 +0 ");
+            assertThat(runCommand(load + " --part 1"))
+                    .contains("Report of 2 of 2 parts", ": 0 wrong")
+                    .containsPattern("all panels +16 +0 ");
             assertThat(secondOutput.join()).contains("Report of 1 of 2 parts").containsPattern("all panels +8 +0 ");
         }
     }
@@ -28,7 +34,9 @@ class ClusterLoadTest {
     private static String runCommand(String command) {
         StringWriter output = new StringWriter();
         PrintWriter writer = new PrintWriter(output, true);
-        assertThat(Sonmar.createCommandLine().setOut(writer).setErr(writer).execute(command.split(" "))).as(output::toString).isZero();
+        assertThat(Sonmar.createCommandLine().setOut(writer).setErr(writer).execute(command.split(" ")))
+                .as(output::toString)
+                .isZero();
         return output.toString();
     }
 }

@@ -2,12 +2,14 @@ package com.sonmar.metadata.zookeeper;
 
 import static java.util.Objects.requireNonNull;
 
+import com.sonmar.common.concurrent.Futures;
 import com.sonmar.metadata.Catalog;
 import com.sonmar.metadata.Subscription;
 import java.util.HashSet;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
@@ -27,6 +29,10 @@ final class CatalogCache {
     private final ReentrantLock refreshLock = new ReentrantLock();
     private final AtomicBoolean watching = new AtomicBoolean();
     private volatile @Nullable CatalogHistory history;
+
+    // Guarded by this.
+    private CompletableFuture<CatalogHistory> lastRead = CompletableFuture.completedFuture(null);
+    private boolean hasLastReadStarted = true;
 
     /** Which changes a refresh looks for. */
     enum Scope {
@@ -58,6 +64,29 @@ final class CatalogCache {
     }
 
     CatalogHistory readHistory(Scope scope) {
+        return scope == Scope.NEW_CHANGES ? Futures.getResult(joinNextRead().copy()) : runRead(scope);
+    }
+
+    /**
+     * Returns a read that has not started yet, which is therefore linearizable for all who share it. After a barrier, every
+     * running query of a gateway asks at once.
+     */
+    private synchronized CompletableFuture<CatalogHistory> joinNextRead() {
+        if (hasLastReadStarted) {
+            hasLastReadStarted = false;
+            lastRead = lastRead.handleAsync(
+                    (_, _) -> {
+                        synchronized (this) {
+                            hasLastReadStarted = true;
+                        }
+                        return runRead(Scope.NEW_CHANGES);
+                    },
+                    Thread::startVirtualThread);
+        }
+        return lastRead;
+    }
+
+    private CatalogHistory runRead(Scope scope) {
         return session.run("read the catalog", zooKeeper -> readHistory(zooKeeper, scope));
     }
 

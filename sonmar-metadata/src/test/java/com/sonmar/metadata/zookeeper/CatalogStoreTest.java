@@ -13,9 +13,11 @@ import com.sonmar.metadata.TableEntry;
 import com.sonmar.metadata.TableHistory;
 import com.sonmar.metadata.TaskLease;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
@@ -52,6 +54,26 @@ class CatalogStoreTest extends SingleServerTest {
         assertThat(reader.getVersion(3).getTables()).isEmpty();
         assertFails(() -> reader.getVersion(6), SqlState.INVALID_PARAMETER_VALUE);
         await().until(() -> notifiedVersion.get() == 5);
+    }
+
+    @Test
+    void concurrentReadersShareReadsAndSeeEarlierCommits() {
+        ZooKeeperMetadataClient writer = ensemble.connect("writer");
+        CatalogStore reader = ensemble.connect("reader").getCatalogStore();
+        List<CompletableFuture<Long>> versionLags = new ArrayList<>();
+        for (int commit = 1; commit <= 10; commit++) {
+            writer.getCatalogStore().addContentVersion();
+            long committedVersion = commit;
+            for (int read = 0; read < 200; read++) {
+                versionLags.add(CompletableFuture.supplyAsync(
+                        () -> committedVersion - reader.readLatest().getVersion(), Thread::startVirtualThread));
+            }
+        }
+
+        assertThat(versionLags).allMatch(lag -> lag.join() <= 0);
+        int synchronizationCount = writer.getSession()
+                .run("count", zooKeeper -> zooKeeper.exists(Znodes.SYNC, false).getVersion());
+        assertThat(synchronizationCount).isLessThan(versionLags.size());
     }
 
     @Test
