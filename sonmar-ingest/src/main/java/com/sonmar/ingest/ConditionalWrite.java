@@ -3,10 +3,10 @@ package com.sonmar.ingest;
 import static java.util.Objects.requireNonNull;
 
 import com.sonmar.common.batch.Batch;
-import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.ingest.format.InputRows;
+import com.sonmar.log.KeyReservation;
 import com.sonmar.log.entry.BucketRouter;
 import com.sonmar.log.entry.RowChanges;
 import com.sonmar.union.Cut;
@@ -26,13 +26,20 @@ import java.util.concurrent.ThreadLocalRandom;
  *
  * <p>With an idempotency key a part keeps its identity through all its evaluations, and is appended even when it has
  * become empty. The shard commits one evaluation of it, whichever attempts race, and reports that one's row count.
- * Without a key, a refused part is split, so that a hot key stops invalidating the others.
+ * Without a key, a refused part is split, so that a hot key stops invalidating the others. A part
+ * that is refused again, and cannot be split, gets a {@link KeyReservation} for its next evaluation.
  */
 final class ConditionalWrite implements BufferedWrite {
     static final int MAX_KEYS_PER_READ = 32_768;
 
     private static final int SPLIT_FACTOR = 4;
-    private static final long MAX_BACKOFF_NANOS = Duration.ofMillis(100).toNanos();
+
+    /** A write of up to this many rows that has waited for a lock is probably stale, and is evaluated again at once. */
+    private static final int MAX_PRESUMED_STALE_ROW_COUNT = 16;
+
+    private static final Duration RESERVATION_MARGIN = Duration.ofMillis(50);
+
+    private final long ownerId = ThreadLocalRandom.current().nextLong();
 
     private final WriteContext context;
     private final TableDefinition table;
@@ -63,16 +70,27 @@ final class ConditionalWrite implements BufferedWrite {
 
     @Override
     public List<Long> append(CountChange countChange) {
-        return List.of(context.keyLocks().runLocked(table.id(), getParts(), () -> appendUntilCommitted(countChange)));
+        return List.of(context.keyLocks()
+                .runLocked(
+                        table.id(),
+                        getParts(),
+                        hasWaited -> appendUntilCommitted(
+                                countChange, hasWaited && isSmallAndAnonymous() ? List.of() : appends)));
     }
 
-    private long appendUntilCommitted(CountChange countChange) {
-        Deque<PartAppender.Append> refused = new ArrayDeque<>();
-        List<PartAppender.Append> pending = appends;
+    /** A part with an identity is always sent first, because it may be a duplicate. */
+    private boolean isSmallAndAnonymous() {
+        return appends.stream().allMatch(append -> append.identity() == null)
+                && getParts().stream().mapToLong(Part::getRowCount).sum() <= MAX_PRESUMED_STALE_ROW_COUNT;
+    }
+
+    /** Begins with a new evaluation if {@code firstAppends} is empty. */
+    private long appendUntilCommitted(CountChange countChange, List<PartAppender.Append> firstAppends) {
+        Deque<PartAppender.Append> refused = new ArrayDeque<>(firstAppends.isEmpty() ? appends : List.of());
+        List<PartAppender.Append> pending = firstAppends;
         long rowCount = 0;
         long progressNanos = System.nanoTime();
         for (int round = 1; ; round++) {
-            long startNanos = System.nanoTime();
             PartAppender.Result result = PartAppender.appendAll(context, table, pending, outcome);
             rowCount += result.committedRowCount();
             refused.addAll(result.conflicts());
@@ -86,21 +104,15 @@ final class ConditionalWrite implements BufferedWrite {
                 throw SqlState.SERIALIZATION_FAILURE.toException(
                         "could not serialize access to table \"%s\": concurrent writes kept changing its rows for %d ms (%s)",
                         table.name(), context.conflictTimeout().toMillis(), IngestSettings.CONFLICT_TIMEOUT.key());
-            } else {
-                backOff(nowNanos - startNanos, round);
             }
-            pending = evaluateAgain(refused, countChange);
+            pending = evaluateAgain(refused, countChange, round);
         }
     }
 
-    /** Waits less with each round, so that among gateways the write that has lost most often tends to go first. */
-    private static void backOff(long appendNanos, int round) {
-        long maxNanos = Math.min(4 * appendNanos, MAX_BACKOFF_NANOS) / round;
-        Futures.sleep(Duration.ofNanos(ThreadLocalRandom.current().nextLong(maxNanos + 1)));
-    }
-
     /** Removes parts from {@code refused}, up to a bounded number of keys, and returns their replacements. */
-    private List<PartAppender.Append> evaluateAgain(Deque<PartAppender.Append> refused, CountChange countChange) {
+    private List<PartAppender.Append> evaluateAgain(
+            Deque<PartAppender.Append> refused, CountChange countChange, int round) {
+        long startNanos = System.nanoTime();
         List<KeyGroup> groups = new ArrayList<>();
         Map<RowKey, KeyGroup> groupsByKey = new LinkedHashMap<>();
         while (!refused.isEmpty() && groupsByKey.size() < MAX_KEYS_PER_READ) {
@@ -132,9 +144,12 @@ final class ConditionalWrite implements BufferedWrite {
                         "could not serialize access to table \"%s\": after a concurrent write, a statement no longer affects the rows that it reported",
                         table.name());
             }
+            Duration reservationTimeout = RESERVATION_MARGIN
+                    .plusNanos(2 * (System.nanoTime() - startNanos))
+                    .multipliedBy(round);
             return groups.stream()
                     .filter(group -> !group.rows.isEmpty() || group.refused.identity() != null)
-                    .map(group -> group.toAppend(cut.getCut()))
+                    .map(group -> group.toAppend(cut.getCut(), new KeyReservation(ownerId, reservationTimeout)))
                     .toList();
         }
     }
@@ -154,14 +169,17 @@ final class ConditionalWrite implements BufferedWrite {
             rows.add(new RowReference(source.rows(), row));
         }
 
-        PartAppender.Append toAppend(Cut cut) {
+        PartAppender.Append toAppend(Cut cut, KeyReservation reservation) {
             Batch batch = RowReference.gatherRows(table.getColumnTypes(), rows);
             boolean[] deleteFlags = new boolean[rows.size()];
             deletes.stream().forEach(row -> deleteFlags[row] = true);
             RowChanges changes = new RowChanges(
                     batch, BucketRouter.getBuckets(table, batch), deletes.isEmpty() ? null : deleteFlags);
             return new PartAppender.Append(
-                    Part.Unencoded.create(table, refused.part().shard(), changes), refused.identity(), cut);
+                    Part.Unencoded.create(table, refused.part().shard(), changes),
+                    refused.identity(),
+                    cut,
+                    rows.size() == 1 || refused.identity() != null ? reservation : null);
         }
     }
 }

@@ -8,6 +8,7 @@ import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.log.AppendRequest;
 import com.sonmar.log.AppendResult;
 import com.sonmar.log.IdempotentPart;
+import com.sonmar.log.KeyReservation;
 import com.sonmar.log.RefusalReason;
 import com.sonmar.union.Cut;
 import java.time.Duration;
@@ -53,12 +54,16 @@ final class PartAppender {
     record Append(
             Part part,
             @Nullable IdempotentPart identity,
-            @Nullable Cut evaluatedAt) {
+            @Nullable Cut evaluatedAt,
+            @Nullable KeyReservation reservation) {
         static List<Append> createAll(
                 List<Part> parts, @Nullable IdempotentRequest request, @Nullable Cut evaluatedAt) {
             return IntStream.range(0, parts.size())
                     .mapToObj(index -> new Append(
-                            parts.get(index), request == null ? null : request.getPartIdentity(index), evaluatedAt))
+                            parts.get(index),
+                            request == null ? null : request.getPartIdentity(index),
+                            evaluatedAt,
+                            null))
                     .toList();
         }
     }
@@ -167,7 +172,8 @@ final class PartAppender {
                         part.getRowCount(),
                         part.keyHashes(),
                         append.identity(),
-                        cut == null ? null : cut.positions().get(part.shard())));
+                        cut == null ? null : cut.positions().get(part.shard()),
+                        append.reservation()));
     }
 
     private Completion takeCompletion() {

@@ -13,6 +13,7 @@ import com.sonmar.log.AppendRequest;
 import com.sonmar.log.AppendResult;
 import com.sonmar.log.CutRound;
 import com.sonmar.log.DataEntry;
+import com.sonmar.log.KeyReservation;
 import com.sonmar.log.LogClient;
 import com.sonmar.log.ReadRequest;
 import com.sonmar.log.ReadResult;
@@ -104,6 +105,26 @@ class LogNodeTest {
         assertThatThrownBy(() -> Futures.getResult(client.read(request)))
                 .isInstanceOfSatisfying(
                         SonmarException.class, e -> assertThat(e.getState()).isEqualTo(SqlState.SNAPSHOT_TOO_OLD));
+    }
+
+    @Test
+    void delaysOtherWritersOfAReservedKeyUntilItsOwnerAppendsOrTimesOut() {
+        AppendRequest upsert = AppendRequest.of(0, 1, 0, new byte[1], 1).withKeyHashes(new long[] {7});
+        AppendRequest update = upsert.withReservation(new KeyReservation(42, Duration.ofSeconds(1)));
+        assertThat(Futures.getResult(client.append(upsert))).isEqualTo(new AppendResult.Committed(0, 1));
+        assertThat(Futures.getResult(client.append(update.withUnchangedSincePosition(0))))
+                .isInstanceOf(AppendResult.Refused.class);
+
+        CompletableFuture<AppendResult> delayed = client.append(upsert);
+        CompletableFuture<AppendResult> unrelated = client.append(upsert.withKeyHashes(new long[] {8}));
+        assertThat(Futures.getResult(client.append(update.withUnchangedSincePosition(1))))
+                .isInstanceOf(AppendResult.Committed.class);
+        assertThat(Futures.getResult(unrelated)).isEqualTo(new AppendResult.Committed(1, 1));
+        assertThat(Futures.getResult(delayed)).isEqualTo(new AppendResult.Committed(3, 1));
+
+        assertThat(Futures.getResult(client.append(update.withUnchangedSincePosition(0))))
+                .isInstanceOf(AppendResult.Refused.class);
+        assertThat(Futures.getResult(client.append(upsert))).isEqualTo(new AppendResult.Committed(4, 1));
     }
 
     private void startNodes(List<String> names) {

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  *     own retries by producer and sequence
  * @param unchangedSincePosition if not null, the entry is refused with a conflict if an entry of this table at or
  *     after this position changed one of {@code keyHashes}, or if the leader no longer remembers that far back
+ * @param reservation if not null, a conflict reserves {@code keyHashes} for the retry
  */
 public record AppendRequest(
         int shard,
@@ -21,25 +22,55 @@ public record AppendRequest(
         long rowCount,
         long[] keyHashes,
         @Nullable IdempotentPart idempotentPart,
-        @Nullable Long unchangedSincePosition) {
+        @Nullable Long unchangedSincePosition,
+        @Nullable KeyReservation reservation) {
 
     /** Returns an unconditional request with no key hashes and no idempotency key. */
     public static AppendRequest of(int shard, long tableId, long catalogVersion, byte[] payload, long rowCount) {
-        return new AppendRequest(shard, tableId, catalogVersion, payload, rowCount, new long[0], null, null);
+        return new AppendRequest(shard, tableId, catalogVersion, payload, rowCount, new long[0], null, null, null);
     }
 
     public AppendRequest withKeyHashes(long[] hashes) {
         return new AppendRequest(
-                shard, tableId, catalogVersion, payload, rowCount, hashes, idempotentPart, unchangedSincePosition);
+                shard,
+                tableId,
+                catalogVersion,
+                payload,
+                rowCount,
+                hashes,
+                idempotentPart,
+                unchangedSincePosition,
+                reservation);
     }
 
     public AppendRequest withIdempotentPart(IdempotentPart part) {
         return new AppendRequest(
-                shard, tableId, catalogVersion, payload, rowCount, keyHashes, part, unchangedSincePosition);
+                shard,
+                tableId,
+                catalogVersion,
+                payload,
+                rowCount,
+                keyHashes,
+                part,
+                unchangedSincePosition,
+                reservation);
     }
 
     public AppendRequest withUnchangedSincePosition(long position) {
         return new AppendRequest(
-                shard, tableId, catalogVersion, payload, rowCount, keyHashes, idempotentPart, position);
+                shard, tableId, catalogVersion, payload, rowCount, keyHashes, idempotentPart, position, reservation);
+    }
+
+    public AppendRequest withReservation(KeyReservation newReservation) {
+        return new AppendRequest(
+                shard,
+                tableId,
+                catalogVersion,
+                payload,
+                rowCount,
+                keyHashes,
+                idempotentPart,
+                unchangedSincePosition,
+                newReservation);
     }
 }

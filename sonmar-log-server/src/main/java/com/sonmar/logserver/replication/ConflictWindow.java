@@ -54,7 +54,7 @@ final class ConflictWindow {
         return false;
     }
 
-    private static boolean containsAny(long[] sortedHashes, long[] hashes) {
+    static boolean containsAny(long[] sortedHashes, long[] hashes) {
         for (long hash : hashes) {
             if (Arrays.binarySearch(sortedHashes, hash) >= 0) {
                 return true;

@@ -28,6 +28,7 @@ final class Leader {
     private final EpochLog log;
     private final CommitTracker commits;
     private final ConflictWindow conflicts;
+    private final KeyQueue keyQueue;
     private final List<FollowerLink> links = new ArrayList<>();
     private ShardRecord record;
     private boolean hasSealedHistory;
@@ -41,6 +42,7 @@ final class Leader {
         log = context.store().getLog(record.shard(), epoch.number());
         commits = new CommitTracker(context.loop(), epoch.startPosition());
         conflicts = new ConflictWindow(epoch.startPosition(), context.options().maxConflictHashCount());
+        keyQueue = new KeyQueue(context.loop());
         for (Replica follower : epoch.getFollowers()) {
             links.add(new FollowerLink(context, record.shard(), log, follower, this::advanceCommit));
         }
@@ -89,6 +91,15 @@ final class Leader {
     CompletableFuture<ClientProtocol.AppendReply> append(ClientProtocol.Append request) {
         EntryCodec.verifyChecksum(request.entry());
         EntryHeader header = EntryCodec.decodeHeader(request.entry());
+        return keyQueue.runInOrder(header.tableId(), request, () -> appendNow(request, header));
+    }
+
+    private CompletableFuture<ClientProtocol.AppendReply> appendNow(ClientProtocol.Append request, EntryHeader header) {
+        if (isStopped) {
+            throw SqlState.CANNOT_CONNECT_NOW.toException(
+                    "epoch %d of shard %d was sealed while the append waited for a reserved key",
+                    log.getEpoch(), record.shard());
+        }
         ChainHistory history = getHistory();
         WriteId id = header.writeId();
         WriteRecord original = id == null ? null : history.findRecord(id);
@@ -105,6 +116,9 @@ final class Leader {
         }
         ClientProtocol.AppendRefused refusal = findRefusal(request, header, history);
         if (refusal != null) {
+            if (refusal.reason() == RefusalReason.CONFLICT && request.reservation() != null) {
+                keyQueue.reserveKeys(header.tableId(), request.keyHashes(), request.reservation());
+            }
             // The caller retries on a fresh cut, which has to include the entry that it conflicts with.
             long awaitedEnd = refusal.reason() == RefusalReason.CONFLICT ? position : 0;
             return commits.awaitCommit(awaitedEnd).thenApply(_ -> refusal);

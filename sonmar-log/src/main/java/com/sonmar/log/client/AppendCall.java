@@ -2,6 +2,7 @@ package com.sonmar.log.client;
 
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.log.KeyReservation;
 import com.sonmar.log.RefusalReason;
 import com.sonmar.log.protocol.ClientProtocol;
 import com.sonmar.log.protocol.Epoch;
@@ -14,13 +15,20 @@ final class AppendCall extends ShardCall<ClientProtocol.AppendReply, ClientProto
     private final byte[] entry;
     private final long[] keyHashes;
     private final @Nullable Long unchangedSincePosition;
+    private final @Nullable KeyReservation reservation;
 
     /** The newest epoch in which an attempt may have been written, or 0. */
     private long unknownOutcomeEpoch;
 
     AppendCall(
-            ClientContext context, int shard, byte[] entry, long[] keyHashes, @Nullable Long unchangedSincePosition) {
+            ClientContext context,
+            int shard,
+            byte[] entry,
+            long[] keyHashes,
+            @Nullable Long unchangedSincePosition,
+            @Nullable KeyReservation reservation) {
         super(context, shard);
+        this.reservation = reservation;
         this.entry = entry;
         this.keyHashes = keyHashes;
         this.unchangedSincePosition = unchangedSincePosition;
@@ -29,7 +37,8 @@ final class AppendCall extends ShardCall<ClientProtocol.AppendReply, ClientProto
     @Override
     CompletableFuture<ClientProtocol.AppendReply> sendAttempt(ShardRecord record) {
         Epoch epoch = record.epoch();
-        var request = new ClientProtocol.Append(shard, epoch.number(), entry, keyHashes, unchangedSincePosition);
+        var request =
+                new ClientProtocol.Append(shard, epoch.number(), entry, keyHashes, unchangedSincePosition, reservation);
         return context.rpc().call(epoch.getLeader().address(), ClientProtocol.APPEND, request, ATTEMPT_TIMEOUT);
     }
 

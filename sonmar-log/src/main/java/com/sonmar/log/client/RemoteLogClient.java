@@ -112,7 +112,13 @@ public final class RemoteLogClient implements LogClient, AutoCloseable {
         EntryHeader header = new EntryHeader(
                 EntryHeader.Kind.DATA, request.tableId(), request.catalogVersion(), request.rowCount(), writeId);
         byte[] entry = EntryCodec.encode(header, request.payload());
-        return new AppendCall(context, request.shard(), entry, request.keyHashes(), request.unchangedSincePosition())
+        return new AppendCall(
+                        context,
+                        request.shard(),
+                        entry,
+                        request.keyHashes(),
+                        request.unchangedSincePosition(),
+                        request.reservation())
                 .start(context.requestTimeout())
                 .handle((reply, failure) -> {
                     pendingBytes.addAndGet(-byteCount);
@@ -174,7 +180,7 @@ public final class RemoteLogClient implements LogClient, AutoCloseable {
 
     /** A control entry writes no rows and may be repeated, so its unknown outcome is reported as unavailability. */
     private CompletableFuture<ClientProtocol.Appended> appendControlEntry(int shard, byte[] entry) {
-        return new AppendCall(context, shard, entry, NO_KEY_HASHES, null)
+        return new AppendCall(context, shard, entry, NO_KEY_HASHES, null, null)
                 .start(context.requestTimeout())
                 .handle((reply, failure) -> {
                     if (failure != null) {

@@ -1,5 +1,6 @@
 package com.sonmar.log.protocol;
 
+import com.sonmar.log.KeyReservation;
 import com.sonmar.log.ReadRequest;
 import com.sonmar.log.RefusalReason;
 import com.sonmar.rpc.RpcMethod;
@@ -27,7 +28,8 @@ public final class ClientProtocol {
             long epoch,
             byte[] entry,
             long[] keyHashes,
-            @Nullable Long unchangedSincePosition) {}
+            @Nullable Long unchangedSincePosition,
+            @Nullable KeyReservation reservation) {}
 
     /** A leader that is fenced before the entry commits fails the request with SQLSTATE 40003 instead. */
     public sealed interface AppendReply {}
