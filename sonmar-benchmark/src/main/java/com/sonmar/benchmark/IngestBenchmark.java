@@ -1,23 +1,21 @@
 package com.sonmar.benchmark;
 
 import com.sonmar.benchmark.data.Micros;
-import com.sonmar.benchmark.data.Retail;
-import com.sonmar.benchmark.data.Rows;
-import com.sonmar.benchmark.data.Table;
+import com.sonmar.benchmark.ingest.IngestMode;
+import com.sonmar.benchmark.ingest.IngestRequests;
+import com.sonmar.benchmark.ingest.IngestTarget;
+import com.sonmar.benchmark.ingest.PointRequests;
+import com.sonmar.benchmark.ingest.RowRequests;
+import com.sonmar.benchmark.ingest.SonmarIngestTarget;
 import com.sonmar.benchmark.load.Console;
 import com.sonmar.benchmark.load.Latencies;
 import com.sonmar.benchmark.load.MeasuredInterval;
-import com.sonmar.benchmark.model.Answer;
 import com.sonmar.benchmark.target.ClusterMonitor;
-import com.sonmar.benchmark.target.SonmarSession;
 import com.sonmar.benchmark.target.SonmarTarget;
 import com.sonmar.benchmark.target.TemporaryCluster;
 import com.sonmar.common.concurrent.TaskGroup;
-import java.math.BigDecimal;
+import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Arrays;
-import java.util.BitSet;
-import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 
@@ -27,10 +25,6 @@ public final class IngestBenchmark {
     private static final double DISK_BYTES_PER_ROW = 100;
     private static final double MEMORY_BYTES = 6e9;
     private static final double MAX_EXPECTED_ROWS_PER_SECOND = 5e6;
-    private static final long COUNT_TIMEOUT_MICROS = 5 * Micros.MINUTE;
-
-    /** An odd multiplier, which maps consecutive numbers to distinct keys all over the range of bigint. */
-    private static final long KEY_MULTIPLIER = 0xd1342543de82ef95L;
 
     private final Options options;
     private final Console console;
@@ -38,15 +32,13 @@ public final class IngestBenchmark {
     private final AtomicLong nextRequest = new AtomicLong();
     private final LongAdder totalRowCount = new LongAdder();
     private final LongAdder measuredRowCount = new LongAdder();
-    private final BitSet writtenKeys = new BitSet();
 
     /**
-     * @param table {@code EVENTS} for appends, {@code ORDERS} for upserts
-     * @param rowsPerSecond the offered rate, or 0 for each client to send as soon as its last request is acknowledged
-     * @param keyCount the number of keys that upserts choose from
+     *  @param rowsPerSecond the offered rate, or 0 for each client to send as soon as its last request is acknowledged
+     * @param keyCount the number of keys that upserts choose from, or that point statements find
      */
     public record Options(
-            Table table,
+            IngestMode mode,
             SonmarTarget.WriteFormat format,
             boolean pausesTiering,
             double rowsPerSecond,
@@ -67,52 +59,75 @@ public final class IngestBenchmark {
         double rowsPerSecond = options.rowsPerSecond > 0 ? options.rowsPerSecond : MAX_EXPECTED_ROWS_PER_SECOND;
         double diskBytes = BASE_DISK_BYTES
                 + rowsPerSecond * options.warmUp.plus(options.duration).toSeconds() * DISK_BYTES_PER_ROW;
-        try (TemporaryCluster cluster =
-                        TemporaryCluster.startCluster(clusterOptions, diskBytes, MEMORY_BYTES, console);
-                SonmarTarget target = new SonmarTarget(cluster, console)) {
-            target.createTable(options.table);
+        try (SonmarIngestTarget target = new SonmarIngestTarget(
+                TemporaryCluster.startCluster(clusterOptions, diskBytes, MEMORY_BYTES, console),
+                options.mode.getTable(),
+                options.format,
+                console)) {
+            target.createTable();
             if (options.pausesTiering) {
-                target.runStatement("CALL sonmar.pause_tiering('" + options.table.getSqlName() + "')");
+                target.pauseTiering();
             }
-            console.printProgress(
-                    "Warming up for %d s, then measuring for %d s",
-                    options.warmUp.toSeconds(), options.duration.toSeconds());
-            long start = Micros.readClock();
-            long warmUpEnd = start + Micros.fromDuration(options.warmUp);
-            MeasuredInterval interval =
-                    new MeasuredInterval(warmUpEnd, warmUpEnd + Micros.fromDuration(options.duration));
-            ClusterMonitor monitor = new ClusterMonitor(cluster, target, interval);
-            try (monitor;
-                    TaskGroup clients = new TaskGroup(options.clientCount)) {
-                for (int client = 0; client < options.clientCount; client++) {
-                    clients.submit(() -> sendRequests(target, start, interval));
-                }
-                clients.awaitCompletion();
-            }
-            recordUnsentRequests(start, interval);
-            console.printLine("%n%s", Workloads.describeMachine(cluster));
-            console.printLine(
-                    "Table %s, format %s, tiering %s, %d clients, %,d rows a request%n",
-                    options.table.getSqlName(),
-                    options.format,
-                    options.pausesTiering ? "paused" : "on",
-                    options.clientCount,
-                    options.requestRowCount);
-            console.printLatencyHeader();
-            console.printLatencies("acknowledgement", latencies);
-            monitor.printReport(console);
-            boolean isCountRight = checkRowCount(target);
-            console.printLine(
-                    isCountRight ? "%.0f rows/s" : "invalid: wrong row count",
-                    measuredRowCount.sum() / interval.getSeconds());
-            return isCountRight;
+            return measureRequests(
+                    target,
+                    options.mode.isPointStatement()
+                            ? new PointRequests(target, options.mode, options.keyCount, options.seed)
+                            : createRowRequests(target));
         }
     }
 
-    private void sendRequests(SonmarTarget target, long startMicros, MeasuredInterval interval) {
+    /** Runs appends or upserts on a peer. */
+    public boolean runWorkload(IngestTarget.Factory peer, Path parentDirectory) {
+        try (IngestTarget target = peer.startTarget(options.mode.getTable(), parentDirectory)) {
+            return measureRequests(target, createRowRequests(target));
+        }
+    }
+
+    private IngestRequests createRowRequests(IngestTarget target) {
+        return new RowRequests(
+                target, options.mode.getTable(), options.requestRowCount, options.keyCount, options.seed);
+    }
+
+    private boolean measureRequests(IngestTarget target, IngestRequests requests) {
+        console.printProgress(
+                "Warming up for %d s, then measuring for %d s",
+                options.warmUp.toSeconds(), options.duration.toSeconds());
+        long start = Micros.readClock();
+        long warmUpEnd = start + Micros.fromDuration(options.warmUp);
+        MeasuredInterval interval = new MeasuredInterval(warmUpEnd, warmUpEnd + Micros.fromDuration(options.duration));
+        ClusterMonitor monitor = target.startMonitor(interval);
+        try (monitor;
+                TaskGroup clients = new TaskGroup(options.clientCount)) {
+            for (int client = 0; client < options.clientCount; client++) {
+                clients.submit(() -> sendRequests(requests, start, interval));
+            }
+            clients.awaitCompletion();
+        }
+        recordUnsentRequests(start, interval);
+        console.printLine(
+                "%n%s, sharing %d cores with the load generator",
+                target.describeSetup(), Runtime.getRuntime().availableProcessors());
+        console.printLine(
+                "Mode %s, %d clients, %,d rows a request%n",
+                options.mode, options.clientCount, options.requestRowCount);
+        console.printLatencyHeader();
+        console.printLatencies("acknowledgement", latencies);
+        monitor.printReport(console);
+        IngestRequests.Total total = requests.readTotal(totalRowCount.sum());
+        console.printProgress(
+                "%,d rows were acknowledged; %s is %,d, expected %,d",
+                totalRowCount.sum(), total.name(), total.actual(), total.expected());
+        boolean isRight = total.actual() == total.expected();
+        console.printLine(
+                isRight ? "%.0f rows/s" : "invalid: wrong " + total.name(),
+                measuredRowCount.sum() / interval.getSeconds());
+        return isRight;
+    }
+
+    private void sendRequests(IngestRequests requests, long startMicros, MeasuredInterval interval) {
         while (Micros.readClock() < interval.endMicros()) {
             long request = nextRequest.getAndIncrement();
-            Runnable write = target.prepareWrite(generateRows(request), options.format, "request-" + request);
+            Runnable write = requests.prepareRequest(request);
             long dueTime = options.rowsPerSecond > 0 ? getDueTime(startMicros, request) : Micros.readClock();
             Micros.sleepUntil(Math.min(dueTime, interval.endMicros()));
             write.run();
@@ -139,40 +154,5 @@ public final class IngestBenchmark {
 
     private long getDueTime(long startMicros, long request) {
         return startMicros + (long) (request * options.requestRowCount / options.rowsPerSecond * Micros.SECOND);
-    }
-
-    private Rows generateRows(long request) {
-        Rows rows = new Rows(options.table, options.requestRowCount);
-        long now = Micros.readClock();
-        if (options.table == Table.EVENTS) {
-            for (int row = 0; row < options.requestRowCount; row++) {
-                Retail.appendEvent(
-                        rows, options.seed, (request * options.requestRowCount + row) * KEY_MULTIPLIER, now + row);
-            }
-            return rows;
-        }
-        int[] keyIndexes = new SplittableRandom(options.seed + request)
-                .ints(options.requestRowCount, 0, options.keyCount)
-                .toArray();
-        for (int keyIndex : keyIndexes) {
-            Retail.appendOrder(rows, options.seed, keyIndex * KEY_MULTIPLIER, request, now);
-        }
-        synchronized (writtenKeys) {
-            Arrays.stream(keyIndexes).forEach(writtenKeys::set);
-        }
-        return rows;
-    }
-
-    private boolean checkRowCount(SonmarTarget target) {
-        long expectedCount = options.table == Table.EVENTS ? totalRowCount.sum() : writtenKeys.cardinality();
-        long deadline = Micros.readClock() + COUNT_TIMEOUT_MICROS;
-        try (SonmarSession session = target.openSession(deadline)) {
-            Answer answer = session.runStatement("SELECT count(*) FROM " + options.table.getSqlName(), deadline);
-            long actualCount = ((BigDecimal) answer.rows().getFirst().getFirst()).longValueExact();
-            console.printProgress(
-                    "%,d rows were acknowledged; the table has %,d, expected %,d",
-                    totalRowCount.sum(), actualCount, expectedCount);
-            return actualCount == expectedCount;
-        }
     }
 }

@@ -4,11 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import com.sonmar.benchmark.IngestBenchmark;
 import com.sonmar.benchmark.chaos.ChaosCommand;
-import com.sonmar.benchmark.data.Table;
+import com.sonmar.benchmark.ingest.IngestMode;
 import com.sonmar.benchmark.load.Console;
 import com.sonmar.benchmark.target.SonmarTarget;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -74,20 +75,22 @@ final class BenchCommand {
             name = "ingest",
             description = "Write rows with random keys. The figure is the acknowledged rows a second.")
     static final class Ingest extends Workload {
-        enum Mode {
-            APPEND,
-            UPSERT
-        }
 
         enum Tiering {
             PAUSED,
             ON
         }
 
-        @Option(names = "--mode", paramLabel = "MODE", description = "append (default) or upsert.")
-        Mode mode = Mode.APPEND;
+        @Option(
+                names = "--mode",
+                paramLabel = "MODE",
+                description = "append (default), upsert, or update or delete of one row by its key.")
+        IngestMode mode = IngestMode.APPEND;
 
-        @Option(names = "--format", paramLabel = "FORMAT", description = "arrow (default), json or copy.")
+        @Option(
+                names = "--format",
+                paramLabel = "FORMAT",
+                description = "arrow (default), json, copy, insert (literal rows) or batch (JDBC).")
         SonmarTarget.WriteFormat format = SonmarTarget.WriteFormat.ARROW;
 
         @Option(names = "--tiering", paramLabel = "STATE", description = "paused (default) or on.")
@@ -105,8 +108,13 @@ final class BenchCommand {
         @Option(names = "--request-rows", paramLabel = "N", description = "Rows in a request (default 10000).")
         int requestRowCount = 10_000;
 
-        @Option(names = "--keys", paramLabel = "N", description = "The keys that upserts choose from (default 50M).")
-        int keyCount = 50_000_000;
+        @Option(
+                names = "--keys",
+                paramLabel = "N",
+                description =
+                        "The keys that upserts choose from (default 50M), or the rows to update or delete (default 5M).")
+        @Nullable
+        Integer keyCount;
 
         @Option(names = "--warm-up", paramLabel = "DURATION", description = "Full load before measuring (default 10s).")
         Duration warmUp = Duration.ofSeconds(10);
@@ -119,16 +127,17 @@ final class BenchCommand {
             checkRange("--rate", rowsPerSecond, 0, 1_000_000_000);
             checkRange("--clients", clientCount, 1, 1000);
             checkRange("--request-rows", requestRowCount, 1, 1_000_000);
-            checkRange("--keys", keyCount, 1, Integer.MAX_VALUE);
+            int usedKeyCount = Objects.requireNonNullElse(keyCount, mode.isPointStatement() ? 5_000_000 : 50_000_000);
+            checkRange("--keys", usedKeyCount, 1, Integer.MAX_VALUE);
             checkRange("--duration in seconds", duration.toSeconds(), 1, 3600);
             IngestBenchmark.Options options = new IngestBenchmark.Options(
-                    mode == Mode.APPEND ? Table.EVENTS : Table.ORDERS,
+                    mode,
                     format,
                     tiering == Tiering.PAUSED,
                     rowsPerSecond,
                     clientCount,
-                    requestRowCount,
-                    keyCount,
+                    mode.isPointStatement() ? 1 : requestRowCount,
+                    usedKeyCount,
                     warmUp,
                     duration,
                     seed);

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.LongSupplier;
 
 /**
  * Orders one gateway's conditional writes to a key first come, first served, so that they do not keep invalidating
@@ -20,14 +21,8 @@ final class KeyLocks {
 
     private record Stripe(long tableId, int index) {}
 
-    /** An action that runs under locks. */
-    interface LockedAction {
-        /** @param hasWaited whether another write held one of the locks */
-        long run(boolean hasWaited);
-    }
-
     /** Runs {@code action} while holding the locks of the parts' keys. */
-    long runLocked(long tableId, List<Part> parts, LockedAction action) {
+    long runLocked(long tableId, List<Part> parts, LongSupplier action) {
         BitSet stripes = new BitSet();
         for (Part part : parts) {
             for (long keyHash : part.keyHashes()) {
@@ -35,15 +30,13 @@ final class KeyLocks {
             }
         }
         List<ReentrantLock> held = new ArrayList<>();
-        boolean hasWaited = false;
         try {
             for (int index = stripes.nextSetBit(0); index >= 0; index = stripes.nextSetBit(index + 1)) {
                 ReentrantLock lock = locks.get(new Stripe(tableId, index), _ -> new ReentrantLock(true));
-                hasWaited |= lock.isLocked();
                 lock.lockInterruptibly();
                 held.add(lock);
             }
-            return action.run(hasWaited);
+            return action.getAsLong();
         } catch (InterruptedException e) {
             throw Futures.toCancellation(e);
         } finally {

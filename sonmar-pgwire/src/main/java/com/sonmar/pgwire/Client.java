@@ -1,6 +1,7 @@
 package com.sonmar.pgwire;
 
 import com.sonmar.common.error.SqlState;
+import com.sonmar.functions.format.CopyOptions;
 import java.io.InputStream;
 
 /** What a running statement can do with its connection. */
@@ -11,10 +12,10 @@ public interface Client {
     void sendNotice(Severity severity, SqlState state, String message);
 
     /** Asks the client for the data of COPY FROM STDIN. The stream ends at CopyDone and throws at CopyFail. */
-    InputStream startCopyIn(int columnCount);
+    InputStream startCopyIn(CopyOptions.Format format, int columnCount);
 
     /** Starts the output of COPY TO STDOUT. */
-    CopyOutput startCopyOut(int columnCount);
+    CopyOutput startCopyOut(CopyOptions.Format format, int columnCount);
 
     /** Removes a named prepared statement, or throws SQLSTATE 26000. */
     void deallocate(String statementName);

@@ -3,6 +3,7 @@ package com.sonmar.pgwire;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.functions.format.CopyOptions;
 import com.sonmar.pgwire.PgwireServer.CancelKey;
 import java.io.IOException;
 import java.io.InputStream;
@@ -170,15 +171,15 @@ final class Connection implements Client {
     }
 
     @Override
-    public InputStream startCopyIn(int columnCount) {
-        writer.writeCopyResponse('G', columnCount);
+    public InputStream startCopyIn(CopyOptions.Format format, int columnCount) {
+        writer.writeCopyResponse('G', format, columnCount);
         writer.flush();
         return new CopyInputStream(reader, cancellation);
     }
 
     @Override
-    public CopyOutput startCopyOut(int columnCount) {
-        writer.writeCopyResponse('H', columnCount);
+    public CopyOutput startCopyOut(CopyOptions.Format format, int columnCount) {
+        writer.writeCopyResponse('H', format, columnCount);
         return new CopyOutput() {
             @Override
             public void writeLine(byte[] line, int length) {

@@ -6,6 +6,7 @@ import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.type.DataType;
 import com.sonmar.functions.format.ByteOutput;
+import com.sonmar.functions.format.CopyOptions;
 import com.sonmar.functions.format.TypeOids;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -184,11 +185,12 @@ final class MessageWriter {
     }
 
     /** Writes CopyInResponse or CopyOutResponse for a text format. */
-    void writeCopyResponse(char type, int columnCount) {
-        startMessage(type).writeByte(0);
+    void writeCopyResponse(char type, CopyOptions.Format format, int columnCount) {
+        int formatCode = format == CopyOptions.Format.BINARY ? 1 : 0;
+        startMessage(type).writeByte(formatCode);
         buffer.writeShort(columnCount);
         for (int column = 0; column < columnCount; column++) {
-            buffer.writeShort(0);
+            buffer.writeShort(formatCode);
         }
         endMessage();
     }

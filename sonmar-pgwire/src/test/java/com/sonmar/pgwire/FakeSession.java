@@ -12,6 +12,7 @@ import com.sonmar.common.error.SqlState;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Value;
 import com.sonmar.pgwire.SessionStatement.Description;
+import com.sonmar.functions.format.CopyOptions;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -232,7 +233,7 @@ final class FakeSession implements Session {
 
         /** Returns the number of bytes received. */
         private int copyIn() {
-            try (InputStream input = client.startCopyIn(1)) {
+            try (InputStream input = client.startCopyIn(CopyOptions.Format.TEXT, 1)) {
                 return input.readAllBytes().length;
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
@@ -240,7 +241,7 @@ final class FakeSession implements Session {
         }
 
         private int copyOut() {
-            Client.CopyOutput output = client.startCopyOut(1);
+            Client.CopyOutput output = client.startCopyOut(CopyOptions.Format.TEXT, 1);
             output.writeLine("a\nunused".getBytes(StandardCharsets.UTF_8), 2);
             output.finish();
             return 1;

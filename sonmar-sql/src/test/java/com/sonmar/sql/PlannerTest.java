@@ -10,6 +10,7 @@ import com.sonmar.common.type.DataType;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.execution.plan.Plans;
 import com.sonmar.functions.expression.Expression;
+import com.sonmar.functions.format.CopyOptions;
 import com.sonmar.sql.statement.BoundStatement.Call;
 import com.sonmar.sql.statement.BoundStatement.CopyFrom;
 import com.sonmar.sql.statement.BoundStatement.CopyTo;
@@ -17,7 +18,6 @@ import com.sonmar.sql.statement.BoundStatement.CreateTable;
 import com.sonmar.sql.statement.BoundStatement.Insert;
 import com.sonmar.sql.statement.BoundStatement.OutputColumn;
 import com.sonmar.sql.statement.BoundStatement.Query;
-import com.sonmar.sql.statement.CopyOptions;
 import com.sonmar.sql.statement.Parameters;
 import com.sonmar.sql.statement.SessionValue;
 import java.util.List;
@@ -132,7 +132,9 @@ class PlannerTest {
                 database.plan("COPY stores (name, store_id) FROM STDIN WITH (FORMAT csv, HEADER, DELIMITER ';')");
 
         assertThat(copy.columns()).containsExactly(1, 0);
-        assertThat(copy.options()).isEqualTo(new CopyOptions(CopyOptions.Format.CSV, ';', "", true, '"', '"'));
+        assertThat(copy.options())
+                .isEqualTo(new CopyOptions(
+                        CopyOptions.Format.CSV, CopyOptions.Header.PRESENT, (byte) ';', "", (byte) '"', (byte) '"'));
         assertThat(database.plan("COPY stores (name, store_id) FROM STDIN DELIMITER AS ';' CSV HEADER"))
                 .isEqualTo(copy);
         assertThat(database.queryRows(((CopyTo) database.plan("COPY stores (name) TO STDOUT")).query()))
@@ -172,7 +174,7 @@ class PlannerTest {
             CREATE TABLE t (a integer) WITH (bucket_key = 'b') | 42703
             CREATE TABLE t (a integer PRIMARY KEY, b integer) WITH (bucket_key = 'a, b') | 22023
             COPY stores FROM STDIN (FORMAT xml) | 22023
-            COPY stores FROM STDIN (FORMAT binary) | 0A000
+            COPY stores FROM STDIN (FORMAT binary, HEADER) | 0A000
             COPY stores FROM STDIN (DELIMITER ';;') | 0A000
             COPY stores FROM STDIN (HEADER, HEADER) | 42601
             COPY stores FROM 'stores.csv' | 0A000

@@ -37,15 +37,24 @@ public final class ClusterMonitor implements AutoCloseable {
     private double maxTieringLagSeconds = Double.NaN;
 
     public ClusterMonitor(TemporaryCluster cluster, SonmarTarget target, MeasuredInterval interval) {
-        this(cluster.getNodes(), target, interval);
+        this(cluster.getNodes(), Map.of(), target, interval);
     }
 
     /** Monitors only this process, which holds an embedded peer too. */
     public ClusterMonitor(MeasuredInterval interval) {
-        this(List.of(), null, interval);
+        this(Map.of(), interval);
     }
 
-    private ClusterMonitor(List<NodeStatus> nodes, @Nullable SonmarTarget target, MeasuredInterval interval) {
+    /** Monitors this process and a peer's processes. */
+    public ClusterMonitor(Map<String, List<ProcessHandle>> peerProcessesByRole, MeasuredInterval interval) {
+        this(List.of(), peerProcessesByRole, null, interval);
+    }
+
+    private ClusterMonitor(
+            List<NodeStatus> nodes,
+            Map<String, List<ProcessHandle>> peerProcessesByRole,
+            @Nullable SonmarTarget target,
+            MeasuredInterval interval) {
         this.target = target;
         this.interval = interval;
         tieringNodes =
@@ -55,6 +64,11 @@ public final class ClusterMonitor implements AutoCloseable {
                     .computeIfAbsent(node.role().getLabel(), _ -> new ArrayList<>())
                     .add(new ProcessUsage(Optional.ofNullable(node.pid()).flatMap(ProcessHandle::of)));
         }
+        peerProcessesByRole.forEach((role, handles) -> processesByRole.put(
+                role,
+                handles.stream()
+                        .map(handle -> new ProcessUsage(Optional.of(handle)))
+                        .toList()));
         processesByRole.put(LOAD_GENERATOR, List.of(new ProcessUsage(Optional.of(ProcessHandle.current()))));
         thread.submit(this::takeSamples);
     }

@@ -12,6 +12,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.sql.DriverManager;
+import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -85,6 +86,22 @@ public final class SonmarSession implements Target.Session {
             throw Micros.readClock() + 1000 < deadlineMicros
                     ? toException(e)
                     : SqlState.QUERY_CANCELED.toException("the query timed out");
+        }
+    }
+
+    /** Runs a prepared statement once for each of {@code parameterRows}, in one round trip. */
+    public void runBatch(String sql, List<List<Object>> parameterRows) {
+        try (PreparedStatement statement = connection.prepareStatement(sql)) {
+            for (List<Object> parameters : parameterRows) {
+                for (int index = 0; index < parameters.size(); index++) {
+                    statement.setObject(index + 1, parameters.get(index));
+                }
+                statement.addBatch();
+            }
+            statement.executeBatch();
+        } catch (SQLException e) {
+            disconnect();
+            throw toException(e);
         }
     }
 

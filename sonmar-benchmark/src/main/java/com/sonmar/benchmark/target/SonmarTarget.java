@@ -21,6 +21,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
@@ -30,7 +31,9 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -48,11 +51,15 @@ public final class SonmarTarget implements Target, AutoCloseable {
     private final Deque<SonmarSession> idleSessions = new ConcurrentLinkedDeque<>();
     private final AtomicInteger gatewayCounter = new AtomicInteger();
 
-    /** The ways to send rows. {@code COPY} has no request ID. */
+    /** The ways to send rows. Only the HTTP formats have a request ID. */
     public enum WriteFormat {
         ARROW,
         JSON,
-        COPY
+        COPY,
+        /** One INSERT with the rows as literals. */
+        INSERT,
+        /** A JDBC batch of a prepared single-row INSERT. */
+        BATCH
     }
 
     public SonmarTarget(TemporaryCluster cluster, Console console) {
@@ -130,22 +137,40 @@ public final class SonmarTarget implements Target, AutoCloseable {
     /** Encodes {@code rows}, and returns the action that sends them and waits for the acknowledgement. */
     public Runnable prepareWrite(Rows rows, WriteFormat format, String requestId) {
         Table table = rows.getTable();
-        byte[] body = switch (format) {
-            case ARROW -> ArrowEncoder.encodeRows(rows);
-            case JSON -> TextEncoder.encodeJsonLines(rows);
-            case COPY -> TextEncoder.encodeCsv(rows);
-        };
         return switch (format) {
-            case ARROW -> () -> postEvents(table.getSqlName(), ARROW_CONTENT_TYPE, body, requestId);
-            case JSON -> () -> postEvents(table.getSqlName(), "application/x-ndjson", body, requestId);
-            case COPY ->
-                () -> {
-                    try (SonmarSession session =
-                            openSession(Micros.readClock() + Micros.fromDuration(REQUEST_TIMEOUT))) {
-                        session.copyCsv(table, body);
-                    }
-                };
+            case ARROW -> {
+                byte[] body = ArrowEncoder.encodeRows(rows);
+                yield () -> postEvents(table.getSqlName(), ARROW_CONTENT_TYPE, body, requestId);
+            }
+            case JSON -> {
+                byte[] body = TextEncoder.encodeJsonLines(rows);
+                yield () -> postEvents(table.getSqlName(), "application/x-ndjson", body, requestId);
+            }
+            case COPY -> {
+                byte[] body = TextEncoder.encodeCsv(rows);
+                yield () -> runInSession(session -> session.copyCsv(table, body));
+            }
+            case INSERT -> {
+                String sql = TextEncoder.encodeInsert(rows);
+                yield () -> runStatement(sql);
+            }
+            case BATCH -> {
+                String sql = "INSERT INTO " + table.getSqlName() + " VALUES (?"
+                        + ", ?".repeat(table.getFields().size() - 1) + ")";
+                List<List<Object>> parameters = IntStream.range(0, rows.getRowCount())
+                        .mapToObj(row -> table.getFields().stream()
+                                .map(field -> toParameter(field, rows.getColumn(field)[row]))
+                                .toList())
+                        .toList();
+                yield () -> runInSession(session -> session.runBatch(sql, parameters));
+            }
         };
+    }
+
+    public void runInSession(Consumer<SonmarSession> action) {
+        try (SonmarSession session = openSession(Micros.readClock() + Micros.fromDuration(REQUEST_TIMEOUT))) {
+            action.accept(session);
+        }
     }
 
     @Override
@@ -197,6 +222,15 @@ public final class SonmarTarget implements Target, AutoCloseable {
     public void close() {
         http.shutdownNow();
         idleSessions.forEach(SonmarSession::disconnect);
+    }
+
+    private static Object toParameter(Field field, long value) {
+        return switch (field.getType()) {
+            case BIGINT -> Long.valueOf(value);
+            case INTEGER -> Integer.valueOf((int) value);
+            case TIMESTAMP -> Micros.toInstant(value).atOffset(ZoneOffset.UTC);
+            case MONEY, TEXT -> field.toCell(value);
+        };
     }
 
     private void releaseSession(SonmarSession session) {

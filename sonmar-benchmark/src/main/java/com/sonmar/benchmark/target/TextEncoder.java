@@ -7,7 +7,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 
-/** Encodes rows without deletes as JSON Lines or CSV. No generated value needs escaping. */
+/** Encodes rows without deletes as JSON Lines, CSV or SQL. No generated value needs escaping. */
 final class TextEncoder {
     private TextEncoder() {}
 
@@ -16,17 +16,26 @@ final class TextEncoder {
         rows.getTable()
                 .getFields()
                 .forEach(field -> prefixes.add((prefixes.isEmpty() ? "{\"" : ",\"") + field.getColumnName() + "\":"));
-        return encodeRows(rows, prefixes, "\"", "}\n");
+        return encodeRows(rows, prefixes, "\"", "}\n").getBytes(StandardCharsets.UTF_8);
     }
 
     static byte[] encodeCsv(Rows rows) {
-        List<String> prefixes =
-                new ArrayList<>(Collections.nCopies(rows.getTable().getFields().size(), ","));
-        prefixes.set(0, "");
-        return encodeRows(rows, prefixes, "", "\n");
+        return encodeRows(rows, createSeparators(rows, ""), "", "\n").getBytes(StandardCharsets.UTF_8);
     }
 
-    private static byte[] encodeRows(Rows rows, List<String> prefixes, String quote, String rowEnd) {
+    static String encodeInsert(Rows rows) {
+        String values = encodeRows(rows, createSeparators(rows, "("), "'", "),");
+        return "INSERT INTO " + rows.getTable().getSqlName() + " VALUES " + values.substring(0, values.length() - 1);
+    }
+
+    private static List<String> createSeparators(Rows rows, String rowStart) {
+        List<String> prefixes =
+                new ArrayList<>(Collections.nCopies(rows.getTable().getFields().size(), ","));
+        prefixes.set(0, rowStart);
+        return prefixes;
+    }
+
+    private static String encodeRows(Rows rows, List<String> prefixes, String quote, String rowEnd) {
         StringBuilder text = new StringBuilder();
         List<Field> fields = rows.getTable().getFields();
         for (int row = 0; row < rows.getRowCount(); row++) {
@@ -43,6 +52,6 @@ final class TextEncoder {
             }
             text.append(rowEnd);
         }
-        return text.toString().getBytes(StandardCharsets.UTF_8);
+        return text.toString();
     }
 }

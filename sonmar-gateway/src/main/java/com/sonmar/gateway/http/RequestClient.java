@@ -2,6 +2,7 @@ package com.sonmar.gateway.http;
 
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.functions.format.CopyOptions;
 import com.sonmar.pgwire.Client;
 import java.io.InputStream;
 
@@ -16,12 +17,12 @@ final class RequestClient implements Client {
     public void sendNotice(Severity severity, SqlState state, String message) {}
 
     @Override
-    public InputStream startCopyIn(int columnCount) {
+    public InputStream startCopyIn(CopyOptions.Format format, int columnCount) {
         throw toUnsupported("COPY");
     }
 
     @Override
-    public CopyOutput startCopyOut(int columnCount) {
+    public CopyOutput startCopyOut(CopyOptions.Format format, int columnCount) {
         throw toUnsupported("COPY");
     }
 

@@ -3,16 +3,18 @@ package com.sonmar.gateway.session;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BatchStream;
 import com.sonmar.common.batch.Vector;
+import com.sonmar.common.error.SqlState;
+import com.sonmar.functions.format.BinaryFormat;
 import com.sonmar.functions.format.ByteOutput;
+import com.sonmar.functions.format.CopyOptions;
 import com.sonmar.functions.format.TextFormat;
 import com.sonmar.pgwire.Client;
 import com.sonmar.pgwire.ResultColumn;
-import com.sonmar.sql.statement.CopyOptions;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 
-/** Encodes rows in the text or CSV format of COPY TO. */
+/** Encodes rows in the text, CSV or binary format of COPY TO. */
 final class CopyWriter {
     private static final String CONTROL_CHARACTERS = "\b\f\n\r\t\u000b";
     private static final String CONTROL_ESCAPES = "bfnrtv";
@@ -26,6 +28,9 @@ final class CopyWriter {
     private final ByteOutput field = new ByteOutput();
 
     CopyWriter(List<ResultColumn> columns, CopyOptions options, String timeZone) {
+        if (options.header() == CopyOptions.Header.MATCHED) {
+            throw SqlState.FEATURE_NOT_SUPPORTED.toException("cannot use \"match\" with HEADER in COPY TO");
+        }
         this.columns = columns;
         this.options = options;
         textFormat = new TextFormat(timeZone);
@@ -34,8 +39,12 @@ final class CopyWriter {
 
     /** Sends every row of {@code batches} and returns their count. */
     long copyRows(BatchStream batches, Client client) {
-        Client.CopyOutput output = client.startCopyOut(columns.size());
-        if (options.header()) {
+        Client.CopyOutput output = client.startCopyOut(options.format(), columns.size());
+        if (options.isBinary()) {
+            // Some clients expect the header, with no flags and no extension, in the first row's message.
+            line.writeBytes(CopyOptions.BINARY_SIGNATURE.getBytes(StandardCharsets.ISO_8859_1));
+            line.writeLong(0);
+        } else if (options.header() == CopyOptions.Header.PRESENT) {
             for (int column = 0; column < columns.size(); column++) {
                 startField(column);
                 field.writeUtf8(columns.get(column).name());
@@ -46,13 +55,33 @@ final class CopyWriter {
         long rowCount = 0;
         for (Batch batch = batches.readNext(); batch != null; batch = batches.readNext()) {
             for (int row = 0; row < batch.rowCount(); row++) {
-                appendRow(batch, row);
+                if (options.isBinary()) {
+                    appendBinaryRow(batch, row);
+                } else {
+                    appendRow(batch, row);
+                }
                 sendLine(output);
             }
             rowCount += batch.rowCount();
         }
+        if (options.isBinary()) {
+            line.writeShort(-1);
+            sendLine(output);
+        }
         output.finish();
         return rowCount;
+    }
+
+    private void appendBinaryRow(Batch batch, int row) {
+        line.writeShort(columns.size());
+        for (int column = 0; column < columns.size(); column++) {
+            int lengthIndex = line.size();
+            line.writeInt(-1);
+            if (!batch.getColumn(column).isNull(row)) {
+                BinaryFormat.write(columns.get(column).type(), batch.getColumn(column), row, line);
+                line.setInt(lengthIndex, line.size() - lengthIndex - Integer.BYTES);
+            }
+        }
     }
 
     private void appendRow(Batch batch, int row) {
@@ -127,7 +156,9 @@ final class CopyWriter {
     }
 
     private void sendLine(Client.CopyOutput output) {
-        line.writeByte('\n');
+        if (!options.isBinary()) {
+            line.writeByte('\n');
+        }
         output.writeLine(line.getBytes(), line.size());
         line.reset();
     }

@@ -7,7 +7,6 @@ import com.sonmar.functions.expression.Expressions;
 import com.sonmar.ingest.ConflictAction;
 import com.sonmar.ingest.WriteCommand;
 import com.sonmar.ingest.WriteOptions;
-import com.sonmar.ingest.format.CopyOptions;
 import com.sonmar.ingest.format.InputFormat;
 import com.sonmar.sql.statement.BoundStatement;
 import com.sonmar.sql.statement.BoundStatement.OnConflict;
@@ -77,21 +76,12 @@ record WriteStatements(GatewaySession session) {
     }
 
     private WriteCommand createLoad(BoundStatement.CopyFrom copy) {
-        InputFormat format = new InputFormat.Copy(copy.columns(), convertOptions(copy.options()));
+        InputFormat format = new InputFormat.Copy(copy.columns(), copy.options());
         return new WriteCommand.Load(
                 copy.table(),
                 format,
-                session.getClient().startCopyIn(copy.columns().size()));
-    }
-
-    private static CopyOptions convertOptions(com.sonmar.sql.statement.CopyOptions options) {
-        return new CopyOptions(
-                options.format() == com.sonmar.sql.statement.CopyOptions.Format.CSV,
-                options.header() ? CopyOptions.Header.IGNORED : CopyOptions.Header.ABSENT,
-                (byte) options.delimiter(),
-                options.nullText(),
-                (byte) options.quote(),
-                (byte) options.escape());
+                session.getClient()
+                        .startCopyIn(copy.options().format(), copy.columns().size()));
     }
 
     private PlanNode bindPlan(PlanNode plan, List<Value> values) {

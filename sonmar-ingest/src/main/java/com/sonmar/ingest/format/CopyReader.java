@@ -2,6 +2,7 @@ package com.sonmar.ingest.format;
 
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.functions.format.CopyOptions;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
@@ -19,7 +20,9 @@ final class CopyReader implements RowReader {
         this.options = format.options();
         this.tokenizer = new DelimitedTokenizer(
                 input,
-                options.csv() ? DelimitedTokenizer.Dialect.COPY_CSV : DelimitedTokenizer.Dialect.COPY_TEXT,
+                options.format() == CopyOptions.Format.CSV
+                        ? DelimitedTokenizer.Dialect.COPY_CSV
+                        : DelimitedTokenizer.Dialect.COPY_TEXT,
                 options);
         this.assembler = assembler;
         this.columns = format.columns().stream().mapToInt(Integer::intValue).toArray();

@@ -4,6 +4,7 @@ import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.TypeKind;
+import com.sonmar.functions.format.CopyOptions;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;

@@ -1,5 +1,6 @@
 package com.sonmar.ingest.format;
 
+import com.sonmar.functions.format.CopyOptions;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;

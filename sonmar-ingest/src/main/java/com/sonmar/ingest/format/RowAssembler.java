@@ -10,12 +10,14 @@ import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.TypeKind;
+import com.sonmar.functions.format.BinaryFormat;
 import com.sonmar.functions.format.TextFormat;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -171,6 +173,16 @@ final class RowAssembler {
                     "the order of day and month is ambiguous; write the date as YYYY-MM-DD");
         }
         appendText(field, data, start, end);
+    }
+
+    /** Parses a value as PostgreSQL's receive function does. */
+    void appendBinary(int column, byte[] data, int start, int end) {
+        byteCount += end - start;
+        try {
+            BinaryFormat.parse(types[column], data, start, end, builders[column]);
+        } catch (SonmarException e) {
+            throw toValueError(e.getState(), column, "0x" + HexFormat.of().formatHex(data, start, end), e.getMessage());
+        }
     }
 
     void appendBytes(int column, byte[] data, int start, int end) {

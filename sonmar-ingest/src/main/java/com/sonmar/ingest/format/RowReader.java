@@ -28,6 +28,8 @@ public interface RowReader extends AutoCloseable {
         return switch (format) {
             case InputFormat.JsonLines _ -> new JsonLinesReader(input, assembler);
             case InputFormat.Csv _ -> new CsvReader(input, assembler);
+            case InputFormat.Copy copy
+            when copy.options().isBinary() -> new BinaryCopyReader(input, copy.columns(), assembler);
             case InputFormat.Copy copy -> new CopyReader(input, copy, assembler);
             case InputFormat.ArrowStream _ ->
                 new ArrowRowReader(input, assembler, SqlTimeZone.of(timeZone), reserveMemory);

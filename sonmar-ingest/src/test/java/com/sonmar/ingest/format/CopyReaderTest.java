@@ -4,14 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.functions.format.CopyOptions;
 import com.sonmar.testsupport.PostgresOracle;
 import java.io.IOException;
 import java.io.StringReader;
+import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -76,6 +79,20 @@ class CopyReaderTest {
                 .hasMessageContaining("mismatch");
         ReaderFixture.assertRefused(format, "id\tname\n1;a\n", SqlState.BAD_COPY_FILE_FORMAT)
                 .hasMessageContainingAll("row 1", "\"name\"", "no delimiter", "line 2");
+    }
+
+    @Test
+    void readsBinaryRowsAndRefusesTruncatedOnes() throws IOException {
+        InputFormat format = new InputFormat.Copy(List.of(1), CopyOptions.parse(Map.of("format", "binary")));
+        String header = CopyOptions.BINARY_SIGNATURE + "\0".repeat(8);
+        byte[] input = (header + "\0\1\0\0\0\2ab").getBytes(StandardCharsets.ISO_8859_1);
+
+        assertThat(ReaderFixture.readRows(format, input)).containsExactly("name=ab");
+        for (int length = 0; length < input.length; length++) {
+            if (length != header.length()) {
+                ReaderFixture.assertRefused(format, Arrays.copyOf(input, length), SqlState.BAD_COPY_FILE_FORMAT);
+            }
+        }
     }
 
     private static Optional<List<String>> tryReadRows(CopyOptions options, String text) throws IOException {

@@ -147,7 +147,7 @@ final class WriteParser {
             tokens.expect("to");
             return new CopyToNode(query, parseCopyEndpointAndOptions());
         }
-        tokens.refuse("binary", "COPY in binary format");
+        tokens.refuse("binary", "COPY BINARY (write the option FORMAT binary instead)");
         TableReference table = queries.parseTableName();
         List<Identifier> columns = tokens.parseOptionalIdentifierList();
         if (tokens.accept("to")) {

@@ -4,6 +4,7 @@ import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.DataType;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.functions.expression.Expression;
+import com.sonmar.functions.format.CopyOptions;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

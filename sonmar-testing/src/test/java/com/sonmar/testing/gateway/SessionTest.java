@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.sonmar.metadata.Role;
 import com.sonmar.testing.SqlClient;
 import com.sonmar.testing.TestCluster;
+import com.sonmar.testsupport.PostgresOracle;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.StringReader;
 import java.io.StringWriter;
 import java.math.BigDecimal;
@@ -18,6 +21,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.LocalDate;
 import java.time.OffsetDateTime;
+import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.AfterAll;
@@ -246,6 +250,40 @@ class SessionTest {
         copy.copyOut("COPY (SELECT * FROM copied ORDER BY id) TO STDOUT (FORMAT csv, HEADER)", output);
         copy.copyOut("COPY (SELECT * FROM copied ORDER BY id) TO STDOUT", output);
         assertThat(output).hasToString(csv + "1\t\\N\n2\t\n3\ta,\"b\"\\n\\t\\\\\n");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"text", "csv", "binary"})
+    void copiesEveryTypeInAndOutAsPostgresDoes(String format) throws Exception {
+        String table = "copied_" + format;
+        String create =
+                "CREATE TABLE " + table + " (id integer, a boolean, b smallint, c bigint, d real, e double precision,"
+                        + " f numeric(12,2), g numeric(38,5), h text, i varchar(5), j date, k timestamp, l timestamptz, m uuid, n bytea, o jsonb)";
+        String export = "COPY (SELECT * FROM " + table + " ORDER BY id) TO STDOUT (FORMAT " + format + ")";
+        ByteArrayOutputStream expected = new ByteArrayOutputStream();
+        try (PostgresOracle oracle = PostgresOracle.start();
+                SqlClient postgres = new SqlClient(oracle.connect())) {
+            postgres.execute("SET TIME ZONE 'UTC'; " + create);
+            postgres.execute("INSERT INTO " + table + """
+            \sSELECT n, n % 2 = 0, n, n * 92233720368547, n / 7.0, n / 3e9, n * 100.25, n * 1e25 + 0.5,
+              repeat(E'é,"\\t\\n\\\\', abs(n)), '', date '2000-01-01' + n::integer,
+              timestamp '2000-01-01' + n * interval '1 day 0.001 s', timestamptz '1970-01-01Z' + n * interval '999 h 0.000007 s',
+              md5(n::text)::uuid, decode(md5(n::text), 'hex'), jsonb_build_object('n', n)
+            FROM generate_series(-500::bigint, 500) n""");
+            postgres.execute("INSERT INTO " + table + " (id) VALUES (1000)");
+            postgres.connection().unwrap(PGConnection.class).getCopyAPI().copyOut(export, expected);
+        }
+        first.execute("SET TIME ZONE 'UTC'; " + create);
+        CopyManager copy = first.connection().unwrap(PGConnection.class).getCopyAPI();
+        ByteArrayOutputStream actual = new ByteArrayOutputStream();
+
+        assertThat(copy.copyIn(
+                        "COPY " + table + " FROM STDIN (FORMAT " + format + ")",
+                        new ByteArrayInputStream(expected.toByteArray())))
+                .isEqualTo(1002);
+        copy.copyOut(export, actual);
+        assertThat(Arrays.mismatch(actual.toByteArray(), expected.toByteArray()))
+                .isEqualTo(-1);
     }
 
     @Test
