@@ -12,6 +12,7 @@ import com.sonmar.functions.evaluate.ConstantFolder;
 import com.sonmar.functions.expression.EvaluationContext;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
+import com.sonmar.ingest.format.InputRows;
 import com.sonmar.log.entry.RowChanges;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -34,7 +35,11 @@ final class BufferedRows {
     void addPart(Part part, MemoryBudget.Reservation memory) {
         RowChanges changes = part.getChanges();
         memory.reserve(changes.rows().getSizeInBytes() + RowKey.ESTIMATED_BYTES * changes.getRowCount());
-        for (int row = 0; row < changes.getRowCount(); row++) {
+        addRows(new InputRows(changes.rows(), changes.deletes()));
+    }
+
+    void addRows(InputRows changes) {
+        for (int row = 0; row < changes.rows().rowCount(); row++) {
             rowsByKey.put(
                     RowKey.of(table, changes.rows(), row),
                     changes.isDelete(row) ? null : new RowReference(changes.rows(), row));

@@ -24,6 +24,7 @@ final class BufferedTransaction implements WriteTransaction {
     private final List<BufferedWrite> writes = new ArrayList<>();
     private final List<TableDefinition> writtenTables = new ArrayList<>();
     private final Map<Long, TableWrites> writesByTableId = new HashMap<>();
+    private final RowListEvaluator rowLists = new RowListEvaluator();
     private boolean usable = true;
 
     /** The number of writes before the last savepoint, to which no rows may be added. */
@@ -45,7 +46,7 @@ final class BufferedTransaction implements WriteTransaction {
         String key = options.idempotencyKey();
         IdempotentRequest request =
                 key == null ? null : new IdempotentRequest(context.log(), command.table(), key, outcome);
-        try (CutEvaluator cut = new CutEvaluator(context, command.table(), options.timeZone())) {
+        try (CutEvaluator cut = new CutEvaluator(context, command.table(), options.timeZone(), rowLists)) {
             long rowCount = addCommand(command, options.timeZone(), request, cut);
             usable = true;
             return rowCount;

@@ -34,9 +34,6 @@ final class ConditionalWrite implements BufferedWrite {
 
     private static final int SPLIT_FACTOR = 4;
 
-    /** A write of up to this many rows that has waited for a lock is probably stale, and is evaluated again at once. */
-    private static final int MAX_PRESUMED_STALE_ROW_COUNT = 16;
-
     private static final Duration RESERVATION_MARGIN = Duration.ofMillis(50);
 
     private final long ownerId = ThreadLocalRandom.current().nextLong();
@@ -70,18 +67,32 @@ final class ConditionalWrite implements BufferedWrite {
 
     @Override
     public List<Long> append(CountChange countChange) {
-        return List.of(context.keyLocks()
-                .runLocked(
-                        table.id(),
-                        getParts(),
-                        hasWaited -> appendUntilCommitted(
-                                countChange, hasWaited && isSmallAndAnonymous() ? List.of() : appends)));
+        if (countChange == CountChange.ACCEPT
+                && appends.size() == 1
+                && appends.getFirst().identity() == null
+                && appends.getFirst().part().getRowCount() == 1
+                && statement.readsOnlyOwnRows()) {
+            RowKey key = RowKey.of(table, appends.getFirst().part().getChanges().rows(), 0);
+            return List.of(context.combiner()
+                    .runStatement(
+                            new StatementCombiner.Target(table, timeZone, key),
+                            statement,
+                            outcome,
+                            () -> appendLocked(countChange, appends),
+                            this::appendInstead));
+        }
+        return List.of(appendLocked(countChange, appends));
     }
 
-    /** A part with an identity is always sent first, because it may be a duplicate. */
-    private boolean isSmallAndAnonymous() {
-        return appends.stream().allMatch(append -> append.identity() == null)
-                && getParts().stream().mapToLong(Part::getRowCount).sum() <= MAX_PRESUMED_STALE_ROW_COUNT;
+    /** Evaluates and appends another statement on this write's keys. */
+    private void appendInstead(KeyedStatement replacement, WriteOutcome replacementOutcome) {
+        new ConditionalWrite(context, table, replacement, timeZone, appends, replacementOutcome)
+                .appendLocked(CountChange.ACCEPT, List.of());
+    }
+
+    private long appendLocked(CountChange countChange, List<PartAppender.Append> firstAppends) {
+        return context.keyLocks()
+                .runLocked(table.id(), getParts(), () -> appendUntilCommitted(countChange, firstAppends));
     }
 
     /** Begins with a new evaluation if {@code firstAppends} is empty. */
@@ -124,14 +135,16 @@ final class ConditionalWrite implements BufferedWrite {
                 if (row > 0 && row % groupSize == 0) {
                     groups.add(new KeyGroup(append));
                 }
-                groupsByKey.put(RowKey.of(table, rows, row), groups.getLast());
+                if (groupsByKey.putIfAbsent(RowKey.of(table, rows, row), groups.getLast()) == null) {
+                    groups.getLast().keyCount++;
+                }
             }
         }
         try (CutEvaluator cut = new CutEvaluator(context, table, timeZone)) {
             cut.checkTableLayout();
             RowValidator validator = new RowValidator(table);
             if (!groupsByKey.isEmpty()) {
-                statement.evaluateKeys(cut, groupsByKey.keySet(), output -> {
+                statement.evaluateKeys(cut, groupsByKey.keySet(), new BufferedRows(table), output -> {
                     InputRows rows = validator.validate(output);
                     for (int row = 0; row < rows.rows().rowCount(); row++) {
                         requireNonNull(groupsByKey.get(RowKey.of(table, rows.rows(), row)))
@@ -159,6 +172,7 @@ final class ConditionalWrite implements BufferedWrite {
         private final PartAppender.Append refused;
         private final List<RowReference> rows = new ArrayList<>();
         private final BitSet deletes = new BitSet();
+        private int keyCount;
 
         KeyGroup(PartAppender.Append refused) {
             this.refused = refused;
@@ -179,7 +193,7 @@ final class ConditionalWrite implements BufferedWrite {
                     Part.Unencoded.create(table, refused.part().shard(), changes),
                     refused.identity(),
                     cut,
-                    rows.size() == 1 || refused.identity() != null ? reservation : null);
+                    keyCount == 1 || refused.identity() != null ? reservation : null);
         }
     }
 }

@@ -2,21 +2,16 @@ package com.sonmar.ingest;
 
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BatchStream;
-import com.sonmar.common.batch.Vector;
-import com.sonmar.common.batch.VectorBuilder;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
-import com.sonmar.common.type.Value;
 import com.sonmar.coordinator.PinnedCut;
 import com.sonmar.coordinator.QueryOptions;
 import com.sonmar.execution.plan.PlanNode;
-import com.sonmar.functions.evaluate.ConstantFolder;
 import com.sonmar.functions.evaluate.ExpressionCompiler;
 import com.sonmar.functions.expression.EvaluationContext;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.resolve.FunctionResolver;
 import com.sonmar.union.Cut;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -29,10 +24,16 @@ final class CutEvaluator implements AutoCloseable {
     private final WriteContext context;
     private final TableDefinition table;
     private final String timeZone;
+    private final RowListEvaluator rowLists;
     private @Nullable Cut cut;
     private @Nullable PinnedCut pinnedCut;
 
     CutEvaluator(WriteContext context, TableDefinition table, String timeZone) {
+        this(context, table, timeZone, new RowListEvaluator());
+    }
+
+    CutEvaluator(WriteContext context, TableDefinition table, String timeZone, RowListEvaluator rowLists) {
+        this.rowLists = rowLists;
         this.context = context;
         this.table = table;
         this.timeZone = timeZone;
@@ -80,8 +81,7 @@ final class CutEvaluator implements AutoCloseable {
 
     void runPlan(PlanNode plan, Consumer<Batch> consumer) {
         if (isRowList(plan)) {
-            consumer.accept(evaluateRowList(
-                    plan, isConstant(plan) ? new EvaluationContext(0, timeZone, "") : getEvaluationContext()));
+            consumer.accept(evaluateRowList(plan));
             return;
         }
         try (BatchStream batches = context.queries().run(plan, getPinnedCut(), new QueryOptions(timeZone, false))) {
@@ -123,24 +123,13 @@ final class CutEvaluator implements AutoCloseable {
                 || (plan instanceof PlanNode.Project project && isRowList(project.input()));
     }
 
-    private static Batch evaluateRowList(PlanNode plan, EvaluationContext evaluationContext) {
+    private Batch evaluateRowList(PlanNode plan) {
         if (plan instanceof PlanNode.Project project) {
             return evaluateExpressions(
-                    project.expressions(), evaluateRowList(project.input(), evaluationContext), evaluationContext);
+                    project.expressions(),
+                    evaluateRowList(project.input()),
+                    isConstant(plan) ? new EvaluationContext(0, timeZone, "") : getEvaluationContext());
         }
-        PlanNode.Values values = (PlanNode.Values) plan;
-        List<Vector> columns = new ArrayList<>();
-        for (int column = 0; column < values.types().size(); column++) {
-            VectorBuilder builder =
-                    new VectorBuilder(values.types().get(column), values.rows().size());
-            for (List<Expression> row : values.rows()) {
-                Value value = row.get(column) instanceof Expression.Constant constant
-                        ? constant.value()
-                        : ConstantFolder.evaluate(row.get(column), evaluationContext);
-                builder.appendObject(value.object());
-            }
-            columns.add(builder.build());
-        }
-        return new Batch(columns, values.rows().size());
+        return rowLists.evaluateRows((PlanNode.Values) plan, timeZone, this::getEvaluationContext);
     }
 }

@@ -81,14 +81,20 @@ final class InsertOnConflict implements KeyedStatement {
     }
 
     @Override
-    public void evaluateKeys(CutEvaluator cut, Set<RowKey> keys, Consumer<InputRows> output) {
-        resolveConflicts(cut, keys, new BufferedRows(table), output);
+    public void evaluateKeys(CutEvaluator cut, Set<RowKey> keys, BufferedRows buffered, Consumer<InputRows> output) {
+        resolveConflicts(cut, keys, buffered, output);
+    }
+
+    @Override
+    public boolean readsOnlyOwnRows() {
+        return true;
     }
 
     private void resolveConflicts(
             CutEvaluator cut, Set<RowKey> allKeys, BufferedRows buffered, Consumer<InputRows> output) {
         for (List<RowKey> keys : Iterables.partition(allKeys, ConditionalWrite.MAX_KEYS_PER_READ)) {
-            Map<RowKey, RowReference> currentRows = readRows(cut, keys);
+            Map<RowKey, RowReference> currentRows =
+                    keys.stream().allMatch(buffered::hasKey) ? Map.of() : readRows(cut, keys);
             Map<RowKey, RowReference> newRows = new HashMap<>();
             List<RowReference> existing = new ArrayList<>();
             List<RowReference> excluded = new ArrayList<>();

@@ -22,6 +22,7 @@ public final class LogWriteService implements WriteService {
                 queries,
                 new AppendCoalescer(log),
                 new KeyLocks(),
+                new StatementCombiner(),
                 encoders,
                 settings.get(IngestSettings.CONFLICT_TIMEOUT));
         memory = new MemoryBudget(settings);

@@ -1,5 +1,6 @@
 package com.sonmar.ingest;
 
+import com.sonmar.common.batch.Batch;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.ingest.format.InputRows;
@@ -28,6 +29,7 @@ final class PartBuilder {
     private static final long MAX_COALESCED_CHUNK_BYTES = 128 << 10;
     private static final int MAX_ENCODING_CHUNK_COUNT = 4;
     private static final long VECTOR_OVERHEAD_BYTES = 128;
+    private static final int MERGED_ROW_COUNT = 32;
 
     private final TableDefinition table;
     private final int shardCount;
@@ -39,6 +41,9 @@ final class PartBuilder {
     private long chunkBytes;
     private long chunkReservedBytes;
     private long routingSeed;
+
+    /** The number of batches of one written row at the end of {@code chunk}. */
+    private int singleRowCount;
 
     private record EncodingChunk(CompletableFuture<List<Part>> parts, long reservedBytes) {}
 
@@ -63,12 +68,18 @@ final class PartBuilder {
             while (end < sizes.length && chunkBytes + sliceBytes < CHUNK_BYTES) {
                 sliceBytes += sizes[end++];
             }
-            long reservedBytes =
-                    sliceBytes + VECTOR_OVERHEAD_BYTES * table.columns().size();
+            long reservedBytes = sliceBytes
+                    + (singleRowCount > 0
+                            ? 0
+                            : VECTOR_OVERHEAD_BYTES * table.columns().size());
             memory.reserve(reservedBytes);
             chunkReservedBytes += reservedBytes;
             chunkBytes += sliceBytes;
             chunk.add(rows.slice(start, end));
+            singleRowCount = end - start == 1 && rows.deletes() == null ? singleRowCount + 1 : 0;
+            if (singleRowCount == MERGED_ROW_COUNT) {
+                mergeSingleRows();
+            }
             if (chunkBytes >= CHUNK_BYTES) {
                 submitChunk(encoders);
             }
@@ -86,7 +97,18 @@ final class PartBuilder {
         return parts;
     }
 
+    /** Merges the rows of a batch of statements while they are in the processor's cache. */
+    private void mergeSingleRows() {
+        List<InputRows> singleRows = chunk.subList(chunk.size() - singleRowCount, chunk.size());
+        Batch merged = Batch.concatenate(
+                table.getColumnTypes(), singleRows.stream().map(InputRows::rows).toList());
+        singleRows.clear();
+        chunk.add(new InputRows(merged, null));
+        singleRowCount = 0;
+    }
+
     private void submitChunk(Executor executor) {
+        singleRowCount = 0;
         List<InputRows> batches = chunk;
         int defaultBucket = Math.floorMod(routingSeed++, table.bucketCount());
         boolean coalesced = chunkBytes <= MAX_COALESCED_CHUNK_BYTES;

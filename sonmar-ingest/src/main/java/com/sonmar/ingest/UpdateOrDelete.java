@@ -45,17 +45,43 @@ final class UpdateOrDelete implements KeyedStatement {
             return;
         }
         runSource(cut, source, key -> !buffered.hasKey(key), output);
-        PlanNode overBufferedRows = buffered.replaceScan(source, cut.getEvaluationContext());
-        if (overBufferedRows != null) {
-            runSource(cut, overBufferedRows, null, output);
+        runOverBufferedRows(cut, buffered, null, output);
+    }
+
+    @Override
+    public void evaluateKeys(CutEvaluator cut, Set<RowKey> keys, BufferedRows buffered, Consumer<InputRows> output) {
+        List<Integer> keyColumns =
+                deletes ? IntStream.range(0, table.primaryKey().size()).boxed().toList() : table.primaryKey();
+        if (!keys.stream().allMatch(buffered::hasKey)) {
+            runSource(
+                    cut,
+                    RowKey.restrictPlan(source, keyColumns, keys),
+                    key -> keys.contains(key) && !buffered.hasKey(key),
+                    output);
+        }
+        if (!buffered.isEmpty()) {
+            runOverBufferedRows(cut, buffered, keys::contains, output);
         }
     }
 
     @Override
-    public void evaluateKeys(CutEvaluator cut, Set<RowKey> keys, Consumer<InputRows> output) {
-        List<Integer> keyColumns =
-                deletes ? IntStream.range(0, table.primaryKey().size()).boxed().toList() : table.primaryKey();
-        runSource(cut, RowKey.restrictPlan(source, keyColumns, keys), keys::contains, output);
+    public boolean readsOnlyOwnRows() {
+        return !Plans.containsNode(source, node -> switch (node) {
+            case PlanNode.Scan scan -> scan.columns().stream().anyMatch(column -> column < 0);
+            case PlanNode.Project _, PlanNode.Filter _ -> false;
+            default -> true;
+        });
+    }
+
+    private void runOverBufferedRows(
+            CutEvaluator cut,
+            BufferedRows buffered,
+            @Nullable Predicate<RowKey> keyFilter,
+            Consumer<InputRows> output) {
+        PlanNode plan = buffered.replaceScan(source, cut.getEvaluationContext());
+        if (plan != null) {
+            runSource(cut, plan, keyFilter, output);
+        }
     }
 
     private void runSource(

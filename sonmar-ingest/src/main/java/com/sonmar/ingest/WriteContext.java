@@ -20,6 +20,7 @@ record WriteContext(
         QueryRunner queries,
         AppendCoalescer coalescer,
         KeyLocks keyLocks,
+        StatementCombiner combiner,
         Executor encoders,
         Duration conflictTimeout) {
     static void checkNotCanceled() {

@@ -1,20 +1,24 @@
 package com.sonmar.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.sonmar.common.batch.Batch;
+import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.DataType;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
 import com.sonmar.log.entry.RowChanges;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -99,6 +103,37 @@ class ConditionalWriteTest extends WriteFixture {
             assertThat(sessions.invokeAll(statements)).allMatch(result -> result.resultNow() == 1);
         }
         assertThat(readCounters()).isEqualTo(Map.of(0L, 400L));
+    }
+
+    @Test
+    void statementsThatWaitForAKeyShareAnEntryAndKeepTheirOwnResults() {
+        gateway.execute(createLoad(COUNTERS, 1), NO_KEY);
+        List<WriteCommand> commands = List.of(
+                createIncrement(createEquality(N, 0)),
+                createInsert(COUNTERS, ADD_EXCLUDED, 0, Long.MAX_VALUE),
+                new WriteCommand.Delete(COUNTERS, selectCounters(createEquality(ID, 0), ID)),
+                createIncrement(createEquality(ID, 0)),
+                createInsert(COUNTERS, ADD_EXCLUDED, 0, 10),
+                createIncrement(createEquality(ID, 0)));
+        List<FutureTask<Long>> results = commands.stream()
+                .map(command -> new FutureTask<>(() -> gateway.execute(command, NO_KEY)))
+                .toList();
+        runBeforeNextAppend(() -> results.forEach(result -> {
+            Thread thread = Thread.ofPlatform().start(result);
+            await().until(() -> Arrays.toString(thread.getStackTrace()).contains("StatementCombiner")
+                    && thread.getState() == Thread.State.WAITING);
+        }));
+
+        gateway.execute(createIncrement(createEquality(ID, 0)), NO_KEY);
+
+        assertFails(SqlState.NUMERIC_VALUE_OUT_OF_RANGE, () -> Futures.getResult(results.get(1)));
+        assertThat(IntStream.of(0, 2, 3, 4, 5).mapToObj(index -> Futures.getResult(results.get(index))))
+                .containsExactly(0L, 1L, 0L, 1L, 1L);
+        assertThat(readCounters()).isEqualTo(Map.of(0L, 11L));
+        assertThat(IntStream.range(0, cluster.getShardCount())
+                        .map(shard -> cluster.readEntries(COUNTERS, shard).size())
+                        .sum())
+                .isEqualTo(3);
     }
 
     @Test

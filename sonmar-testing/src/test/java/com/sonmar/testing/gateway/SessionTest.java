@@ -266,7 +266,7 @@ class SessionTest {
             postgres.execute("SET TIME ZONE 'UTC'; " + create);
             postgres.execute("INSERT INTO " + table + """
             \sSELECT n, n % 2 = 0, n, n * 92233720368547, n / 7.0, n / 3e9, n * 100.25, n * 1e25 + 0.5,
-              repeat(E'é,"\\t\\n\\\\', abs(n)), '', date '2000-01-01' + n::integer,
+              repeat(E'é,"\\t\\n\\\\', abs(n)::integer), '', date '2000-01-01' + n::integer,
               timestamp '2000-01-01' + n * interval '1 day 0.001 s', timestamptz '1970-01-01Z' + n * interval '999 h 0.000007 s',
               md5(n::text)::uuid, decode(md5(n::text), 'hex'), jsonb_build_object('n', n)
             FROM generate_series(-500::bigint, 500) n""");

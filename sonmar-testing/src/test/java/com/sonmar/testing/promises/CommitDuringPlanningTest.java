@@ -1,16 +1,16 @@
 package com.sonmar.testing.promises;
-import com.sonmar.archive.cache.ColumnCache;
-import com.sonmar.common.settings.Settings;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.reflect.Reflection;
 import com.sonmar.archive.ArchiveReader;
+import com.sonmar.archive.cache.ColumnCache;
 import com.sonmar.archive.maintenance.MaintenanceClient;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.memory.SpillableMemory;
 import com.sonmar.common.schema.ScanBounds;
+import com.sonmar.common.settings.Settings;
 import com.sonmar.coordinator.Coordinator;
 import com.sonmar.coordinator.CutResolver;
 import com.sonmar.coordinator.PinnedCut;
@@ -152,7 +152,12 @@ class CommitDuringPlanningTest {
         SpillableMemory memory = new SpillableMemory(1 << 26, spillDirectory);
         TailStore tails = new TailStore(database.log, database.archive, memory);
         ArchiveReader archiveReader = new ArchiveReader(database.archive.getStore(), 0);
-        ColumnCache cache = new ColumnCache(archiveReader, Settings.DEFAULTS, spillDirectory); SplitReader reader = new SplitReader(tails, archiveReader, cache, new KeyLocator(archiveReader, memory)); Set<String> steps = new HashSet<>(); try (cache; Coordinator coordinator = startCoordinator(database.node.metadata().getCatalogStore())) {
+        ColumnCache cache = new ColumnCache(archiveReader, Settings.DEFAULTS, spillDirectory);
+        SplitReader reader = new SplitReader(tails, archiveReader, cache, new KeyLocator(archiveReader, memory));
+        Set<String> steps = new HashSet<>();
+        try (cache;
+                Coordinator coordinator =
+                        startCoordinator(database.node.metadata().getCatalogStore())) {
             for (int stepIndex = 0; ; stepIndex++) {
                 writeRevision();
                 try (PinnedCut cut = coordinator.getCutResolver().resolveFreshCut()) {
