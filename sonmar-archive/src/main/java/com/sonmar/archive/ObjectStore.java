@@ -6,6 +6,7 @@ import com.google.common.hash.Hashing;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.security.ClusterTls;
 import com.sonmar.common.settings.Settings;
 import java.io.ByteArrayInputStream;
 import java.io.EOFException;
@@ -68,6 +69,13 @@ public final class ObjectStore implements AutoCloseable {
 
     /** Credentials, region and defaults are all explicit, so that the SDK never probes an instance metadata service. */
     private static S3Client createClient(URI endpoint, Settings settings) {
+        Apache5HttpClient.Builder http = Apache5HttpClient.builder()
+                .maxConnections(MAX_CONNECTION_COUNT)
+                .socketTimeout(SOCKET_TIMEOUT)
+                .expectContinueEnabled(false);
+        ClusterTls.load(settings)
+                .ifPresent(tls -> http.tlsKeyManagersProvider(tls::getKeyManagers)
+                        .tlsTrustManagersProvider(tls::createTrustManagersWithDefaults));
         return S3Client.builder()
                 .endpointOverride(endpoint)
                 .region(Region.of(settings.get(ArchiveSettings.REGION)))
@@ -79,10 +87,7 @@ public final class ObjectStore implements AutoCloseable {
                 .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
                 .overrideConfiguration(client -> client.retryStrategy(AwsRetryStrategy.doNotRetry())
                         .defaultProfileFile(ProfileFile.aggregator().build()))
-                .httpClientBuilder(Apache5HttpClient.builder()
-                        .maxConnections(MAX_CONNECTION_COUNT)
-                        .socketTimeout(SOCKET_TIMEOUT)
-                        .expectContinueEnabled(false))
+                .httpClientBuilder(http)
                 .build();
     }
 

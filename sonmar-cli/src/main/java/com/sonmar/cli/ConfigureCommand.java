@@ -2,6 +2,7 @@ package com.sonmar.cli;
 
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.settings.Settings;
+import com.sonmar.localcluster.ClusterCredentials;
 import com.sonmar.localcluster.Deployment;
 import com.sonmar.localcluster.NodeLayout;
 import com.sonmar.metadata.Role;
@@ -9,6 +10,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -59,6 +61,8 @@ final class ConfigureCommand implements Runnable {
         try {
             deployment = new Deployment(Files.readAllLines(hostListFile), basePort, settings);
             deployment.writeFiles(outputDirectory, dataDirectory);
+        } catch (GeneralSecurityException e) {
+            throw SqlState.CONFIG_FILE_ERROR.toException("cannot issue certificates in %s: %s", outputDirectory, e);
         } catch (IOException e) {
             throw SqlState.IO_ERROR.toException(
                     "cannot read %s as UTF-8 or write to %s: %s", hostListFile, outputDirectory, e);
@@ -69,8 +73,13 @@ final class ConfigureCommand implements Runnable {
         PrintWriter output = command.commandLine().getOut();
         for (NodeLayout node : deployment.getNodes()) {
             output.printf(
-                    "%-32s %-12s http://%s/health%n", node.name(), node.zone(), node.formatAddress(node.getHttpPort()));
+                    "%-32s %-12s https://%s/health%n",
+                    node.name(), node.zone(), node.formatAddress(node.getHttpPort()));
         }
+        output.printf(
+                "Clients need %s. The password of the user sonmar is in %s.%n",
+                outputDirectory.resolve(ClusterCredentials.CA_FILE),
+                outputDirectory.resolve(ClusterCredentials.ADMIN_PASSWORD_FILE));
         output.println("Gateways (HOST:SQL_PORT:HTTP_PORT): "
                 + deployment.getNodes(Role.GATEWAY).stream()
                         .map(node -> node.formatAddress(node.firstPort()) + ":" + node.getHttpPort())

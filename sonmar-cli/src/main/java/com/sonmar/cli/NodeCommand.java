@@ -2,6 +2,7 @@ package com.sonmar.cli;
 
 import com.google.common.collect.Maps;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.security.SecuritySettings;
 import com.sonmar.common.settings.Setting;
 import com.sonmar.common.settings.Settings;
 import com.sonmar.metadata.MetadataSettings;
@@ -52,6 +53,12 @@ final class NodeCommand implements Callable<Integer> {
             properties.load(reader);
         } catch (IOException | IllegalArgumentException e) {
             throw SqlState.CONFIG_FILE_ERROR.toException("cannot read the configuration file %s: %s", file, e);
+        }
+        for (Setting<String> path : SecuritySettings.FILES) {
+            String value = properties.getProperty(path.key(), "").strip();
+            if (!value.isEmpty()) {
+                properties.setProperty(path.key(), file.resolveSibling(value).toString());
+            }
         }
         Settings settings = new Settings(Maps.fromProperties(properties));
         settings.validate(NodeAssembly.listSettings());

@@ -4,13 +4,15 @@ import com.sonmar.archive.Archive;
 import com.sonmar.archive.ArchiveSettings;
 import com.sonmar.archive.ObjectStore;
 import com.sonmar.archive.maintenance.MaintenanceClient;
-import com.sonmar.common.error.SqlState;
+import com.sonmar.common.security.ClusterTls;
 import com.sonmar.common.settings.Setting;
 import com.sonmar.common.settings.Settings;
 import com.sonmar.coordinator.Coordinator;
 import com.sonmar.execution.memory.MemoryPool;
 import com.sonmar.gateway.http.HttpApi;
 import com.sonmar.gateway.http.IcebergCatalog;
+import com.sonmar.gateway.security.AccountTables;
+import com.sonmar.gateway.security.Authenticator;
 import com.sonmar.gateway.session.ClusterSessions;
 import com.sonmar.gateway.session.GatewaySession;
 import com.sonmar.gateway.session.SessionServices;
@@ -25,10 +27,10 @@ import com.sonmar.metadata.MetadataClient;
 import com.sonmar.metadata.MetadataSettings;
 import com.sonmar.node.NodeContext;
 import com.sonmar.node.RoleService;
+import com.sonmar.pgwire.ClientSecurity;
 import com.sonmar.pgwire.PgwireServer;
 import com.sonmar.sql.Planner;
 import io.micrometer.core.instrument.Gauge;
-import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -63,6 +65,9 @@ public final class GatewayNode implements RoleService {
         SystemTables systemTables = new SystemTables();
         new ClusterTables(metadata, context.rpcClient()).registerTables(systemTables);
         new StorageTables(metadata, context.rpcClient(), archive, coordinator).registerTables(systemTables);
+        AccountTables.registerTables(systemTables);
+        Authenticator authenticator =
+                new Authenticator(metadata.getCatalogStore(), coordinator.getCutResolver(), settings);
         SessionServices services = new SessionServices(
                 new Planner(),
                 coordinator.getCutResolver(),
@@ -73,6 +78,7 @@ public final class GatewayNode implements RoleService {
                 new StatementMetrics(context.meterRegistry()),
                 systemTables,
                 new ClusterSessions(metadata.getMembership(), context.rpcClient()),
+                authenticator,
                 Map.of(
                         "sonmar.metadata_address", joinItems(settings.get(MetadataSettings.SERVERS)),
                         "sonmar.object_store_endpoints", joinItems(settings.get(ArchiveSettings.ENDPOINTS))));
@@ -81,7 +87,10 @@ public final class GatewayNode implements RoleService {
         sqlServer = PgwireServer.start(
                 context.getSqlAddress(),
                 GatewaySession.createFactory(services),
-                new PgwireServer.Limits(settings.get(GatewaySettings.MAX_CONNECTIONS), maxMessageBytes));
+                new PgwireServer.Limits(settings.get(GatewaySettings.MAX_CONNECTIONS), maxMessageBytes),
+                ClusterTls.load(settings)
+                        .map(tls -> new ClientSecurity(tls.getContext(), authenticator::findVerifier))
+                        .orElse(null));
         services.sessions().attachServer(sqlServer, context.rpcServer());
         Gauge.builder("sonmar.sql.sessions", sqlServer, PgwireServer::getSessionCount)
                 .register(context.meterRegistry());
@@ -92,26 +101,13 @@ public final class GatewayNode implements RoleService {
                 .register(context.meterRegistry());
         HttpApi.Limits httpLimits =
                 new HttpApi.Limits(maxMessageBytes, getBufferLimit(settings, GatewaySettings.MAX_HTTP_RESULT_SIZE));
-        IcebergCatalog icebergCatalog = new IcebergCatalog(
-                coordinator.getCutResolver(), archive, metadata.getClusterInfo().clusterId(), settings);
+        IcebergCatalog icebergCatalog =
+                new IcebergCatalog(services, archive, metadata.getClusterInfo().clusterId(), settings);
         context.httpServer().setRoleHandler(new HttpApi(services, icebergCatalog, httpLimits));
     }
 
     public static GatewayNode start(NodeContext context) {
-        checkListenAddress(context.getSqlAddress(), context.settings());
-        checkListenAddress(context.httpServer().getSocketAddress(), context.settings());
         return new GatewayNode(context);
-    }
-
-    /** Throws if clients on other hosts could reach {@code address} without the setting that allows it. */
-    static void checkListenAddress(InetSocketAddress address, Settings settings) {
-        boolean isLoopback = !address.isUnresolved() && address.getAddress().isLoopbackAddress();
-        if (!isLoopback && !settings.get(GatewaySettings.ALLOW_REMOTE_CLIENTS)) {
-            throw SqlState.CONFIG_FILE_ERROR.toException(
-                    "the gateway has no authentication, so it does not listen on %s, which is not a loopback address;"
-                            + " on a trusted network, set %s=true",
-                    address.getHostString(), GatewaySettings.ALLOW_REMOTE_CLIENTS.key());
-        }
     }
 
     public int getSqlPort() {

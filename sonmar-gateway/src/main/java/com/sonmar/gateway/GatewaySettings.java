@@ -1,7 +1,5 @@
 package com.sonmar.gateway;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
 import com.sonmar.common.settings.Setting;
 import java.time.Duration;
 import java.util.List;
@@ -16,20 +14,12 @@ public final class GatewaySettings {
             "Largest SQL text, parameter list or /v1/query request; at most 1GiB.");
     public static final Setting<Long> MAX_HTTP_RESULT_SIZE = Setting.ofByteSize(
             "gateway.max-http-result-size", "64MiB", "Largest JSON result of /v1/query; at most 1GiB.");
-    public static final Setting<Boolean> ALLOW_REMOTE_CLIENTS = new Setting<>(
-            "gateway.allow-unauthenticated-remote-clients",
-            "false",
-            "Lets the gateway listen beyond loopback. Anyone who reaches it can read and change all data.",
-            text -> {
-                checkArgument(text.equals("true") || text.equals("false"), "expected true or false");
-                return Boolean.valueOf(text);
-            });
 
     public static final Setting<Duration> DRAIN_TIMEOUT = Setting.ofDuration(
             "gateway.drain-timeout", "15s", "How long a draining gateway waits for its SQL sessions to end.");
 
     public static final List<Setting<?>> ALL =
-            List.of(MAX_CONNECTIONS, MAX_MESSAGE_SIZE, MAX_HTTP_RESULT_SIZE, ALLOW_REMOTE_CLIENTS, DRAIN_TIMEOUT);
+            List.of(MAX_CONNECTIONS, MAX_MESSAGE_SIZE, MAX_HTTP_RESULT_SIZE, DRAIN_TIMEOUT);
 
     private GatewaySettings() {}
 }

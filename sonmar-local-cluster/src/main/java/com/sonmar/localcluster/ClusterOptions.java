@@ -3,6 +3,7 @@ package com.sonmar.localcluster;
 import static java.util.Objects.requireNonNull;
 
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.security.SecuritySettings;
 import com.sonmar.metadata.MetadataSettings;
 import com.sonmar.metadata.Role;
 import com.sonmar.node.NodeSettings;
@@ -49,6 +50,8 @@ public final class ClusterOptions {
     /** Gives every node a setting. */
     public ClusterOptions putSetting(String key, String value) {
         if (key.equals(MetadataSettings.SERVERS.key())
+                || SecuritySettings.ALL.stream()
+                        .anyMatch(setting -> setting.key().equals(key))
                 || NodeSettings.ALL.stream().anyMatch(setting -> setting.key().equals(key))) {
             throw SqlState.CONFIG_FILE_ERROR.toException(
                     "the setting %s is generated for each node, and cannot be set", key);

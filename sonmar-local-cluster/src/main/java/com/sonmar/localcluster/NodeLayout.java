@@ -1,6 +1,7 @@
 package com.sonmar.localcluster;
 
 import com.google.common.net.HostAndPort;
+import com.sonmar.common.security.SecuritySettings;
 import com.sonmar.metadata.MetadataSettings;
 import com.sonmar.metadata.Role;
 import com.sonmar.node.NodeSettings;
@@ -45,8 +46,9 @@ public record NodeLayout(String name, Role role, String zone, String host, int f
         values.put(
                 MetadataSettings.SERVERS.key(),
                 joinAddresses(clusterNodes, Role.METADATA, node -> node.formatAddress(node.getRpcPort())));
-        String endpoints = joinAddresses(
-                clusterNodes, Role.OBJECT_STORE, node -> "http://" + node.formatAddress(node.getHttpPort()));
+        String scheme = settings.containsKey(SecuritySettings.KEY_STORE.key()) ? "https://" : "http://";
+        String endpoints =
+                joinAddresses(clusterNodes, Role.OBJECT_STORE, node -> scheme + node.formatAddress(node.getHttpPort()));
         if (!endpoints.isEmpty()) {
             values.put(OBJECT_STORE_ENDPOINTS_KEY, endpoints);
         }

@@ -3,7 +3,6 @@ package com.sonmar.localcluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.io.IOException;
 import java.io.Reader;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,7 +26,7 @@ class DeploymentTest {
     Path directory;
 
     @Test
-    void writesTheConfigurationAndJvmOptionsOfEachNode() throws IOException {
+    void writesTheConfigurationAndJvmOptionsOfEachNode() throws Exception {
         new Deployment(HOSTS, 5433, Map.of("cut.retention", "2h")).writeFiles(directory, Path.of("/data"));
 
         Properties properties = new Properties();
@@ -40,7 +39,7 @@ class DeploymentTest {
                 .containsEntry("node.http-port", "5459")
                 .containsEntry("node.data-directory", "/data/worker-2.db1")
                 .containsEntry("metadata.servers", "10.0.0.3:5437,db1:5437,db2:5437")
-                .containsEntry("object-store.endpoints", "http://10.0.0.3:5447")
+                .containsEntry("object-store.endpoints", "https://10.0.0.3:5447")
                 .containsEntry("cut.retention", "2h");
         assertThat(Files.readAllLines(directory.resolve("db1/worker-2.db1.jvm-options")))
                 .anyMatch(option -> option.startsWith("-XX:MaxRAMPercentage="));

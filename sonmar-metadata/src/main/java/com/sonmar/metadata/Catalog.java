@@ -6,6 +6,7 @@ import com.sonmar.common.schema.CatalogObject.SavedCut;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -24,6 +25,7 @@ public final class Catalog {
 
     private final NavigableMap<Long, CatalogObject> objectsById = new TreeMap<>();
     private final Map<String, CatalogObject.View> viewsByName = new HashMap<>();
+    private final Map<String, CatalogObject.Account> accountsByName = new LinkedHashMap<>();
 
     public Catalog(long version, long contentVersion, Collection<TableEntry> tables) {
         this.version = version;
@@ -48,6 +50,11 @@ public final class Catalog {
         Catalog catalog = new Catalog(newVersion, newContentVersion, newTables.values());
         catalog.objectsById.putAll(newObjects);
         catalog.getViews().forEach(view -> catalog.viewsByName.put(view.name(), view));
+        for (CatalogObject object : catalog.objectsById.values()) {
+            if (object instanceof CatalogObject.Account account) {
+                catalog.accountsByName.put(account.name(), account);
+            }
+        }
         return catalog;
     }
 
@@ -115,6 +122,15 @@ public final class Catalog {
         return objectsById.get(CatalogObject.Comments.toObjectId(relationId)) instanceof CatalogObject.Comments comments
                 ? comments.texts()
                 : Map.of();
+    }
+
+    /** Returns the accounts in order of ID. */
+    public List<CatalogObject.Account> getAccounts() {
+        return List.copyOf(accountsByName.values());
+    }
+
+    public Optional<CatalogObject.Account> findAccount(String name) {
+        return Optional.ofNullable(accountsByName.get(name));
     }
 
     public boolean hasRelation(String name) {

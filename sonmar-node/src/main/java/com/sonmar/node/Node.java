@@ -3,6 +3,7 @@ package com.sonmar.node;
 import com.google.common.io.Closer;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.security.SecuritySettings;
 import com.sonmar.common.settings.Setting;
 import com.sonmar.common.settings.Settings;
 import com.sonmar.metadata.Member;
@@ -16,6 +17,8 @@ import com.sonmar.rpc.RpcSettings;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.binder.system.DiskSpaceMetrics;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -29,7 +32,8 @@ import org.slf4j.LoggerFactory;
 /** One node: the transport, the HTTP server, the metadata client and the role that uses them. */
 public final class Node implements AutoCloseable {
     /** The settings of everything that a node runs besides its role. */
-    public static final List<Setting<?>> SETTINGS = Stream.of(NodeSettings.ALL, RpcSettings.ALL, MetadataSettings.ALL)
+    public static final List<Setting<?>> SETTINGS = Stream.of(
+                    NodeSettings.ALL, SecuritySettings.ALL, RpcSettings.ALL, MetadataSettings.ALL)
             .flatMap(List::stream)
             .toList();
 
@@ -53,12 +57,13 @@ public final class Node implements AutoCloseable {
     private Node(Settings settings, Function<NodeContext, ? extends RoleService> startRole, Closer resources)
             throws IOException {
         this.resources = resources;
+        checkListenAddress(settings);
         String host = settings.get(NodeSettings.HOST);
         Path dataDirectory = Files.createDirectories(Path.of(settings.get(NodeSettings.DATA_DIRECTORY)));
         NettyTransport transport = new NettyTransport(settings);
         resources.register(transport::close);
         NodeAddress rpcAddress = transport.listen(new NodeAddress(host, settings.get(NodeSettings.RPC_PORT)));
-        NodeHttpServer http = new NodeHttpServer(new NodeAddress(host, settings.get(NodeSettings.HTTP_PORT)));
+        NodeHttpServer http = new NodeHttpServer(new NodeAddress(host, settings.get(NodeSettings.HTTP_PORT)), settings);
         resources.register(http::close);
         Member self = new Member(
                 settings.get(NodeSettings.NAME),
@@ -108,6 +113,17 @@ public final class Node implements AutoCloseable {
         } catch (RuntimeException e) {
             closeResources(resources);
             throw e;
+        }
+    }
+
+    /** Throws if other hosts could reach a node that authenticates nobody. */
+    static void checkListenAddress(Settings settings) throws UnknownHostException {
+        String host = settings.get(NodeSettings.HOST);
+        if (!SecuritySettings.isSecured(settings)
+                && !InetAddress.getByName(host).isLoopbackAddress()) {
+            throw SqlState.CONFIG_FILE_ERROR.toException(
+                    "%s is %s, which is not a loopback address, so the node needs %s; `sonmar configure` generates it",
+                    NodeSettings.HOST.key(), host, SecuritySettings.KEY_STORE.key());
         }
     }
 

@@ -1,10 +1,17 @@
 package com.sonmar.node;
 
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.security.ClusterTls;
+import com.sonmar.common.settings.Settings;
+import com.sonmar.metadata.Role;
 import com.sonmar.rpc.NodeAddress;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsExchange;
+import com.sun.net.httpserver.HttpsParameters;
+import com.sun.net.httpserver.HttpsServer;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.jvm.JvmThreadMetrics;
@@ -17,8 +24,12 @@ import java.net.HttpURLConnection;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLParameters;
+import javax.net.ssl.SSLPeerUnverifiedException;
 
 /** A node's HTTP server, with {@code /health}, {@code /metrics} and the role's handler. */
 public final class NodeHttpServer implements AutoCloseable {
@@ -41,9 +52,13 @@ public final class NodeHttpServer implements AutoCloseable {
     private volatile BooleanSupplier readiness = () -> false;
     private final AtomicReference<HttpHandler> roleHandler = new AtomicReference<>(STARTING_HANDLER);
 
-    NodeHttpServer(NodeAddress bindAddress) {
+    NodeHttpServer(NodeAddress bindAddress, Settings settings) {
+        // A gateway authenticates users itself, and a browser would ask its user for a certificate.
+        boolean servesOnlyNodes = settings.get(NodeSettings.ROLE) != Role.GATEWAY;
+        Optional<ClusterTls> tls = ClusterTls.load(settings);
         try {
-            server = HttpServer.create(new InetSocketAddress(bindAddress.host(), bindAddress.port()), ACCEPT_BACKLOG);
+            server = tls.isPresent() ? createTlsServer(tls.get().getContext(), servesOnlyNodes) : HttpServer.create();
+            server.bind(new InetSocketAddress(bindAddress.host(), bindAddress.port()), ACCEPT_BACKLOG);
         } catch (IOException e) {
             throw SqlState.SYSTEM_ERROR.toException("cannot listen for HTTP on %s: %s", bindAddress, e);
         }
@@ -59,7 +74,16 @@ public final class NodeHttpServer implements AutoCloseable {
             }
         });
         addContext("/metrics", exchange -> sendText(exchange, HttpURLConnection.HTTP_OK, meterRegistry.scrape()));
-        addContext("/", exchange -> roleHandler.get().handle(exchange));
+        addContext("/", exchange -> {
+            if (servesOnlyNodes && exchange instanceof HttpsExchange secured && !hasClientCertificate(secured)) {
+                sendText(
+                        exchange,
+                        HttpURLConnection.HTTP_FORBIDDEN,
+                        "this path needs a client certificate of the cluster's authority\n");
+            } else {
+                roleHandler.get().handle(exchange);
+            }
+        });
         server.start();
     }
 
@@ -92,10 +116,29 @@ public final class NodeHttpServer implements AutoCloseable {
         meterRegistry.close();
     }
 
+    private static HttpsServer createTlsServer(SSLContext context, boolean requestsCertificate) throws IOException {
+        HttpsServer server = HttpsServer.create();
+        server.setHttpsConfigurator(new HttpsConfigurator(context) {
+            @Override
+            public void configure(HttpsParameters connection) {
+                SSLParameters parameters = context.getDefaultSSLParameters();
+                parameters.setWantClientAuth(requestsCertificate);
+                connection.setSSLParameters(parameters);
+            }
+        });
+        return server;
+    }
+
+    private static boolean hasClientCertificate(HttpsExchange exchange) {
+        try {
+            return exchange.getSSLSession().getPeerCertificates().length > 0;
+        } catch (SSLPeerUnverifiedException e) {
+            return false;
+        }
+    }
+
     private void addContext(String path, HttpHandler handler) {
-        server.createContext(path, handler)
-                .getFilters()
-                .add(new OriginGuard(server.getAddress().getAddress().isLoopbackAddress()));
+        server.createContext(path, handler).getFilters().add(new OriginGuard(!(server instanceof HttpsServer)));
     }
 
     private static void sendText(HttpExchange exchange, int status, String text) throws IOException {

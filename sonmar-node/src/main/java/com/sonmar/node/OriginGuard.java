@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Refuses requests that a page of another web origin makes a browser send. A cross-site request has a foreign Origin
- * header; a request after DNS rebinding has a foreign Host header, which only a loopback node can recognize.
+ * header; a request after DNS rebinding has a foreign Host header, which matters only to a node without TLS.
  */
 final class OriginGuard extends Filter {
     private final boolean loopbackOnly;

@@ -11,6 +11,7 @@ import java.net.Socket;
 import java.time.Duration;
 import java.util.Map;
 import java.util.function.Consumer;
+import javax.net.ssl.SSLSocket;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,7 +20,7 @@ import org.slf4j.LoggerFactory;
  * One connection's message loop.
  *
  * <pre>
- * start-up:  [SSLRequest | GSSENCRequest, declined]* (StartupMessage | CancelRequest)
+ * start-up:  [SSLRequest | GSSENCRequest]* (StartupMessage [ScramExchange] | CancelRequest)
  * simple:    Query -> results, or an error -> ReadyForQuery
  * extended:  (Parse | Bind | Describe | Execute | Close | Flush)* Sync -> ReadyForQuery;
  *            after an error, messages are skipped until Sync
@@ -35,13 +36,15 @@ final class Connection implements Client {
     private static final int STARTUP_TIMEOUT_MILLIS = 60_000;
     private static final Duration TERMINATION_TIMEOUT = Duration.ofSeconds(5);
 
-    private final Socket socket;
     private final CancelKey key;
     private final Cancellation cancellation;
     private final int maxMessageBytes;
-    private final ReadAheadInputStream input;
-    private final MessageReader reader;
-    private final MessageWriter writer;
+    // The TLS handshake replaces these, before any other thread uses them.
+    private Socket socket;
+    private ReadAheadInputStream input;
+    private MessageReader reader;
+    private MessageWriter writer;
+
     private final PreparedStatements statements = new PreparedStatements();
     private final ActivityTracker activity = new ActivityTracker();
     private Runnable inputExhaustedListener = () -> {};
@@ -50,10 +53,16 @@ final class Connection implements Client {
     private volatile @Nullable SonmarException terminationError;
 
     Connection(Socket socket, CancelKey key, Cancellation cancellation, int maxMessageBytes) throws IOException {
-        this.socket = socket;
+
         this.key = key;
         this.cancellation = cancellation;
         this.maxMessageBytes = maxMessageBytes;
+        openStreams(socket);
+    }
+
+    /** Drops any buffered input, so that plain text sent before a TLS handshake is never taken as encrypted. */
+    private void openStreams(Socket newSocket) throws IOException {
+        socket = newSocket;
         input = new ReadAheadInputStream(socket.getInputStream());
         reader = new MessageReader(input, cancellation, () -> inputExhaustedListener.run());
         writer = new MessageWriter(socket.getOutputStream(), cancellation);
@@ -61,21 +70,29 @@ final class Connection implements Client {
 
     /** Returns the start-up message, or null if the connection was a CancelRequest or has been refused. */
     @Nullable
-    StartupMessage readStartup(Consumer<CancelKey> cancelHandler) throws IOException {
+    StartupMessage readStartup(@Nullable ClientSecurity security, Consumer<CancelKey> cancelHandler)
+            throws IOException {
         socket.setSoTimeout(STARTUP_TIMEOUT_MILLIS);
         try {
             while (true) {
                 reader.readLength();
                 MessageBody body = reader.readBody(MAX_STARTUP_BYTES);
                 int code = body.readInt();
-                if (code == SSL_REQUEST_CODE || code == GSS_REQUEST_CODE) {
-                    writer.declineEncryption();
+                if (code == SSL_REQUEST_CODE && security != null && !(socket instanceof SSLSocket)) {
+                    writer.answerEncryptionRequest('S');
+                    openStreams(security.tlsContext().getSocketFactory().createSocket(socket, null, true));
+                } else if (code == SSL_REQUEST_CODE || code == GSS_REQUEST_CODE) {
+                    writer.answerEncryptionRequest('N');
                 } else if (code == CANCEL_REQUEST_CODE) {
                     cancelHandler.accept(new CancelKey(body.readInt(), body.readInt()));
                     return null;
                 } else {
+                    StartupMessage startup = negotiateVersion(code >>> 16, code & 0xffff, body);
+                    if (security != null) {
+                        authenticateUser(startup.user(), security);
+                    }
                     socket.setSoTimeout(0);
-                    return negotiateVersion(code >>> 16, code & 0xffff, body);
+                    return startup;
                 }
             }
         } catch (SonmarException e) {
@@ -127,7 +144,7 @@ final class Connection implements Client {
         terminationError = error;
         cancelStatement();
         Thread.startVirtualThread(() -> {
-            try (socket) {
+            try (Socket _ = socket) {
                 socket.shutdownInput();
                 Futures.sleep(TERMINATION_TIMEOUT);
             } catch (IOException e) {
@@ -202,6 +219,15 @@ final class Connection implements Client {
     @Override
     public void deallocateAll() {
         statements.removeAll();
+    }
+
+    private void authenticateUser(String userName, ClientSecurity security) {
+        if (!(socket instanceof SSLSocket)) {
+            throw SqlState.INVALID_AUTHORIZATION_SPECIFICATION.toException(
+                    "the server requires TLS; connect with sslmode=verify-full");
+        }
+        new ScramExchange(reader, writer)
+                .authenticateUser(userName, security.verifierLookup().apply(userName));
     }
 
     private StartupMessage negotiateVersion(int majorVersion, int minorVersion, MessageBody body) {

@@ -36,6 +36,10 @@ final class MessageBody {
         return bytes;
     }
 
+    byte[] readRemainingBytes() {
+        return readBytes(buffer.remaining());
+    }
+
     /** Reads zero-terminated UTF-8. */
     String readString() {
         int start = buffer.position();

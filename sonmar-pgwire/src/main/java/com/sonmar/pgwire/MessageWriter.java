@@ -116,8 +116,8 @@ final class MessageWriter {
     }
 
     /** Answers SSLRequest or GSSENCRequest, with one byte that is not a message. */
-    void declineEncryption() {
-        appendMessages(new byte[] {'N'}, 0, 1);
+    void answerEncryptionRequest(char answer) {
+        appendMessages(new byte[] {(byte) answer}, 0, 1);
         flush();
     }
 
@@ -128,6 +128,13 @@ final class MessageWriter {
 
     void writeAuthenticationOk() {
         startMessage('R').writeInt(0);
+        endMessage();
+    }
+
+    void writeAuthentication(int code, byte[] data) {
+        ByteOutput output = startMessage('R');
+        output.writeInt(code);
+        output.writeBytes(data, 0, data.length);
         endMessage();
     }
 

@@ -18,6 +18,7 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,6 +32,7 @@ public final class PgwireServer implements AutoCloseable {
     private final ServerSocket listener;
     private final SessionFactory sessionFactory;
     private final Limits limits;
+    private final @Nullable ClientSecurity security;
     private final Semaphore sessionPermits;
     private final SecureRandom random = new SecureRandom();
 
@@ -48,7 +50,9 @@ public final class PgwireServer implements AutoCloseable {
     /** What a CancelRequest must present. */
     public record CancelKey(int processId, int secret) {}
 
-    private PgwireServer(ServerSocket listener, SessionFactory sessionFactory, Limits limits) {
+    private PgwireServer(
+            ServerSocket listener, SessionFactory sessionFactory, Limits limits, @Nullable ClientSecurity security) {
+        this.security = security;
         this.listener = listener;
         this.sessionFactory = sessionFactory;
         this.limits = limits;
@@ -61,14 +65,23 @@ public final class PgwireServer implements AutoCloseable {
                 TimeUnit.MILLISECONDS);
     }
 
+    /** Starts a server that uses no TLS and asks for no password. */
     public static PgwireServer start(InetSocketAddress address, SessionFactory sessionFactory, Limits limits) {
+        return start(address, sessionFactory, limits, null);
+    }
+
+    public static PgwireServer start(
+            InetSocketAddress address,
+            SessionFactory sessionFactory,
+            Limits limits,
+            @Nullable ClientSecurity security) {
         ServerSocket listener;
         try {
             listener = new ServerSocket(address.getPort(), ACCEPT_BACKLOG, address.getAddress());
         } catch (IOException e) {
             throw new SonmarException(SqlState.IO_ERROR, "cannot listen on " + address + ": " + e.getMessage(), e);
         }
-        PgwireServer server = new PgwireServer(listener, sessionFactory, limits);
+        PgwireServer server = new PgwireServer(listener, sessionFactory, limits, security);
         Thread.ofPlatform().name("pgwire-accept").daemon().start(server::acceptConnections);
         return server;
     }
@@ -147,7 +160,8 @@ public final class PgwireServer implements AutoCloseable {
             socket.setTcpNoDelay(true);
             socket.setKeepAlive(true);
             Connection connection = new Connection(socket, key, cancellation, limits.maxMessageBytes());
-            StartupMessage startup = connection.readStartup(this::handleCancelRequest);
+
+            StartupMessage startup = connection.readStartup(security, this::handleCancelRequest);
             if (startup == null || listener.isClosed()) {
                 return;
             }

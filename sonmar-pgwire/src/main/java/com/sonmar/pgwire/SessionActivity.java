@@ -18,4 +18,19 @@ public record SessionActivity(
         @Nullable Long queryStartMillis,
         long stateChangeMillis,
         String state,
-        String query) {}
+        String query) {
+    public SessionActivity withQuery(String text) {
+        return new SessionActivity(
+                processId,
+                userName,
+                applicationName,
+                clientHost,
+                clientPort,
+                sessionStartMillis,
+                transactionStartMillis,
+                queryStartMillis,
+                stateChangeMillis,
+                state,
+                text);
+    }
+}

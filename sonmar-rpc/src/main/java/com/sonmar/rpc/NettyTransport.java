@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.security.ClusterTls;
 import com.sonmar.common.settings.Settings;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
@@ -22,6 +23,7 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.flush.FlushConsolidationHandler;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.ImmediateEventExecutor;
 import java.net.InetSocketAddress;
@@ -31,6 +33,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
+import org.jspecify.annotations.Nullable;
 
 /** A process's RPC client and server over TCP. They share one set of I/O threads; a peer gets one lazy connection. */
 public final class NettyTransport implements RpcClient, RpcServer, AutoCloseable {
@@ -39,12 +44,14 @@ public final class NettyTransport implements RpcClient, RpcServer, AutoCloseable
 
     private final EventLoopGroup eventLoops;
     private final long maxInFlightBytes;
+    private final @Nullable SSLContext tlsContext;
     private final Map<String, ServerConnection.Handler<?, ?>> handlers = new ConcurrentHashMap<>();
     private final Map<NodeAddress, ClientConnection> connections = new ConcurrentHashMap<>();
 
     private final ChannelGroup serverChannels = new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE, true);
 
     public NettyTransport(Settings settings) {
+        tlsContext = ClusterTls.load(settings).map(ClusterTls::getContext).orElse(null);
         int threadCount = settings.get(RpcSettings.IO_THREADS);
         if (threadCount == 0) {
             threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 8);
@@ -126,13 +133,25 @@ public final class NettyTransport implements RpcClient, RpcServer, AutoCloseable
         return connection;
     }
 
-    private static ChannelInitializer<Channel> createInitializer(Function<Channel, ChannelHandler> createHandler) {
+    /** Both ends must present a certificate of the cluster's authority. Host names are not compared, since any such certificate has full access. */
+    private static SslHandler createTlsHandler(SSLContext context, Channel channel) {
+        SSLEngine engine = context.createSSLEngine();
+        boolean isAccepted = channel.parent() != null;
+        engine.setUseClientMode(!isAccepted);
+        engine.setNeedClientAuth(isAccepted);
+        return new SslHandler(engine);
+    }
+
+    private ChannelInitializer<Channel> createInitializer(Function<Channel, ChannelHandler> createHandler) {
         return new ChannelInitializer<>() {
             @Override
             protected void initChannel(Channel channel) {
                 channel.config().setOption(ChannelOption.TCP_NODELAY, true);
                 channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
                 channel.config().setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(512, 8192, MAX_READ_BYTES));
+                if (tlsContext != null) {
+                    channel.pipeline().addLast(createTlsHandler(tlsContext, channel));
+                }
                 channel.pipeline()
                         .addLast(
                                 new FlushConsolidationHandler(

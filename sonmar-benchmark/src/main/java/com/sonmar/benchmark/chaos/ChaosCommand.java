@@ -3,6 +3,7 @@ package com.sonmar.benchmark.chaos;
 import static java.util.Objects.requireNonNull;
 
 import com.sonmar.benchmark.chaos.workload.Gateway;
+import com.sonmar.benchmark.chaos.workload.GatewayAccess;
 import com.sonmar.benchmark.chaos.workload.Workload;
 import com.sonmar.benchmark.load.Console;
 import com.sonmar.benchmark.target.GatewayAddress;
@@ -83,6 +84,13 @@ public final class ChaosCommand implements Callable<Integer> {
     List<String> gatewayAddresses = new ArrayList<>();
 
     @Option(
+            names = "--credentials",
+            paramLabel = "DIR",
+            description = "With --gateways: a directory of `sonmar configure` that has ca.pem and admin-password.")
+    @Nullable
+    Path credentialsDirectory;
+
+    @Option(
             names = "--log-servers",
             paramLabel = "N",
             description = "Log nodes (default: 3 for an odd seed, 4 for an even one).")
@@ -138,10 +146,13 @@ public final class ChaosCommand implements Callable<Integer> {
             hasPassed = run.runWithFaults(
                     createClusterOptions(), Objects.requireNonNullElse(faultCount, Integer.MAX_VALUE), historyFile);
         } else if (faultCount == null) {
+            GatewayAccess access = credentialsDirectory == null
+                    ? GatewayAccess.PLAIN_TEXT
+                    : GatewayAccess.readCredentials(credentialsDirectory);
             hasPassed = run.runOnGateways(
                     gatewayAddresses.stream()
                             .map(GatewayAddress::parseAddress)
-                            .map(Gateway::new)
+                            .map(address -> new Gateway(address, access))
                             .toList(),
                     historyFile);
         } else {

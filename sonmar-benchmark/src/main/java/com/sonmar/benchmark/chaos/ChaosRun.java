@@ -6,6 +6,7 @@ import com.sonmar.benchmark.chaos.fault.FaultRunner;
 import com.sonmar.benchmark.chaos.history.History;
 import com.sonmar.benchmark.chaos.history.Interval;
 import com.sonmar.benchmark.chaos.workload.Gateway;
+import com.sonmar.benchmark.chaos.workload.GatewayAccess;
 import com.sonmar.benchmark.chaos.workload.Workload;
 import com.sonmar.benchmark.load.Console;
 import com.sonmar.benchmark.target.TemporaryCluster;
@@ -50,8 +51,9 @@ final class ChaosRun {
             throws IOException {
         try (TemporaryCluster cluster =
                 TemporaryCluster.startCluster(clusterOptions, REQUIRED_DISK_BYTES, REQUIRED_MEMORY_BYTES, console)) {
-            List<Gateway> gateways =
-                    cluster.getGateways().stream().map(Gateway::new).toList();
+            List<Gateway> gateways = cluster.getGateways().stream()
+                    .map(address -> new Gateway(address, GatewayAccess.PLAIN_TEXT))
+                    .toList();
             boolean hasPassed = runWorkload(
                     gateways,
                     workload -> injectFaults(cluster, workload, maxFaultCount),

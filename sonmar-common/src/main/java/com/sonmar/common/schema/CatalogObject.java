@@ -1,7 +1,10 @@
 package com.sonmar.common.schema;
 
+import com.sonmar.common.security.Privilege;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** What the catalog versions beside tables. Unlike a table, it is never sent to workers. */
 public sealed interface CatalogObject {
@@ -52,6 +55,26 @@ public sealed interface CatalogObject {
         @Override
         public long id() {
             return toObjectId(relationId);
+        }
+    }
+
+    /**
+     * A user, or under {@link #PUBLIC_NAME} the grants of every user.
+     *
+     * @param verifier the password's SCRAM verifier; null if the user has no password
+     * @param grants by table ID
+     */
+    record Account(long id, String name, @Nullable String verifier, boolean superuser, Map<Long, Set<Privilege>> grants)
+            implements CatalogObject {
+        public static final String PUBLIC_NAME = "public";
+
+        public boolean hasPrivilege(long tableId, Privilege privilege) {
+            return grants.getOrDefault(tableId, Set.of()).contains(privilege);
+        }
+
+        @Override
+        public String toString() {
+            return "Account[" + name + "]";
         }
     }
 }

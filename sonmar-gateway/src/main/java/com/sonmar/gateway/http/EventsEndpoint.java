@@ -3,7 +3,9 @@ package com.sonmar.gateway.http;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.common.security.Privilege;
 import com.sonmar.coordinator.PinnedCut;
+import com.sonmar.gateway.security.User;
 import com.sonmar.gateway.session.SessionServices;
 import com.sonmar.ingest.WriteCommand;
 import com.sonmar.ingest.WriteOptions;
@@ -15,13 +17,13 @@ import java.net.HttpURLConnection;
 /** {@code POST /v1/tables/{table}/events}. */
 record EventsEndpoint(SessionServices services) {
     /** Returns the row count once every row of {@code body} is acknowledged. */
-    long writeEvents(String tableName, Headers headers, InputStream body) {
+    long writeEvents(User user, String tableName, Headers headers, InputStream body) {
         long startNanos = System.nanoTime();
         InputFormat format = getFormat(headers);
         WriteOptions options = new WriteOptions("UTC", headers.getFirst("Idempotency-Key"));
         try {
-            long rowCount =
-                    services.writeService().execute(new WriteCommand.Load(findTable(tableName), format, body), options);
+            long rowCount = services.writeService()
+                    .execute(new WriteCommand.Load(findWritableTable(user, tableName), format, body), options);
             services.metrics().recordWrite(startNanos, rowCount);
             return rowCount;
         } catch (SonmarException e) {
@@ -34,9 +36,11 @@ record EventsEndpoint(SessionServices services) {
         }
     }
 
-    private TableDefinition findTable(String name) {
+    private TableDefinition findWritableTable(User user, String name) {
         try (PinnedCut cut = services.cutResolver().resolveFreshCut()) {
-            return cut.getCatalog().getTable(name).definition();
+            TableDefinition table = cut.getCatalog().getTable(name).definition();
+            services.getPermissions(user).checkPrivilege(table, Privilege.WRITE);
+            return table;
         }
     }
 

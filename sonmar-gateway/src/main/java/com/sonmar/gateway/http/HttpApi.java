@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.io.ByteStreams;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.gateway.security.User;
 import com.sonmar.gateway.session.SessionServices;
 import com.sonmar.gateway.session.StatementMetrics;
 import com.sun.net.httpserver.HttpExchange;
@@ -24,6 +25,7 @@ public final class HttpApi implements HttpHandler {
 
     private final StatementMetrics metrics;
 
+    private final BasicAuthentication authentication;
     private final QueryEndpoint queryEndpoint;
     private final EventsEndpoint eventsEndpoint;
     private final IcebergCatalog icebergCatalog;
@@ -34,6 +36,7 @@ public final class HttpApi implements HttpHandler {
     public HttpApi(SessionServices services, IcebergCatalog icebergCatalog, Limits limits) {
         this.icebergCatalog = icebergCatalog;
         metrics = services.metrics();
+        authentication = new BasicAuthentication(services.authenticator());
 
         queryEndpoint = new QueryEndpoint(services, limits);
         eventsEndpoint = new EventsEndpoint(services);
@@ -53,23 +56,24 @@ public final class HttpApi implements HttpHandler {
     }
 
     private HttpReply routeRequest(HttpExchange exchange) throws IOException {
+        User user = authentication.authenticateRequest(exchange.getRequestHeaders());
         String path = exchange.getRequestURI().getPath();
         if (path.equals("/v1/query")) {
             requireMethod(exchange, "POST");
             return new HttpReply(
-                    HttpURLConnection.HTTP_OK, HttpReply.JSON, queryEndpoint.runQuery(exchange.getRequestBody()));
+                    HttpURLConnection.HTTP_OK, HttpReply.JSON, queryEndpoint.runQuery(user, exchange.getRequestBody()));
         }
         Matcher eventsPath = EVENTS_PATH.matcher(path);
         if (eventsPath.matches()) {
             requireMethod(exchange, "POST");
             long rowCount = eventsEndpoint.writeEvents(
-                    eventsPath.group(1), exchange.getRequestHeaders(), exchange.getRequestBody());
+                    user, eventsPath.group(1), exchange.getRequestHeaders(), exchange.getRequestBody());
             return HttpReply.ofJson(
                     HttpURLConnection.HTTP_OK,
                     JsonNodeFactory.instance.objectNode().put("rows", rowCount));
         }
         if (isIcebergRequest(exchange)) {
-            return icebergCatalog.serveRequest(exchange.getRequestMethod(), exchange.getRequestURI());
+            return icebergCatalog.serveRequest(user, exchange.getRequestMethod(), exchange.getRequestURI());
         }
         HttpReply file = ConsoleFiles.findFile(path)
                 .orElseThrow(
@@ -103,6 +107,9 @@ public final class HttpApi implements HttpHandler {
         }
         // Closing a socket with unread input resets it, and the client would not receive the error.
         ByteStreams.exhaust(ByteStreams.limit(exchange.getRequestBody(), MAX_DISCARDED_BODY_BYTES));
+        if (HttpFailure.getStatus(error) == HttpURLConnection.HTTP_UNAUTHORIZED) {
+            exchange.getResponseHeaders().set("WWW-Authenticate", BasicAuthentication.CHALLENGE);
+        }
         if (isIcebergRequest(exchange)) {
             return IcebergCatalog.createErrorReply(error);
         }

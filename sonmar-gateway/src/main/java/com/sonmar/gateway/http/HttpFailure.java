@@ -23,7 +23,11 @@ final class HttpFailure extends SonmarException {
         if (error.getState() == SqlState.SNAPSHOT_TOO_OLD) {
             return HttpURLConnection.HTTP_GONE;
         }
+        if (error.getState() == SqlState.INSUFFICIENT_PRIVILEGE) {
+            return HttpURLConnection.HTTP_FORBIDDEN;
+        }
         return switch (error.getState().getCode().substring(0, 2)) {
+            case "28" -> HttpURLConnection.HTTP_UNAUTHORIZED;
             case "08", "40", "53", "57", "58" -> HttpURLConnection.HTTP_UNAVAILABLE;
             case "F0", "XX" -> HttpURLConnection.HTTP_INTERNAL_ERROR;
             default -> HttpURLConnection.HTTP_BAD_REQUEST;

@@ -8,9 +8,11 @@ import com.sonmar.archive.Archive;
 import com.sonmar.archive.ArchiveSettings;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.security.Privilege;
 import com.sonmar.common.settings.Settings;
-import com.sonmar.coordinator.CutResolver;
 import com.sonmar.coordinator.PinnedCut;
+import com.sonmar.gateway.security.User;
+import com.sonmar.gateway.session.SessionServices;
 import com.sonmar.metadata.ArchivePointer;
 import com.sonmar.metadata.TableEntry;
 import java.net.HttpURLConnection;
@@ -27,7 +29,7 @@ import java.util.regex.Pattern;
  * The read operations of the Iceberg REST catalog protocol, under {@code /iceberg}. A table's snapshot is that of a fresh
  * cut, so its files stay for {@code cut.retention}. Readers bring their own object-store credentials.
  */
-public record IcebergCatalog(CutResolver cutResolver, Archive archive, String clusterId, Settings settings) {
+public record IcebergCatalog(SessionServices services, Archive archive, String clusterId, Settings settings) {
     static final String PATH_PREFIX = "/iceberg/";
     private static final String NAMESPACE = "public";
     private static final Pattern NAMESPACE_PATH = Pattern.compile("v1/namespaces/([^/]+)(/tables(?:/([^/]+))?)?");
@@ -39,7 +41,7 @@ public record IcebergCatalog(CutResolver cutResolver, Archive archive, String cl
             "GET /v1/{prefix}/namespaces/{namespace}/tables/{table}",
             "HEAD /v1/{prefix}/namespaces/{namespace}/tables/{table}");
 
-    HttpReply serveRequest(String method, URI uri) {
+    HttpReply serveRequest(User user, String method, URI uri) {
         if (!method.equals("GET") && !method.equals("HEAD")) {
             throw new HttpFailure(
                     HttpURLConnection.HTTP_FORBIDDEN,
@@ -47,7 +49,7 @@ public record IcebergCatalog(CutResolver cutResolver, Archive archive, String cl
                     "the catalog is read-only; write through SQL or /v1/tables/{table}/events");
         }
         ObjectNode body = readResource(
-                uri.getRawPath().substring(PATH_PREFIX.length()), Objects.requireNonNullElse(uri.getQuery(), ""));
+                user, uri.getRawPath().substring(PATH_PREFIX.length()), Objects.requireNonNullElse(uri.getQuery(), ""));
         return HttpReply.ofJson(
                 method.equals("HEAD") ? HttpURLConnection.HTTP_NO_CONTENT : HttpURLConnection.HTTP_OK, body);
     }
@@ -68,7 +70,7 @@ public record IcebergCatalog(CutResolver cutResolver, Archive archive, String cl
         return HttpReply.ofJson(status, body);
     }
 
-    private ObjectNode readResource(String rawPath, String query) {
+    private ObjectNode readResource(User user, String rawPath, String query) {
         ObjectNode body = JsonNodeFactory.instance.objectNode();
         Matcher path = NAMESPACE_PATH.matcher(rawPath);
         if (rawPath.equals("v1/config")) {
@@ -90,7 +92,7 @@ public record IcebergCatalog(CutResolver cutResolver, Archive archive, String cl
         } else if (path.group(3) == null) {
             putIdentifiers(body.putArray("identifiers"));
         } else {
-            putTable(body, URLDecoder.decode(path.group(3), StandardCharsets.UTF_8));
+            putTable(body, user, URLDecoder.decode(path.group(3), StandardCharsets.UTF_8));
         }
         return body;
     }
@@ -110,7 +112,7 @@ public record IcebergCatalog(CutResolver cutResolver, Archive archive, String cl
     }
 
     private void putIdentifiers(ArrayNode identifiers) {
-        try (PinnedCut cut = cutResolver.resolveFreshCut()) {
+        try (PinnedCut cut = services.cutResolver().resolveFreshCut()) {
             for (TableEntry table : cut.getCatalog().getTables()) {
                 identifiers
                         .addObject()
@@ -121,11 +123,12 @@ public record IcebergCatalog(CutResolver cutResolver, Archive archive, String cl
         }
     }
 
-    private void putTable(ObjectNode body, String name) {
-        try (PinnedCut cut = cutResolver.resolveFreshCut()) {
+    private void putTable(ObjectNode body, User user, String name) {
+        try (PinnedCut cut = services.cutResolver().resolveFreshCut()) {
             TableEntry table = cut.getCatalog()
                     .findTable(name)
                     .orElseThrow(() -> toNotFound(SqlState.UNDEFINED_TABLE, "table", name));
+            services.getPermissions(user).checkPrivilege(table.definition(), Privilege.READ);
             ArchivePointer pointer = table.archive();
             if (pointer != null) {
                 body.put("metadata-location", pointer.metadataLocation());

@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BatchStream;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.gateway.security.User;
 import com.sonmar.gateway.session.GatewaySession;
 import com.sonmar.gateway.session.SessionServices;
 import com.sonmar.pgwire.ResultColumn;
@@ -28,12 +29,12 @@ record QueryEndpoint(SessionServices services, HttpApi.Limits limits) {
             .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
             .build();
 
-    byte[] runQuery(InputStream body) throws IOException {
+    byte[] runQuery(User user, InputStream body) throws IOException {
         JsonNode request = readRequest(body);
         Map<String, String> settings =
                 request.hasNonNull("cut") ? Map.of("sonmar.cut", getText(request, "cut")) : Map.of();
         ByteArrayOutputStream output = new ByteArrayOutputStream();
-        try (GatewaySession session = new GatewaySession(services, settings, new RequestClient());
+        try (GatewaySession session = new GatewaySession(services, user, settings, new RequestClient());
                 JsonGenerator json = MAPPER.createGenerator(output)) {
             List<SessionStatement> statements = session.parse(getText(request, "sql"));
             if (statements.size() != 1) {

@@ -3,9 +3,13 @@ package com.sonmar.gateway.schema;
 import com.google.common.base.Suppliers;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.CatalogObject;
 import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.common.security.Privilege;
 import com.sonmar.coordinator.CutResolver;
 import com.sonmar.coordinator.PinnedCut;
+import com.sonmar.gateway.security.Permissions;
+import com.sonmar.gateway.security.User;
 import com.sonmar.gateway.system.SystemTables;
 import com.sonmar.metadata.Catalog;
 import com.sonmar.metadata.CatalogEdit;
@@ -41,6 +45,7 @@ public final class PendingSchemaChanges {
     private final CatalogStore store;
     private final CutResolver cuts;
     private final SystemTables systemTables;
+    private final User user;
     private final List<Step> steps = new ArrayList<>();
 
     /**
@@ -49,7 +54,8 @@ public final class PendingSchemaChanges {
      */
     private record Step(SchemaCommand command, @Nullable String stagingName, List<TableDefinition> changedTables) {}
 
-    public PendingSchemaChanges(CatalogStore store, CutResolver cuts, SystemTables systemTables) {
+    public PendingSchemaChanges(CatalogStore store, CutResolver cuts, SystemTables systemTables, User user) {
+        this.user = user;
         this.store = store;
         this.cuts = cuts;
         this.systemTables = systemTables;
@@ -89,6 +95,7 @@ public final class PendingSchemaChanges {
     public void addCommand(SchemaCommand command, PinnedCut cut, LongPredicate hasWrites, Consumer<String> notices) {
         CatalogDraft draft = new CatalogDraft(getCatalog(cut), systemTables);
         new SchemaEditor(draft, cut.getCut()::positions, notices).applyCommand(command);
+        checkPrivileges(draft.getEdits(), store.getCached());
         List<TableDefinition> changedTables = new ArrayList<>();
         for (CatalogEdit edit : draft.getEdits()) {
             // Writes are appended after the DDL, so they would outlive a TRUNCATE and fail after a DROP.
@@ -136,6 +143,7 @@ public final class PendingSchemaChanges {
             }
             List<CatalogEdit> edits = replaySteps(latest, Suppliers.memoize(this::readEndPositions))
                     .getEdits();
+            checkPrivileges(edits, latest);
             return edits.isEmpty() ? List.of(CatalogEdit.NONE) : edits;
         });
         steps.clear();
@@ -195,6 +203,18 @@ public final class PendingSchemaChanges {
                 LOGGER.warn("Cannot drop the staging tables of a transaction that rolled back: {}", e.getMessage());
             }
         });
+    }
+
+    /** An edit of a table or of its comments needs ADMIN on that table, and any other edit needs a superuser. */
+    private void checkPrivileges(List<CatalogEdit> edits, Catalog latest) {
+        Permissions permissions = new Permissions(user, latest);
+        for (CatalogEdit edit : edits) {
+            latest.findTable(edit.id())
+                    .or(() -> latest.findTable(CatalogObject.Comments.toObjectId(edit.id())))
+                    .ifPresentOrElse(
+                            table -> permissions.checkPrivilege(table.definition(), Privilege.ADMIN),
+                            permissions::checkSuperuser);
+        }
     }
 
     private CatalogDraft replaySteps(Catalog base, Supplier<List<Long>> endPositions) {

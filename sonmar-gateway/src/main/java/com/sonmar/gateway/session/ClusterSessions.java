@@ -1,6 +1,7 @@
 package com.sonmar.gateway.session;
 
 import com.sonmar.common.concurrent.Futures;
+import com.sonmar.gateway.security.Permissions;
 import com.sonmar.metadata.Member;
 import com.sonmar.metadata.Membership;
 import com.sonmar.metadata.Role;
@@ -18,6 +19,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 
 /** Lists and cancels the SQL sessions of all gateways. A process ID is random, so any gateway may have it. */
 public final class ClusterSessions {
@@ -32,7 +34,22 @@ public final class ClusterSessions {
     private final Membership membership;
     private final RpcClient rpc;
 
-    public record GatewayActivity(Member gateway, SessionActivity activity) {}
+    public record GatewayActivity(Member gateway, SessionActivity activity) {
+        /** The start of a statement whose options may include a password. */
+        private static final Pattern SECRET_PREFIX =
+                Pattern.compile("(?is)(\\b(?:create|alter)\\b.*?\\b(?:user|role|kafka)\\b).*");
+
+        /** Hides passwords from everyone, and other users' statements from all but superusers. */
+        GatewayActivity redactFor(Permissions reader) {
+            boolean isVisible = activity.userName().equals(reader.user().name()) || reader.isSuperuser();
+            return new GatewayActivity(
+                    gateway,
+                    activity.withQuery(
+                            isVisible
+                                    ? SECRET_PREFIX.matcher(activity.query()).replaceFirst("$1 ...")
+                                    : "<insufficient privilege>"));
+        }
+    }
 
     private record SessionList(List<SessionActivity> sessions) {}
 
@@ -56,14 +73,15 @@ public final class ClusterSessions {
     }
 
     /** Returns the sessions of every gateway that replies; {@code unreachableHandler} receives the others. */
-    public List<GatewayActivity> listSessions(Consumer<Member> unreachableHandler) {
+    public List<GatewayActivity> listSessions(Permissions reader, Consumer<Member> unreachableHandler) {
         List<GatewayActivity> sessions = new ArrayList<>();
         callGateways(LIST, true).forEach((gateway, reply) -> {
             SessionList list = Futures.getResult(reply.exceptionally(_ -> null));
             if (list == null) {
                 unreachableHandler.accept(gateway);
             } else {
-                list.sessions().forEach(activity -> sessions.add(new GatewayActivity(gateway, activity)));
+                list.sessions()
+                        .forEach(activity -> sessions.add(new GatewayActivity(gateway, activity).redactFor(reader)));
             }
         });
         return sessions;

@@ -10,12 +10,14 @@ import com.sonmar.common.error.SqlState;
 import com.sonmar.common.type.ByteString;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Value;
+import com.sonmar.gateway.security.AccountEdits;
 import com.sonmar.pgwire.Client;
 import com.sonmar.pgwire.ResultColumn;
 import com.sonmar.pgwire.SessionStatement;
 import com.sonmar.pgwire.SessionStatement.Description;
 import com.sonmar.pgwire.StatementResult;
 import com.sonmar.pgwire.TransactionStatus;
+import com.sonmar.sql.statement.AccountStatement;
 import com.sonmar.sql.statement.Command;
 import com.sonmar.sql.statement.Command.TransactionModes;
 import com.sonmar.sql.statement.SchemaCommand;
@@ -40,6 +42,7 @@ record CommandStatement(GatewaySession session, Command command) implements Sess
     @Override
     public StatementResult execute(List<Value> parameters) {
         checkTransactionState();
+        StatementPrivileges.checkCommand(command, session.getPermissions());
         SessionVariables variables = session.getVariables();
         Cursors cursors = session.getTransaction().getCursors();
         return switch (command) {
@@ -53,6 +56,10 @@ record CommandStatement(GatewaySession session, Command command) implements Sess
                         .toList());
             case Command.SetSetting set -> complete("SET", () -> setVariable(set.name(), set.value(), set.local()));
             case Command.ResetSetting reset -> complete("RESET", () -> setVariable(reset.name(), null, false));
+            case Command.ChangeAccounts(AccountStatement statement) ->
+                complete(
+                        AccountEdits.getCommandTag(statement),
+                        () -> new SchemaStatements(session).changeAccounts(statement));
             case Command.ResetAll _ -> complete("RESET", variables::resetAll);
             case Command.SetTransaction set -> complete("SET", () -> setTransactionModes(set.modes()));
             case Command.SetSessionCharacteristics set -> complete("SET", () -> setDefaultModes(set.modes()));

@@ -6,6 +6,8 @@ import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.execution.plan.PlanNode;
+import com.sonmar.gateway.security.Permissions;
+import com.sonmar.gateway.security.User;
 import com.sonmar.pgwire.Client;
 import com.sonmar.pgwire.PositionedException;
 import com.sonmar.pgwire.ResultColumn;
@@ -27,35 +29,34 @@ import org.jspecify.annotations.Nullable;
 
 /** The state of one SQL connection or HTTP query. */
 public final class GatewaySession implements Session {
-    public static final String USER_NAME = "sonmar";
+
     public static final String DATABASE_NAME = "sonmar";
 
     private final SessionServices services;
+    private final User user;
     private final Client client;
     private final SessionVariables variables;
     private final SessionCuts cuts;
     private final Transaction transaction;
     private @Nullable PlanNode lastQueryPlan;
 
-    public GatewaySession(SessionServices services, Map<String, String> settings, Client client) {
+    public GatewaySession(SessionServices services, User user, Map<String, String> settings, Client client) {
+        this.user = user;
         this.services = services;
         this.client = client;
         variables = new SessionVariables(services.clusterSettings(), settings);
+        variables.setIdentity(user.name(), getPermissions().isSuperuser());
         cuts = new SessionCuts(services.cutResolver());
-        transaction = new Transaction(services, variables, cuts);
+        transaction = new Transaction(services, user, variables, cuts);
     }
 
     public static SessionFactory createFactory(SessionServices services) {
         return (user, database, settings, client) -> {
-            if (!user.equals(USER_NAME)) {
-                throw SqlState.INVALID_AUTHORIZATION_SPECIFICATION.toException(
-                        "role \"%s\" does not exist; connect as user \"%s\"", user, USER_NAME);
-            }
             if (!database.equals(DATABASE_NAME)) {
                 throw SqlState.INVALID_CATALOG_NAME.toException(
                         "database \"%s\" does not exist; connect to database \"%s\"", database, DATABASE_NAME);
             }
-            return new GatewaySession(services, settings, client);
+            return new GatewaySession(services, services.authenticator().getUser(user), settings, client);
         };
     }
 
@@ -165,6 +166,15 @@ public final class GatewaySession implements Session {
         return services;
     }
 
+    User getUser() {
+        return user;
+    }
+
+    /** Call it after the statement's cut round, which brings every acknowledged REVOKE into the cached catalog. */
+    Permissions getPermissions() {
+        return services.getPermissions(user);
+    }
+
     Client getClient() {
         return client;
     }
@@ -215,10 +225,12 @@ public final class GatewaySession implements Session {
     /** Returns the sessions of all gateways, with a warning for each gateway that does not reply. */
     List<ClusterSessions.GatewayActivity> listSessions() {
         return services.sessions()
-                .listSessions(gateway -> sendNotice(
-                        Client.Severity.WARNING,
-                        SqlState.WARNING,
-                        "gateway " + gateway.name() + " did not reply, so its sessions are left out"));
+                .listSessions(
+                        getPermissions(),
+                        gateway -> sendNotice(
+                                Client.Severity.WARNING,
+                                SqlState.WARNING,
+                                "gateway " + gateway.name() + " did not reply, so its sessions are left out"));
     }
 
     private Duration getTimeout(SessionVariable variable) {

@@ -199,6 +199,7 @@ final class PlannedStatement implements SessionStatement {
                 throw new PositionedException(e, e.getPosition(sql));
             }
         }
+        StatementPrivileges.checkStatement(cachedPlan.bound(), session.getPermissions());
         return cachedPlan.bound();
     }
 
@@ -209,7 +210,8 @@ final class PlannedStatement implements SessionStatement {
         for (SessionValue value : parameters.sessionValues()) {
             values.add(
                     switch (value) {
-                        case SessionValue.UserName _ -> Value.ofText(GatewaySession.USER_NAME);
+                        case SessionValue.UserName _ ->
+                            Value.ofText(session.getUser().name());
                         case SessionValue.BackendProcessId _ ->
                             new Value(
                                     DataType.INTEGER, (long) session.getClient().getProcessId());

@@ -4,6 +4,8 @@ import com.sonmar.archive.maintenance.MaintenanceClient;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.common.security.Privilege;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.TypeKind;
 import com.sonmar.common.type.Value;
@@ -25,6 +27,10 @@ import java.util.stream.Collectors;
 
 /** The {@code CALL sonmar.*} procedures, whose arguments are text. */
 record Procedures(GatewaySession session) {
+    /** The procedures that a table's ADMIN may call. All others need a superuser. */
+    static final Set<String> TABLE_PROCEDURES =
+            Set.of("sonmar.tier", "sonmar.compact", "sonmar.expire", "sonmar.pause_tiering", "sonmar.resume_tiering");
+
     private static final String SCHEMA_PREFIX = "public.";
 
     void callProcedure(BoundStatement.Call call, List<Value> values) {
@@ -61,7 +67,9 @@ record Procedures(GatewaySession session) {
         // The pin ends before the procedure starts, or it would keep sonmar.expire from expiring this version.
         try (PinnedCut pinnedCut = session.getCuts().takeFreshCut()) {
             cut = pinnedCut.getCut();
-            tableId = getTable(pinnedCut.getCatalog(), name).definition().id();
+            TableDefinition table = getTable(pinnedCut.getCatalog(), name).definition();
+            session.getPermissions().checkPrivilege(table, Privilege.ADMIN);
+            tableId = table.id();
         }
         procedure.accept(tableId, cut);
     }

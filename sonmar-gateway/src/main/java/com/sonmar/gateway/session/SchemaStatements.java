@@ -6,11 +6,18 @@ import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.coordinator.PinnedCut;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.gateway.schema.PendingSchemaChanges;
+import com.sonmar.gateway.security.AccountEdits;
+import com.sonmar.gateway.security.Permissions;
 import com.sonmar.ingest.WriteCommand;
 import com.sonmar.ingest.WriteOptions;
+import com.sonmar.metadata.Catalog;
+import com.sonmar.metadata.CatalogEdit;
 import com.sonmar.pgwire.Client;
+import com.sonmar.sql.statement.AccountStatement;
 import com.sonmar.sql.statement.BoundStatement;
 import com.sonmar.sql.statement.SchemaCommand;
+import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Runs DDL: as a part of the transaction block, or else as a transaction of its own. */
@@ -61,6 +68,24 @@ record SchemaStatements(GatewaySession session) {
                         new WriteOptions(session.getTimeZone(), null));
         finishStatement();
         return tag;
+    }
+
+    void changeAccounts(AccountStatement statement) {
+        commitEdits(
+                AccountEdits.getCommandTag(statement),
+                permissions -> new AccountEdits(permissions).createEdits(statement));
+    }
+
+    /** Commits the edits of a statement that is a transaction of its own, and publishes them to every gateway. */
+    private void commitEdits(String tag, Function<Permissions, List<CatalogEdit>> createEdits) {
+        if (startStatement(tag).isInBlock()) {
+            throw SqlState.ACTIVE_SQL_TRANSACTION.toException(
+                    "%s cannot run inside a transaction block, because ROLLBACK could not undo it", tag);
+        }
+        SessionServices services = session.getServices();
+        Catalog changed = services.catalogStore()
+                .editCatalog(latest -> createEdits.apply(new Permissions(session.getUser(), latest)));
+        PendingSchemaChanges.publishChange(services.cutResolver(), changed);
     }
 
     private Transaction startStatement(String statementName) {

@@ -117,6 +117,9 @@ final class SessionCalls {
                     "PID %d belongs to %d sessions".formatted(processId, matches.size()));
             return false;
         }
+        if (!matches.getFirst().activity().userName().equals(session.getUser().name())) {
+            session.getPermissions().checkSuperuser();
+        }
         return session.getServices().sessions().signalSession(matches.getFirst(), terminates);
     }
 }

@@ -3,8 +3,12 @@ package com.sonmar.gateway.session;
 import com.sonmar.archive.maintenance.MaintenanceClient;
 import com.sonmar.coordinator.CutResolver;
 import com.sonmar.coordinator.QueryRunner;
+import com.sonmar.gateway.security.Authenticator;
+import com.sonmar.gateway.security.Permissions;
+import com.sonmar.gateway.security.User;
 import com.sonmar.gateway.system.SystemTables;
 import com.sonmar.ingest.WriteService;
+import com.sonmar.metadata.Catalog;
 import com.sonmar.metadata.CatalogStore;
 import com.sonmar.sql.Planner;
 import java.util.Map;
@@ -24,4 +28,11 @@ public record SessionServices(
         StatementMetrics metrics,
         SystemTables systemTables,
         ClusterSessions sessions,
-        Map<String, String> clusterSettings) {}
+
+        Authenticator authenticator,
+        Map<String, String> clusterSettings) {
+    /** The built-in user's permissions do not depend on the catalog. */
+    public Permissions getPermissions(User user) {
+        return new Permissions(user, user.id() == User.ADMIN.id() ? Catalog.EMPTY : catalogStore.getCached());
+    }
+}

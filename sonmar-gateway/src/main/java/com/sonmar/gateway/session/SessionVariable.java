@@ -49,7 +49,8 @@ enum SessionVariable {
     SERVER_ENCODING("server_encoding", "UTF8", null),
     SERVER_VERSION("server_version", "15.0", null),
     SERVER_VERSION_NUM("server_version_num", "150000", null),
-    SESSION_AUTHORIZATION("session_authorization", GatewaySession.USER_NAME, null),
+    SESSION_AUTHORIZATION("session_authorization", "", null),
+    PASSWORD_ENCRYPTION("password_encryption", "scram-sha-256", null),
     CACHE("sonmar.cache", "on", SessionVariable::parseBoolean),
     CUT(
             "sonmar.cut",

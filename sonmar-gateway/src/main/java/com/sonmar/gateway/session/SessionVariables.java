@@ -33,6 +33,16 @@ final class SessionVariables {
         committedValues.putAll(resetValues);
     }
 
+    void setIdentity(String userName, boolean isSuperuser) {
+        Map<SessionVariable, String> identity = Map.of(
+                SessionVariable.SESSION_AUTHORIZATION,
+                userName,
+                SessionVariable.IS_SUPERUSER,
+                isSuperuser ? "on" : "off");
+        resetValues.putAll(identity);
+        committedValues.putAll(identity);
+    }
+
     static SonmarException toUnknownNameError(String name) {
         return SqlState.UNDEFINED_OBJECT.toException("unrecognized configuration parameter \"%s\"", name);
     }

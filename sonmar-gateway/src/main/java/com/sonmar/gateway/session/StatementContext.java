@@ -35,7 +35,7 @@ record StatementContext(GatewaySession session, PinnedCut cut) implements System
 
     @Override
     public String getUserName() {
-        return GatewaySession.USER_NAME;
+        return session.getUser().name();
     }
 
     @Override

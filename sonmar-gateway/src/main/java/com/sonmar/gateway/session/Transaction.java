@@ -7,6 +7,7 @@ import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.gateway.schema.PendingSchemaChanges;
+import com.sonmar.gateway.security.User;
 import com.sonmar.ingest.WriteCommand;
 import com.sonmar.ingest.WriteOptions;
 import com.sonmar.ingest.WriteTransaction;
@@ -54,9 +55,9 @@ final class Transaction {
             int schemaStepCount,
             SessionVariables.Changes variableChanges) {}
 
-    Transaction(SessionServices services, SessionVariables variables, SessionCuts cuts) {
-        schemaChanges =
-                new PendingSchemaChanges(services.catalogStore(), services.cutResolver(), services.systemTables());
+    Transaction(SessionServices services, User user, SessionVariables variables, SessionCuts cuts) {
+        schemaChanges = new PendingSchemaChanges(
+                services.catalogStore(), services.cutResolver(), services.systemTables(), user);
         this.services = services;
         this.variables = variables;
         this.cuts = cuts;

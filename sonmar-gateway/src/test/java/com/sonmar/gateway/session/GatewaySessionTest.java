@@ -9,6 +9,7 @@ import com.sonmar.coordinator.CutResolver;
 import com.sonmar.coordinator.PinnedCut;
 import com.sonmar.coordinator.QueryOptions;
 import com.sonmar.execution.plan.PlanNode;
+import com.sonmar.gateway.security.User;
 import com.sonmar.gateway.system.SystemTables;
 import com.sonmar.metadata.Catalog;
 import com.sonmar.pgwire.SessionStatement;
@@ -35,7 +36,9 @@ class GatewaySessionTest {
                     new StatementMetrics(new SimpleMeterRegistry()),
                     new SystemTables(),
                     null,
+                    null,
                     Map.of()),
+            User.ADMIN,
             Map.of(),
             null);
     private boolean queryFails;

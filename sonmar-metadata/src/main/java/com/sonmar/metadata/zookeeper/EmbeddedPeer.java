@@ -1,5 +1,7 @@
 package com.sonmar.metadata.zookeeper;
 
+import com.sonmar.common.security.SecuritySettings;
+import com.sonmar.common.settings.Settings;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -7,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import org.apache.zookeeper.server.DatadirCleanupManager;
+import org.apache.zookeeper.server.NettyServerCnxnFactory;
 import org.apache.zookeeper.server.ServerCnxnFactory;
 import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.ZooKeeperServer;
@@ -28,7 +31,11 @@ final class EmbeddedPeer implements AutoCloseable {
     private final FailStopStorage storage;
     private final DatadirCleanupManager cleanup;
 
-    EmbeddedPeer(Ensemble ensemble, int index, Path directory) throws IOException {
+    EmbeddedPeer(Ensemble ensemble, int index, Path directory, Settings settings) throws IOException {
+        boolean isSecured = SecuritySettings.isSecured(settings);
+        if (isSecured) {
+            ZooKeeperTls.setServerProperties(settings);
+        }
         File files = directory.toFile();
         peer = new QuorumPeer(
                 ensemble.getQuorumServers(),
@@ -40,7 +47,17 @@ final class EmbeddedPeer implements AutoCloseable {
                 INIT_LIMIT_TICKS,
                 SYNC_LIMIT_TICKS,
                 SYNC_LIMIT_TICKS,
-                ServerCnxnFactory.createFactory(ensemble.getClientAddress(index), 0));
+                null);
+        if (isSecured) {
+            // The default factory has no TLS, and ZooKeeper selects another only by a system property.
+            System.setProperty(ServerCnxnFactory.ZOOKEEPER_SERVER_CNXN_FACTORY, NettyServerCnxnFactory.class.getName());
+            ServerCnxnFactory clientPort = ServerCnxnFactory.createFactory();
+            clientPort.configure(ensemble.getClientAddress(index), 0, -1, true);
+            peer.setSecureCnxnFactory(clientPort);
+            peer.setSslQuorum(true);
+        } else {
+            peer.setCnxnFactory(ServerCnxnFactory.createFactory(ensemble.getClientAddress(index), 0));
+        }
         storage = new FailStopStorage(files);
         peer.setTxnFactory(storage);
         peer.setZKDatabase(new ZKDatabase(storage));

@@ -37,6 +37,7 @@ public final class MetadataServer implements AutoCloseable {
     private final Ensemble ensemble;
     private final int selfIndex;
     private final Path directory;
+    private final Settings settings;
     private final RpcClient rpcClient;
     private final PeerDisk disk;
     private volatile PeerStatus diskStatus;
@@ -62,6 +63,7 @@ public final class MetadataServer implements AutoCloseable {
                     MetadataSettings.SERVERS.key(), ensemble.servers(), self);
         }
         this.directory = dataDirectory;
+        this.settings = settings;
         this.rpcClient = rpcClient;
         EmbeddedPeer.setSystemProperties();
         this.disk = new PeerDisk(dataDirectory);
@@ -147,7 +149,7 @@ public final class MetadataServer implements AutoCloseable {
             }
             Futures.sleep(POLL_INTERVAL);
         }
-        peer = new EmbeddedPeer(ensemble, selfIndex, directory);
+        peer = new EmbeddedPeer(ensemble, selfIndex, directory, settings);
     }
 
     /** Returns whether the peer is part of a quorum and has caught up. */
@@ -197,7 +199,11 @@ public final class MetadataServer implements AutoCloseable {
             EmbeddedPeer.markForInitialization(directory);
         } else if (decision == Decision.JOIN_AFTER_WRITE) {
             String connectString = ensemble.withoutServer(selfIndex).getConnectString();
-            try (ZooKeeper others = new ZooKeeper(connectString, (int) REQUEST_TIMEOUT.toMillis(), _ -> {})) {
+            try (ZooKeeper others = new ZooKeeper(
+                    connectString,
+                    (int) REQUEST_TIMEOUT.toMillis(),
+                    _ -> {},
+                    ZooKeeperTls.createClientConfig(settings))) {
                 // A multi is a transaction that a quorum logs, even if it only checks.
                 others.multi(List.of(Op.check("/", Znodes.ANY_VERSION)));
             }

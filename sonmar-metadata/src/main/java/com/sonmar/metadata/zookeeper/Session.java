@@ -57,6 +57,7 @@ final class Session implements AutoCloseable {
                 .connectionTimeoutMs(sessionMillis)
                 .retryPolicy(new RetryNTimes(0, 0))
                 .ensembleTracker(false)
+                .zkClientConfig(ZooKeeperTls.createClientConfig(settings))
                 .defaultData(Znodes.NO_DATA)
                 .build();
         curator.getConnectionStateListenable().addListener((_, state) -> {

@@ -87,6 +87,10 @@ public final class SqlParser {
         if (cursorCommand != null) {
             return cursorCommand;
         }
+        AccountParser accounts = new AccountParser(tokens);
+        if (accounts.isAtStatement()) {
+            return new Command.ChangeAccounts(accounts.parseStatement());
+        }
         SchemaCommand schemaCommand = tokens.peek().isKeywordIn(SchemaCommandParser.FIRST_KEYWORDS)
                 ? new SchemaCommandParser(tokens).tryParseCommand()
                 : null;

@@ -8,6 +8,7 @@ public sealed interface Command extends Statement, BoundStatement
                 Command.SetSetting,
                 Command.ResetSetting,
                 Command.ResetAll,
+                Command.ChangeAccounts,
                 Command.ShowSetting,
                 Command.ShowAll,
                 Command.Begin,
@@ -29,6 +30,8 @@ public sealed interface Command extends Statement, BoundStatement
     record ResetSetting(String name) implements Command {}
 
     record ResetAll() implements Command {}
+
+    record ChangeAccounts(AccountStatement statement) implements Command {}
 
     /** {@code SHOW TRANSACTION ISOLATION LEVEL} has the name {@code transaction_isolation}. */
     record ShowSetting(String name) implements Command {}

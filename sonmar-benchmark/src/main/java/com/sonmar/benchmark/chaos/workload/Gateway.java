@@ -6,7 +6,6 @@ import com.sonmar.benchmark.chaos.history.Table;
 import com.sonmar.benchmark.target.GatewayAddress;
 import java.io.IOException;
 import java.net.ConnectException;
-import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -38,10 +37,8 @@ public final class Gateway implements AutoCloseable {
     private final int sqlPort;
     private final int httpPort;
     private final Deque<Connection> idleConnections = new ConcurrentLinkedDeque<>();
-    private final HttpClient httpClient = HttpClient.newBuilder()
-            .version(HttpClient.Version.HTTP_1_1)
-            .connectTimeout(REQUEST_TIMEOUT)
-            .build();
+    private final GatewayAccess access;
+    private final HttpClient httpClient;
 
     private final LongAccumulator lastWriteStartMicros = new LongAccumulator(Math::max, 0);
     private final LongAccumulator lastReadStartMicros = new LongAccumulator(Math::max, 0);
@@ -51,7 +48,12 @@ public final class Gateway implements AutoCloseable {
         T run(Statement statement) throws SQLException, IOException;
     }
 
-    public Gateway(GatewayAddress address) {
+    public Gateway(GatewayAddress address, GatewayAccess access) {
+        this.access = access;
+        httpClient = access.createHttpClient()
+                .version(HttpClient.Version.HTTP_1_1)
+                .connectTimeout(REQUEST_TIMEOUT)
+                .build();
         host = address.host();
         sqlPort = address.sqlPort();
         httpPort = address.httpPort();
@@ -143,7 +145,7 @@ public final class Gateway implements AutoCloseable {
     }
 
     private HttpRequest.Builder createPost(String path, String contentType, String body) {
-        return HttpRequest.newBuilder(URI.create("http://" + host + ":" + httpPort + path))
+        return access.createRequest(host + ":" + httpPort + path)
                 .timeout(REQUEST_TIMEOUT)
                 .header("Content-Type", contentType)
                 .POST(HttpRequest.BodyPublishers.ofString(body));
@@ -174,8 +176,8 @@ public final class Gateway implements AutoCloseable {
         }
         try {
             return DriverManager.getConnection(
-                    "jdbc:postgresql://%s/sonmar?user=sonmar&sslmode=disable&socketTimeout=%d"
-                            .formatted(this, REQUEST_TIMEOUT.toSeconds()));
+                    "jdbc:postgresql://%s/sonmar?socketTimeout=%d".formatted(this, REQUEST_TIMEOUT.toSeconds()),
+                    access.createJdbcProperties());
         } catch (SQLException e) {
             throw new SQLException(e.getMessage(), NOT_CONNECTED, e);
         }
