@@ -26,7 +26,7 @@ public final class ScanBenchmark {
     private static final String TAIL_TABLE = "tail_events";
     private static final int PEAK_HOUR = 12;
     private static final int WRITER_COUNT = 4;
-    private static final int WARM_UP_SAMPLE_COUNT = 2;
+    
     private static final double BASE_BYTES = 3e9;
     private static final double ARCHIVE_BYTES_PER_ROW = 30;
     private static final double TAIL_BYTES_PER_ROW = 100;
@@ -60,11 +60,9 @@ public final class ScanBenchmark {
         List<String> figures = new ArrayList<>();
         try (TemporaryCluster cluster = TemporaryCluster.startCluster(clusterOptions, bytes, bytes, console);
                 SonmarTarget target = new SonmarTarget(cluster, console);
-                ScanEngine sonmar = connectToCluster(cluster);
-                ScanEngine duckDb = ScanEngine.connect("jdbc:duckdb:", List.of(ProcessHandle.current()))) {
-            target.loadHistory(dataset);
-            target.runStatement("CALL sonmar.pause_tiering('events')");
-            sonmar.runStatement("SET sonmar.cache = off");
+                ScanEngine sonmar = ScanEngine.connectToCluster(cluster); ScanEngine duckDb = ScanEngine.connectToDuckDb()) { target.createTables(dataset);
+// Compaction would replace the files that DuckDB reads.
+target.runStatement("CALL sonmar.pause_tiering('events')"); target.importHistory(dataset);
             prepareDuckDb(duckDb, sonmar, cluster);
             console.printLine(
                     "%n%,d events on %d cores", rowCount, Runtime.getRuntime().availableProcessors());
@@ -86,32 +84,10 @@ public final class ScanBenchmark {
         return wrongCount == 0;
     }
 
-    private static ScanEngine connectToCluster(TemporaryCluster cluster) {
-        return ScanEngine.connect(
-                cluster.getNodes(Role.GATEWAY).getFirst().getJdbcUrl(),
-                Stream.of(Role.GATEWAY, Role.WORKER, Role.OBJECT_STORE)
-                        .flatMap(role -> cluster.getNodes(role).stream())
-                        .flatMap(node -> Stream.ofNullable(node.pid()))
-                        .map(pid -> ProcessHandle.of(pid).orElseThrow())
-                        .toList());
-    }
-
     /** DuckDB reads the archive's own files from the local disk, and gets copies of the small tables. */
     private static void prepareDuckDb(ScanEngine duckDb, ScanEngine sonmar, TemporaryCluster cluster) {
-        duckDb.runStatement("SET threads = " + Runtime.getRuntime().availableProcessors());
-        duckDb.runStatement("SET parquet_metadata_cache = true");
-        duckDb.runStatement("SET autoinstall_known_extensions = false");
-        // Only the files of keyed tables name a shard.
-        String files = cluster.getNodes(Role.OBJECT_STORE).stream()
-                .flatMap(node -> duckDb
-                        .runStatement(
-                                "SELECT file FROM glob('%s/**/*.parquet') WHERE file NOT SIMILAR TO '.*-shard\\d+.parquet'"
-                                        .formatted(node.dataDirectory()))
-                        .stream())
-                .map(row -> "'" + row.getFirst() + "'")
-                .collect(Collectors.joining(", "));
-        duckDb.runStatement("CREATE VIEW events AS SELECT * FROM read_parquet([" + files + "])");
-        duckDb.runStatement("CREATE TABLE stores (store_id integer, district integer)");
+        duckDb.createParquetView("events", duckDb.listAppendOnlyFiles(cluster));
+duckDb.runStatement("CREATE TABLE stores (store_id integer, district integer)");
         duckDb.runStatement(
                 "INSERT INTO stores VALUES " + toValues(sonmar.runStatement("SELECT store_id, district FROM stores")));
         duckDb.runStatement("CREATE TABLE holidays (holiday_date date, time_zone text)");
@@ -158,14 +134,8 @@ public final class ScanBenchmark {
                 console.printLine("WRONG ANSWER: %s", sql);
                 wrongCount++;
             }
-            IntStream.range(0, WARM_UP_SAMPLE_COUNT).forEach(_ -> sonmar.timeQuery(sql));
-            Samples own = new Samples();
-            Samples peer = new Samples();
-            for (int sample = 0; sample < options.sampleCount; sample++) {
-                own.timings.add(sonmar.timeQuery(sql));
-                peer.timings.add(duckDb.timeQuery(peerSql));
-            }
-            double ratio = peer.getMedian(ScanEngine.Timing::cpuSeconds) / own.getMedian(ScanEngine.Timing::cpuSeconds);
+            Samples.Pair samples = Samples.timeAlternately(sonmar, sql, duckDb, peerSql, options.sampleCount); Samples own = samples.own(); Samples peer = samples.peer();
+double ratio = peer.getMedian(ScanEngine.Timing::cpuSeconds) / own.getMedian(ScanEngine.Timing::cpuSeconds);
             logRatioSum += Math.log(ratio);
             console.printLine(
                     ROW_FORMAT,
@@ -179,26 +149,8 @@ public final class ScanBenchmark {
         return formatRatio(Math.exp(logRatioSum / ScanQuery.values().length));
     }
 
-    private static String formatRatio(double ratio) {
+    static String formatRatio(double ratio) {
         return String.format(Locale.ROOT, "%.2fx", ratio);
     }
 
-    private static final class Samples {
-        private final List<ScanEngine.Timing> timings = new ArrayList<>();
-
-        double getMedian(ToDoubleFunction<ScanEngine.Timing> measure) {
-            return timings.stream().mapToDouble(measure).sorted().toArray()[timings.size() / 2];
-        }
-
-        String formatRate(long rowCount) {
-            double maxCpuSeconds = timings.stream()
-                    .mapToDouble(ScanEngine.Timing::cpuSeconds)
-                    .max()
-                    .orElseThrow();
-            return "%d (%d)"
-                    .formatted(
-                            Math.round(rowCount / getMedian(ScanEngine.Timing::cpuSeconds) / 1e6),
-                            Math.round(rowCount / maxCpuSeconds / 1e6));
-        }
-    }
 }

@@ -28,7 +28,7 @@ record HistoryImport(String jdbcUrl, Path stagingDirectory, Console console) {
             Path directory = Files.createDirectories(stagingDirectory.resolve(table.getSqlName()));
             for (List<RowChunk> part : Lists.partition(history, CHUNKS_PER_FILE * FILES_PER_IMPORT)) {
                 List<Path> files = writeFiles(table, part, directory);
-                runImport(table, directory);
+                runImport(table.getSqlName(), directory);
                 for (Path file : files) {
                     Files.delete(file);
                 }
@@ -53,13 +53,13 @@ record HistoryImport(String jdbcUrl, Path stagingDirectory, Console console) {
         return files;
     }
 
-    private void runImport(Table table, Path directory) throws IOException {
+    void runImport(String tableName, Path directory) throws IOException {
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
         command.addAll(
-                List.of(MAIN_CLASS, "import", "--url", jdbcUrl, "--table", table.getSqlName(), directory.toString()));
-        Path logFile = stagingDirectory.resolve(table.getSqlName() + ".log");
+                List.of(MAIN_CLASS, "import", "--url", jdbcUrl, "--table", tableName, directory.toString()));
+        Path logFile = stagingDirectory.resolve(tableName + ".log");
         ProcessBuilder builder =
                 new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(logFile.toFile());
         builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
@@ -67,7 +67,7 @@ record HistoryImport(String jdbcUrl, Path stagingDirectory, Console console) {
         try {
             if (Futures.getResult(process.onExit()).exitValue() != 0) {
                 throw SqlState.SYSTEM_ERROR.toException(
-                        "the import into %s failed:%n%s", table.getSqlName(), Files.readString(logFile));
+                        "the import into %s failed:%n%s", tableName, Files.readString(logFile));
             }
         } finally {
             process.destroyForcibly().onExit().join();
