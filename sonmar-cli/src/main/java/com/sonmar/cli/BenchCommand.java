@@ -31,7 +31,7 @@ import picocli.CommandLine.Spec;
             ClusterLoadCommands.Prepare.class,
             ClusterLoadCommands.Load.class,
             ScanCommand.class,
-            ScanCommand.class, TpchCommand.class,
+            TpchCommand.class,
             ChaosCommand.class
         })
 final class BenchCommand {

@@ -44,6 +44,7 @@ public final class Coordinator implements AutoCloseable {
     private final TableFunctionResolver tableFunctions;
     private final TableScanner scanner;
     private final MemoryPool memory;
+    private final UserLimits userLimits;
     private final AsyncCache<Long, Long> tailRowCounts =
             Caffeine.newBuilder().expireAfterWrite(ESTIMATE_LIFETIME).buildAsync();
 
@@ -70,6 +71,7 @@ public final class Coordinator implements AutoCloseable {
         workers = new WorkerClient(rpc, metadata.getMembership(), settings);
         tableFunctions = new CutOffsetsFunction(cuts, archive, workers);
         this.memory = memory;
+        userLimits = new UserLimits(settings);
         scanner = new TableScanner(archive, workers, memory);
         subscription = catalogStore.addListener(_ -> catalogChanges.release());
     }
@@ -112,9 +114,11 @@ public final class Coordinator implements AutoCloseable {
         EvaluationContext context = new EvaluationContext(
                 cut.getCut().timestampMicros(), options.timeZone(), cut.getCut().toToken());
         MemoryBudget budget = memory.createBudget();
-        try {
-            FragmentRunner runner =
-                    new CutFragmentRunner(cut, options, archive, workers, scanner, budget, tailRowCounts);
+        // The plan has run when its stream is returned, so a slow client holds nothing on the workers.
+        try (QueryExchange exchange = new QueryExchange(workers, budget);
+                UserLimits.Usage usage = userLimits.new Usage(options.userName())) {
+            FragmentRunner runner = new CutFragmentRunner(
+                    cut, options, archive, workers, scanner, budget, exchange, usage, tailRowCounts);
             return new PlanExecutor(runner, tableFunctions, context, budget)
                     .execute(plan)
                     .onClose(budget::close);

@@ -22,7 +22,32 @@ public final class CoordinatorSettings {
             16,
             "The number of workers that hold shared partial aggregates. Each of them reads the whole log.");
 
-    public static final List<Setting<?>> ALL = List.of(CACHE_WORKERS, WORKER_TIMEOUT, RETRY_TIMEOUT);
+    public static final Setting<PerUserLimit> USER_MAX_SCAN_SIZE = new Setting<>(
+            "query.user-max-scan-size",
+            "0",
+            "The archive bytes that one query may scan, with exceptions for users, such as \"100GiB, etl=0\"; 0 is no limit. A larger query fails with SQLSTATE 54000.",
+            text -> PerUserLimit.parse(text, Setting::parseByteSize));
+    public static final Setting<PerUserLimit> USER_MAX_LARGE_QUERIES = new Setting<>(
+            "query.user-max-large-queries",
+            "16",
+            "How many large queries one user may run on one gateway, with exceptions for users, such as \"4, etl=16\"; 0 is no limit. Others wait in a queue.",
+            text -> PerUserLimit.parse(text, count -> Integer.toUnsignedLong(Integer.parseUnsignedInt(count))));
+    public static final Setting<Long> LARGE_QUERY_SIZE = Setting.ofByteSize(
+            "query.large-size",
+            "256MiB",
+            "A query that scans more archive bytes counts towards query.user-max-large-queries.");
+    public static final Setting<Duration> USER_QUEUE_TIMEOUT = Setting.ofDuration(
+            "query.user-queue-timeout",
+            "5m",
+            "How long a large query waits for its user's other ones before it fails with SQLSTATE 53000.");
+    public static final List<Setting<?>> ALL = List.of(
+            USER_MAX_SCAN_SIZE,
+            USER_MAX_LARGE_QUERIES,
+            LARGE_QUERY_SIZE,
+            USER_QUEUE_TIMEOUT,
+            CACHE_WORKERS,
+            WORKER_TIMEOUT,
+            RETRY_TIMEOUT);
 
     private CoordinatorSettings() {}
 }

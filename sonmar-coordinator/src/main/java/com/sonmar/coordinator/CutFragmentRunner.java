@@ -12,13 +12,18 @@ import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.coordinator.protocol.WorkerProtocol;
 import com.sonmar.coordinator.protocol.WorkerProtocol.CacheRequest;
+import com.sonmar.execution.exchange.Partitioning;
+import com.sonmar.execution.exchange.ShuffleResult;
+import com.sonmar.execution.fragment.ExchangeFragment;
 import com.sonmar.execution.fragment.Fragment;
 import com.sonmar.execution.fragment.FragmentOutput;
 import com.sonmar.execution.fragment.FragmentRunner;
 import com.sonmar.execution.fragment.ScanSummary;
+import com.sonmar.execution.fragment.WorkerTask;
 import com.sonmar.execution.memory.MemoryBudget;
 import com.sonmar.metadata.TableEntry;
 import com.sonmar.union.LogRange;
+import com.sonmar.union.Split;
 import com.sonmar.union.SplitPlanner;
 import java.util.Arrays;
 import java.util.List;
@@ -38,6 +43,8 @@ record CutFragmentRunner(
         WorkerClient workers,
         TableScanner scanner,
         MemoryBudget budget,
+        QueryExchange exchange,
+        UserLimits.Usage usage,
         AsyncCache<Long, Long> tailRowCounts)
         implements FragmentRunner {
     /** A worker keeps a whole copy of a table with at most this many rows. */
@@ -57,8 +64,31 @@ record CutFragmentRunner(
         return new TracedOutput(
                 batches != null
                         ? batches
-                        : scanner.streamFragment(table, cut.getCut().positions(), fragment, budget),
+                        : workers.scan(
+                                table, fragment, admitScan(table, fragment), WorkerProtocol.ScanPurpose.QUERY, budget),
                 batches != null);
+    }
+
+    @Override
+    public ShuffleResult runShuffle(WorkerTask task, Partitioning partitioning) {
+        return switch (task) {
+            case ExchangeFragment fragment -> exchange.shuffleExchange(fragment, partitioning);
+            case Fragment fragment -> {
+                TableEntry table = getPlannedTable(fragment.table());
+                BatchStream cached =
+                        options.cacheEnabled() && partitioning.maxInlineBytes() != Partitioning.NEVER_INLINE
+                                ? runOnCache(table, fragment)
+                                : null;
+                yield cached != null
+                        ? new ShuffleResult.Inline(cached, true)
+                        : exchange.shuffleScan(table, fragment, admitScan(table, fragment), partitioning);
+            }
+        };
+    }
+
+    @Override
+    public BatchStream runExchange(ExchangeFragment fragment) {
+        return exchange.runExchange(fragment);
     }
 
     @Override
@@ -93,6 +123,20 @@ record CutFragmentRunner(
                         .mapToLong(ArchiveFile::getLiveRowCount)
                         .sum();
         return archivedRowCount + (archivedRowCount > LARGE_TABLE_ROW_COUNT ? 0 : estimateTailRowCount(table));
+    }
+
+    /** Returns the splits of an uncached scan, once the user's limits allow it. */
+    private List<Split> admitScan(TableEntry table, Fragment fragment) {
+        List<Split> splits = scanner.planSplits(table, cut.getCut().positions(), fragment.bounds());
+        long fileBytes = splits.stream()
+                .mapToLong(
+                        split -> split instanceof Split.File file ? file.file().sizeInBytes() : 0)
+                .sum();
+        int columnCount = table.definition().columns().size();
+        usage.addScannedBytes(fileBytes
+                / columnCount
+                * Math.min(columnCount, fragment.columns().size()));
+        return splits;
     }
 
     private @Nullable BatchStream runOnCache(TableEntry table, Fragment fragment) {

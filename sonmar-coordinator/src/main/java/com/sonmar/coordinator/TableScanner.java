@@ -2,7 +2,6 @@ package com.sonmar.coordinator;
 
 import com.sonmar.archive.Archive;
 import com.sonmar.common.batch.Batch;
-import com.sonmar.common.batch.BatchStream;
 import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.common.settings.Settings;
 import com.sonmar.coordinator.protocol.WorkerProtocol;
@@ -56,14 +55,5 @@ public final class TableScanner {
                     });
             return batches;
         }
-    }
-
-    BatchStream streamFragment(TableEntry table, List<Long> positions, Fragment fragment, MemoryBudget budget) {
-        return workers.scan(
-                table,
-                fragment,
-                planSplits(table, positions, fragment.bounds()),
-                WorkerProtocol.ScanPurpose.QUERY,
-                budget);
     }
 }

@@ -11,8 +11,10 @@ import com.sonmar.coordinator.protocol.WorkerAssignment;
 import com.sonmar.coordinator.protocol.WorkerProtocol;
 import com.sonmar.coordinator.protocol.WorkerProtocol.CacheRequest;
 import com.sonmar.coordinator.protocol.WorkerProtocol.CountRequest;
+import com.sonmar.coordinator.protocol.WorkerProtocol.OutputLocation;
 import com.sonmar.coordinator.protocol.WorkerProtocol.ScanPage;
 import com.sonmar.coordinator.protocol.WorkerProtocol.ScanRequest;
+import com.sonmar.execution.exchange.Shuffle;
 import com.sonmar.execution.fragment.Fragment;
 import com.sonmar.execution.memory.MemoryBudget;
 import com.sonmar.execution.memory.SpillBuffer;
@@ -27,7 +29,9 @@ import com.sonmar.union.SplitReceipt;
 import com.sonmar.union.TilingCheck;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiFunction;
@@ -60,7 +64,7 @@ final class WorkerClient {
     }
 
     /** The number of attempts that failed, and when the first of them did. */
-    private record Attempt(int failureCount, long firstFailureNanos) {
+    record Attempt(int failureCount, long firstFailureNanos) {
         static final Attempt FIRST = new Attempt(0, 0);
 
         long getBackoffFactor() {
@@ -75,18 +79,77 @@ final class WorkerClient {
             List<Split> splits,
             WorkerProtocol.ScanPurpose purpose,
             MemoryBudget budget) {
-        if (splits.isEmpty()) {
-            return BatchStream.of(List.of());
+        TilingCheck tiling = new TilingCheck(splits);
+        List<ScanOutput> outputs = runParts(
+                splits,
+                this::findSplitOwner,
+                (worker, part, _, attempt) -> startScan(
+                        worker,
+                        new ScanRequest(createScanId(), table, fragment, part, purpose, null),
+                        attempt,
+                        budget));
+        outputs.forEach(output -> tiling.addReceipts(output.receipts()));
+        tiling.checkComplete();
+        return concatenateOutputs(outputs);
+    }
+
+    /** Runs one request on one worker. */
+    @FunctionalInterface
+    interface PartRunner<U, R> {
+        /** @param partCount the number of requests among which the units were first divided */
+        R runPart(Member worker, List<U> units, int partCount, Attempt attempt);
+    }
+
+    /** Divides {@code units} among their owners, and moves those of a failed worker to others. Each unit is in one result. */
+    <U, R> List<R> runParts(List<U> units, BiFunction<WorkerAssignment, U, Member> owner, PartRunner<U, R> runner) {
+        if (units.isEmpty()) {
+            return List.of();
         }
         try (TaskGroup tasks = new TaskGroup(MAX_CONCURRENT_REQUESTS)) {
-            Scan scan = new Scan(table, fragment, purpose, budget, new TilingCheck(splits), tasks);
-            scan.dispatch(splits, Attempt.FIRST);
+            Dispatcher<U, R> dispatcher = new Dispatcher<>(owner, runner, tasks);
+            dispatcher.dispatch(units, 1, Attempt.FIRST);
             tasks.awaitCompletion();
-            scan.tiling.checkComplete();
-            return BatchStream.concatenate(scan.outputs.stream()
-                    .<Supplier<BatchStream>>map(rows -> rows::takeRows)
-                    .toList());
+            return List.copyOf(dispatcher.results);
         }
+    }
+
+    Member findSplitOwner(WorkerAssignment assignment, Split split) {
+        return assignment.findWorker(split, directory::isAvailable);
+    }
+
+    Member findPartitionOwner(WorkerAssignment assignment, int rotatedPartition) {
+        return assignment.findPartitionOwner(rotatedPartition, directory::isAvailable);
+    }
+
+    ScanOutput startScan(Member worker, ScanRequest request, Attempt attempt, MemoryBudget budget) {
+        return readPages(worker, WorkerProtocol.START, request, request.scanId(), attempt, budget);
+    }
+
+    /** Completes with whether the worker has replied that it holds the output. */
+    CompletableFuture<Boolean> renewOutput(OutputLocation location) {
+        return rpc.call(location.worker().rpcAddress(), WorkerProtocol.RENEW, location.scanId(), workerTimeout)
+                .exceptionally(_ -> {
+                    directory.recordFailure(location.worker());
+                    return false;
+                });
+    }
+
+    void releaseOutput(OutputLocation location) {
+        rpc.call(location.worker().rpcAddress(), WorkerProtocol.CANCEL, location.scanId(), workerTimeout);
+    }
+
+    static long createScanId() {
+        return ThreadLocalRandom.current().nextLong();
+    }
+
+    static boolean isTransient(SonmarException failure) {
+        return failure.getState() == SqlState.SYSTEM_ERROR || failure.getState() == SqlState.ADMIN_SHUTDOWN;
+    }
+
+    static BatchStream concatenateOutputs(List<ScanOutput> outputs) {
+        return BatchStream.concatenate(outputs.stream()
+                .<Supplier<BatchStream>>map(output -> output.rows()::takeRows)
+                .toList());
     }
 
     /** Returns a fragment's output from a worker's cache, or null if it has to be scanned. */
@@ -120,10 +183,14 @@ final class WorkerClient {
         }
     }
 
-    private record ScanOutput(SpillBuffer rows, List<SplitReceipt> receipts) {}
+    record ScanOutput(
+            OutputLocation location,
+            SpillBuffer rows,
+            List<SplitReceipt> receipts,
+            Shuffle.@Nullable Summary retained) {}
 
     /** Returns all pages as one. A worker's output is used only once it is complete, so a retry cannot count a row twice. */
-    private <Q> ScanOutput readPages(
+    <Q> ScanOutput readPages(
             Member worker,
             RpcMethod<Q, ScanPage> method,
             Q request,
@@ -137,11 +204,11 @@ final class WorkerClient {
                     page = call(worker, WorkerProtocol.POLL, scanId, attempt)) {
                 page.batches().forEach(rows::addRows);
                 if (page.receipts() != null) {
-                    return new ScanOutput(rows, page.receipts());
+                    return new ScanOutput(new OutputLocation(worker, scanId), rows, page.receipts(), page.retained());
                 }
             }
         } catch (SonmarException e) {
-            rpc.call(worker.rpcAddress(), WorkerProtocol.CANCEL, scanId, workerTimeout);
+            releaseOutput(new OutputLocation(worker, scanId));
             rows.close();
             throw e;
         }
@@ -154,10 +221,9 @@ final class WorkerClient {
 
     /** Throws {@code failure} unless another attempt may succeed. */
     private Attempt prepareRetry(Member worker, Attempt attempt, SonmarException failure) {
-        boolean isTransient =
-                failure.getState() == SqlState.SYSTEM_ERROR || failure.getState() == SqlState.ADMIN_SHUTDOWN;
+
         long firstFailureNanos = attempt.failureCount() == 0 ? System.nanoTime() : attempt.firstFailureNanos();
-        if (!isTransient || System.nanoTime() - firstFailureNanos > retryTimeout.toNanos()) {
+        if (!isTransient(failure) || System.nanoTime() - firstFailureNanos > retryTimeout.toNanos()) {
             throw failure;
         }
         directory.recordFailure(worker);
@@ -167,55 +233,35 @@ final class WorkerClient {
         return new Attempt(attempt.failureCount() + 1, firstFailureNanos);
     }
 
-    private final class Scan {
-        private final TableEntry table;
-        private final Fragment fragment;
-        private final TilingCheck tiling;
+    private final class Dispatcher<U, R> {
+        private final BiFunction<WorkerAssignment, U, Member> owner;
+        private final PartRunner<U, R> runner;
         private final TaskGroup tasks;
-        private final WorkerProtocol.ScanPurpose purpose;
-        private final MemoryBudget budget;
-        private final Queue<SpillBuffer> outputs = new ConcurrentLinkedQueue<>();
+        private final Queue<R> results = new ConcurrentLinkedQueue<>();
 
-        Scan(
-                TableEntry table,
-                Fragment fragment,
-                WorkerProtocol.ScanPurpose purpose,
-                MemoryBudget budget,
-                TilingCheck tiling,
-                TaskGroup tasks) {
-            this.purpose = purpose;
-            this.budget = budget;
-            this.table = table;
-            this.fragment = fragment;
-            this.tiling = tiling;
+        Dispatcher(BiFunction<WorkerAssignment, U, Member> owner, PartRunner<U, R> runner, TaskGroup tasks) {
+            this.owner = owner;
+            this.runner = runner;
             this.tasks = tasks;
         }
 
-        void dispatch(List<Split> splits, Attempt attempt) {
+        void dispatch(List<U> units, int minPartCount, Attempt attempt) {
             WorkerAssignment assignment = directory.getAssignment();
-            splits.stream()
-                    .collect(Collectors.groupingBy(split -> assignment.findWorker(split, directory::isAvailable)))
-                    .forEach((worker, workerSplits) -> {
-                        for (List<Split> part : Lists.partition(workerSplits, MAX_SPLITS_PER_REQUEST)) {
-                            tasks.submit(() -> runOnWorker(worker, part, attempt));
-                        }
-                    });
+            Map<Member, List<U>> unitsByWorker =
+                    units.stream().collect(Collectors.groupingBy(unit -> owner.apply(assignment, unit)));
+            int partCount = Math.max(minPartCount, unitsByWorker.size());
+            unitsByWorker.forEach((worker, workerUnits) -> {
+                for (List<U> part : Lists.partition(workerUnits, MAX_SPLITS_PER_REQUEST)) {
+                    tasks.submit(() -> runOnWorker(worker, part, partCount, attempt));
+                }
+            });
         }
 
-        private void runOnWorker(Member worker, List<Split> splits, Attempt attempt) {
-            long scanId = ThreadLocalRandom.current().nextLong();
+        private void runOnWorker(Member worker, List<U> units, int partCount, Attempt attempt) {
             try {
-                ScanOutput result = readPages(
-                        worker,
-                        WorkerProtocol.START,
-                        new ScanRequest(scanId, table, fragment, splits, purpose),
-                        scanId,
-                        attempt,
-                        budget);
-                tiling.addReceipts(result.receipts());
-                outputs.add(result.rows());
+                results.add(runner.runPart(worker, units, partCount, attempt));
             } catch (SonmarException e) {
-                dispatch(splits, prepareRetry(worker, attempt, e));
+                dispatch(units, partCount, prepareRetry(worker, attempt, e));
             }
         }
     }

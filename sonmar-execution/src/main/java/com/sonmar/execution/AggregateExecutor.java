@@ -9,6 +9,9 @@ import com.sonmar.execution.aggregate.AggregateFunction;
 import com.sonmar.execution.aggregate.Percentiles;
 import com.sonmar.execution.aggregate.SpillingGroupTable;
 import com.sonmar.execution.batch.Batches;
+import com.sonmar.execution.exchange.PartitionOperator;
+import com.sonmar.execution.exchange.Partitioning;
+import com.sonmar.execution.exchange.Shuffle;
 import com.sonmar.execution.fragment.FragmentOutput;
 import com.sonmar.execution.memory.MemoryBudget;
 import com.sonmar.execution.memory.SpillBuffer;
@@ -23,6 +26,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /**
  * Runs aggregations: each branch of the input computes partial states, which are merged here. A DISTINCT or
@@ -86,20 +90,20 @@ final class AggregateExecutor {
         List<AggregateCall> parts = sums.getParts().stream()
                 .map(call -> narrowArgument(sums.getInput(), call))
                 .toList();
-        SpillingGroupTable table = new SpillingGroupTable(ColumnMapping.getTypes(keys), parts, budget);
-        runner.runBranchesInParallel(
-                sums.getInput(), branch -> createPartialAggregate(branch, keys, parts), table::mergeStates);
-
-        SpillBuffer groups = new SpillBuffer(budget);
-        table.takeResults(
-                results -> Batches.splitRows(sums.combineResults(results)).forEach(groups::addRows));
-        List<DataType> types = getResultTypes(keys, calls);
-        Source source = new Source.Streamed(
-                (columns, consumer) -> PipelineRunner.consumeInParallel(
-                        groups.readRows(), rows -> consumer.accept(rows.selectColumns(columns))),
-                types.size(),
-                groups.getRowCount());
-        List<Expression> outputs = ColumnMapping.createReferences(types, 0);
+        List<DataType> keyTypes = ColumnMapping.getTypes(keys);
+        SpillingGroupTable table = new SpillingGroupTable(keyTypes, parts, budget);
+        Shuffle states = runner.shuffleBranches(
+                sums.getInput(),
+                branch -> createPartialAggregate(branch, keys, parts),
+                new Partitioning(
+                        table.getStateTypes(),
+                        IntStream.range(0, keys.size()).boxed().toList()),
+                table::mergeStates);
+        List<DataType> types = getResultTypes(keys, parts);
+        Source source = states == null
+                ? bufferResults(table, types.size())
+                : Source.Exchange.of(new PartitionOperator.Aggregation(states, keyTypes, parts), types.size());
+        List<Expression> outputs = sums.combineResults(ColumnMapping.createReferences(types, 0));
         List<Expression> order =
                 keys.isEmpty() ? List.of(new Expression.Constant(Value.ofBigint(0))) : outputs.subList(0, keys.size());
         return Relation.of(new Pipeline(
@@ -107,6 +111,16 @@ final class AggregateExecutor {
                 List.of(),
                 outputs,
                 order.stream().map(OrderKey::createAscending).toList()));
+    }
+
+    private Source bufferResults(SpillingGroupTable table, int columnCount) {
+        SpillBuffer groups = new SpillBuffer(budget);
+        table.takeResults(results -> Batches.splitRows(results).forEach(groups::addRows));
+        return new Source.Streamed(
+                (columns, consumer) -> PipelineRunner.consumeInParallel(
+                        groups.readRows(), rows -> consumer.accept(rows.selectColumns(columns))),
+                columnCount,
+                groups.getRowCount());
     }
 
     private Batch collectGroups(Relation groups) {

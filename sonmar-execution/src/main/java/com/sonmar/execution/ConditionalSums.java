@@ -1,8 +1,5 @@
 package com.sonmar.execution;
 
-import com.sonmar.common.batch.Batch;
-import com.sonmar.common.batch.Vector;
-import com.sonmar.common.batch.VectorBuilder;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Representation;
 import com.sonmar.common.type.Value;
@@ -10,6 +7,7 @@ import com.sonmar.execution.aggregate.AggregateFunction;
 import com.sonmar.execution.plan.AggregateCall;
 import com.sonmar.functions.expression.EvaluationContext;
 import com.sonmar.functions.expression.Expression;
+import com.sonmar.functions.resolve.FunctionResolver;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -63,32 +61,27 @@ final class ConditionalSums {
     }
 
     /** Turns the keys and the results of the parts into the keys and the results of the calls. */
-    Batch combineResults(Batch results) {
-        int column = results.columns().size() - parts.size();
-        List<Vector> columns = new ArrayList<>(results.columns().subList(0, column));
+    List<Expression> combineResults(List<Expression> results) {
+        int column = results.size() - parts.size();
+        List<Expression> columns = new ArrayList<>(results.subList(0, column));
         for (int partCount : partCounts) {
-            columns.add(
-                    partCount == 1
-                            ? results.getColumn(column)
-                            : addSums(results.columns().subList(column, column + partCount)));
+            columns.add(partCount == 1 ? results.get(column) : addSums(results.subList(column, column + partCount)));
             column += partCount;
         }
-        return new Batch(columns, results.rowCount());
+        return columns;
     }
 
-    private static Vector addSums(List<Vector> sums) {
-        VectorBuilder totals =
-                new VectorBuilder(DataType.NUMERIC, sums.getFirst().size());
-        for (int row = 0; row < sums.getFirst().size(); row++) {
-            BigDecimal total = null;
-            for (Vector sum : sums) {
-                if (sum.getObject(row) instanceof BigDecimal value) {
-                    total = total == null ? value : total.add(value);
-                }
-            }
-            totals.appendObject(total);
-        }
-        return totals.build();
+    /** Adds the sums that are not NULL. A zero without a fraction leaves the display scale unchanged. */
+    private static Expression addSums(List<Expression> sums) {
+        Expression zero = new Expression.Constant(new Value(DataType.NUMERIC, BigDecimal.ZERO));
+        Expression total = sums.stream()
+                .<Expression>map(sum -> new Expression.Coalesce(List.of(sum, zero)))
+                .reduce((left, right) -> FunctionResolver.createCall("+", List.of(left, right)))
+                .orElseThrow();
+        return new Expression.Case(
+                List.of(new Expression.IsNull(new Expression.Coalesce(sums))),
+                List.of(new Expression.Constant(Value.ofNull(DataType.NUMERIC))),
+                total);
     }
 
     /** Returns, for each result that is not NULL, the CASE with only that result; nothing if one of them is boxed. */

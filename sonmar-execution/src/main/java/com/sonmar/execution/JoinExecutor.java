@@ -3,13 +3,19 @@ package com.sonmar.execution;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.type.DataType;
+import com.sonmar.common.type.Representation;
 import com.sonmar.common.type.Value;
 import com.sonmar.execution.batch.Batches;
 import com.sonmar.execution.batch.HashPartitioner;
+import com.sonmar.execution.exchange.Partitioning;
+import com.sonmar.execution.exchange.Shuffle;
+import com.sonmar.execution.fragment.FragmentOutput;
 import com.sonmar.execution.join.BroadcastJoin;
+import com.sonmar.execution.memory.SpillBuffer;
 import com.sonmar.execution.plan.ColumnMapping;
 import com.sonmar.execution.plan.Comparison;
 import com.sonmar.execution.plan.JoinType;
+import com.sonmar.execution.plan.Plans;
 import com.sonmar.functions.expression.EvaluationContext;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
@@ -18,14 +24,18 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Evaluates the smaller side of a join (the build side) and adds it as a step to the pipelines of the other (the probe
  * side). The output is ordered by the left rows and then by the right rows, whichever side is built.
  */
 final class JoinExecutor {
-    /** A larger build side is not sent to workers; the probe side is brought to the gateway instead. */
+    /** A larger build side is not sent to workers. Both sides are exchanged or, failing that, brought to the gateway. */
     private static final long MAX_BROADCAST_BYTES = 32L << 20;
+
+    /** A side with more rows is not sorted if the order of the result is irrelevant. A smaller one gives equal fragments at every run. */
+    static final long MAX_SORTED_ROW_COUNT = 100_000;
     /** A build side above this fraction of the memory limit makes an equality join a {@link PartitionedJoin}. */
     private static final double MAX_BUILD_FRACTION = 1.0 / 16;
 
@@ -69,25 +79,35 @@ final class JoinExecutor {
     Relation executeJoin(JoinType joinType, Relation left, Relation right, Expression condition, boolean buildsLeft) {
         Relation buildSide = buildsLeft ? left : right;
         Relation probe = buildsLeft ? right : left;
-        BufferedRelation buffered = runner.bufferRows(buildSide);
-        if (buffered.rows().getSizeInBytes()
-                        > MAX_BUILD_FRACTION * runner.getBudget().getLimitBytes()
-                && usesEstimates
-                && partitionLevel <= HashPartitioner.MAX_LEVEL) {
-            List<Comparison> keys =
-                    BroadcastJoin.findKeys(condition, left.getTypes().size());
-            if (!keys.isEmpty()) {
-                return new PartitionedJoin(
-                                runner,
-                                context,
-                                partitionLevel,
-                                joinType,
-                                buildsLeft ? buffered.toRelation() : left,
-                                buildsLeft ? right : buffered.toRelation(),
-                                condition,
-                                keys)
-                        .createRelation();
-            }
+        List<Comparison> keys = usesEstimates && partitionLevel <= HashPartitioner.MAX_LEVEL
+                ? BroadcastJoin.findKeys(condition, left.getTypes().size())
+                : List.of();
+        BufferedRelation buffered =
+                new BufferedRelation(RowLayout.create(buildSide), new SpillBuffer(runner.getBudget()));
+        // A key filter may drop the unmatched rows of the probe side only if the join does.
+        boolean dropsUnmatchedProbeRows = joinType == JoinType.INNER
+                || joinType == JoinType.SEMI
+                || (joinType != JoinType.FULL && buildsLeft != (joinType == JoinType.RIGHT));
+        Shuffle shuffled = evaluateBuildSide(
+                buildSide,
+                buffered,
+                probe.runsOnWorkers()
+                        ? keys.stream()
+                                .map(buildsLeft ? Comparison::left : Comparison::right)
+                                .toList()
+                        : List.of(),
+                dropsUnmatchedProbeRows);
+        if (shuffled != null || (!keys.isEmpty() && buffered.rows().getSizeInBytes() > getMaxBuildBytes())) {
+            PartitionedJoin join = new PartitionedJoin(
+                    runner,
+                    context,
+                    partitionLevel,
+                    joinType,
+                    buildsLeft ? buffered.toRelation() : left,
+                    buildsLeft ? right : buffered.toRelation(),
+                    condition,
+                    keys);
+            return shuffled == null ? join.createRelation() : join.createExchange(shuffled, buildsLeft);
         }
         Batch build = runner.collectRows(buffered);
         if (!probe.isLocal() && build.getSizeInBytes() > MAX_BROADCAST_BYTES) {
@@ -98,6 +118,36 @@ final class JoinExecutor {
             probe = Relation.concatenate(List.of(probe));
         }
         return new Sides(probe, build, buildSide.getTypes(), buildsLeft, condition).join(joinType);
+    }
+
+    /** Leaves a large build side on the workers, partitioned by {@code keys}. Otherwise it fills {@code buffered}, and returns null. */
+    private @Nullable Shuffle evaluateBuildSide(
+            Relation side, BufferedRelation buffered, List<Expression> keys, boolean allowsKeyFilter) {
+        RowLayout layout = buffered.layout();
+        int columnCount = layout.getTypes().size();
+        List<Expression> columns = new ArrayList<>(ColumnMapping.createReferences(layout.getTypes(), 0));
+        List<Integer> keyColumns =
+                keys.stream().map(key -> Lists.addIfAbsent(columns, key)).toList();
+        boolean createsKeyFilter = allowsKeyFilter
+                && !keys.isEmpty()
+                && keys.getFirst().type().getRepresentation() == Representation.LONG
+                && side.branches().stream()
+                        .anyMatch(branch -> !branch.steps().isEmpty() || branch.source() instanceof Source.Exchange);
+        return runner.shuffleBranches(
+                side,
+                branch -> new FragmentOutput.Rows(Plans.rewriteAll(
+                        columns, column -> Expressions.substituteColumns(column, layout.getExpressions(branch)))),
+                new Partitioning(
+                        ColumnMapping.getTypes(columns),
+                        keyColumns,
+                        Math.min(MAX_BROADCAST_BYTES, getMaxBuildBytes()),
+                        createsKeyFilter,
+                        null),
+                rows -> buffered.rows().addRows(Batches.sliceColumns(rows, 0, columnCount)));
+    }
+
+    private long getMaxBuildBytes() {
+        return (long) (MAX_BUILD_FRACTION * runner.getBudget().getLimitBytes());
     }
 
     private boolean isSmaller(Relation left, Relation right) {

@@ -141,7 +141,7 @@ final class JoinOrderer {
 
     /** The largest input stays unevaluated, so that its workers join and aggregate it. */
     private List<Input> evaluateInputs() {
-        List<Relation> relations = plans.executeInputs(inputs);
+        List<Relation> relations = plans.executeJoinSides(inputs);
         List<Long> rowCounts = relations.stream().map(runner::estimateRowCount).toList();
         int largest = IntStream.range(0, relations.size())
                 .boxed()

@@ -4,6 +4,10 @@ import com.sonmar.common.batch.Batch;
 import com.sonmar.common.type.DataType;
 import com.sonmar.execution.batch.Batches;
 import com.sonmar.execution.batch.HashPartitioner;
+import com.sonmar.execution.exchange.PartitionOperator;
+import com.sonmar.execution.exchange.Partitioning;
+import com.sonmar.execution.exchange.Shuffle;
+import com.sonmar.execution.fragment.FragmentOutput;
 import com.sonmar.execution.memory.MemoryBudget;
 import com.sonmar.execution.memory.SpillBuffer;
 import com.sonmar.execution.plan.ColumnMapping;
@@ -23,11 +27,11 @@ import java.util.stream.Stream;
 /**
  * An equality join whose sides are both too large to build: a Grace hash join. Both sides are divided by the hash of
  * their keys, on disk if need be, and each pair of partitions is an ordinary join. The order keys travel as columns,
- * and nothing runs until a consumer says which columns it reads.
+ * and nothing runs until a consumer says which columns it reads. The partitions are joined on the gateway or on workers.
  */
 final class PartitionedJoin {
     /** The memory that building a join takes, relative to its rows. */
-    private static final int BUILD_SIZE_FACTOR = 6;
+    static final int BUILD_SIZE_FACTOR = 6;
 
     private static final int MIN_BATCH_ROW_COUNT = 2048;
     private static final long MIN_BATCH_BYTES = 256 << 10;
@@ -56,6 +60,18 @@ final class PartitionedJoin {
                 order.add(key.withValue(columns.get(outputCount + order.size())));
             }
             return new Side(rows, keys, columns.subList(0, outputCount), order);
+        }
+
+        /** Returns references to this side's columns among {@code joinColumns}, in which they start at {@code firstColumn}. */
+        List<Expression> selectColumns(BitSet joinColumns, int firstColumn) {
+            return joinColumns.get(firstColumn, firstColumn + getColumnCount()).stream()
+                    .mapToObj(ColumnMapping.createReferences(rows.getTypes(), 0)::get)
+                    .toList();
+        }
+
+        /** Returns the indexes of the keys in {@code expressions}, to which the missing ones are appended. */
+        List<Integer> addKeys(List<Expression> expressions) {
+            return keys.stream().map(key -> Lists.addIfAbsent(expressions, key)).toList();
         }
 
         int getColumnCount() {
@@ -87,11 +103,94 @@ final class PartitionedJoin {
     }
 
     Relation createRelation() {
-        boolean outputsRight = joinType != JoinType.SEMI && joinType != JoinType.ANTI;
-        Source source = new Source.Streamed(
-                this::readRows,
+        return toRelation(new Source.Streamed(
+                this::readRows, left.getColumnCount() + right.getColumnCount(), estimateRowCount()));
+    }
+
+    /** Returns the join on workers, which hold the source rows of one side as {@code build}. */
+    Relation createExchange(Shuffle build, boolean buildsLeft) {
+        return toRelation(new Source.Exchange(
+                columns -> {
+                    BitSet usedColumns = findUsedColumns(columns);
+                    ColumnMapping mapping = new ColumnMapping(usedColumns);
+                    List<Expression> leftColumns = left.selectColumns(usedColumns, 0);
+                    List<Expression> rightColumns = right.selectColumns(usedColumns, left.getColumnCount());
+                    PartitionOperator join = new PartitionOperator.Join(
+                            joinType,
+                            buildsLeft
+                                    ? readBuildSide(left, leftColumns, build)
+                                    : shuffleProbeSide(left, leftColumns, build),
+                            buildsLeft
+                                    ? shuffleProbeSide(right, rightColumns, build)
+                                    : readBuildSide(right, rightColumns, build),
+                            mapping.mapExpression(condition));
+                    return new Source.OperatorColumns(
+                            join, columns.stream().map(mapping::mapColumn).toList());
+                },
                 left.getColumnCount() + right.getColumnCount(),
-                Math.max(runner.estimateRowCount(left.rows()), runner.estimateRowCount(right.rows())));
+                Math.max(build.summary().rowCount(), estimateRowCount())));
+    }
+
+    /** Passes {@code columns} of the join of two partitions, which have been divided {@code level} times, to {@code consumer}. */
+    static void joinPartitions(
+            PipelineRunner runner,
+            int level,
+            JoinType joinType,
+            List<Relation> sides,
+            Expression condition,
+            List<Integer> columns,
+            Consumer<Batch> consumer) {
+        AggregateExecutor aggregates = new AggregateExecutor(runner, runner.getContext(), runner.getBudget());
+        Relation joined = new JoinExecutor(runner, aggregates, runner.getContext(), true, level)
+                .executeJoin(
+                        joinType,
+                        sides.getFirst().withoutOrder(),
+                        sides.getLast().withoutOrder(),
+                        condition);
+        runner.readRows(
+                joined, branch -> columns.stream().map(branch.outputs()::get).toList(), consumer);
+    }
+
+    private PartitionOperator.JoinSide readBuildSide(Side side, List<Expression> columns, Shuffle build) {
+        Pipeline branch = side.rows().branches().getFirst();
+        return new PartitionOperator.JoinSide(
+                build.withoutKeyFilter(), Plans.rewriteAll(columns, column -> branch.bindExpression(column, context)));
+    }
+
+    private PartitionOperator.JoinSide shuffleProbeSide(Side side, List<Expression> columns, Shuffle build) {
+        List<Expression> expressions = new ArrayList<>(columns);
+        List<Integer> keyColumns = side.addKeys(expressions);
+        List<DataType> types = ColumnMapping.getTypes(expressions);
+        Shuffle rows = runner.shuffleBranches(
+                side.rows(),
+                branch -> new FragmentOutput.Rows(
+                        Plans.rewriteAll(expressions, expression -> branch.bindExpression(expression, context))),
+                new Partitioning(
+                        types,
+                        keyColumns,
+                        Partitioning.NEVER_INLINE,
+                        false,
+                        build.summary().keyFilter()),
+                _ -> {
+                    throw new IllegalStateException("the probe side of an exchange was sent to the gateway");
+                });
+        return new PartitionOperator.JoinSide(
+                rows == null ? new Shuffle(List.of(), types, new Shuffle.Summary(0, 0, null)) : rows,
+                ColumnMapping.createReferences(ColumnMapping.getTypes(columns), 0));
+    }
+
+    private BitSet findUsedColumns(List<Integer> outputColumns) {
+        BitSet columns = Expressions.getReferencedColumns(condition);
+        outputColumns.forEach(columns::set);
+        return columns;
+    }
+
+    private long estimateRowCount() {
+        return Math.max(runner.estimateRowCount(left.rows()), runner.estimateRowCount(right.rows()));
+    }
+
+    private Relation toRelation(Source source) {
+        boolean outputsRight = joinType.outputsPairs();
         return Relation.of(new Pipeline(
                 source,
                 List.of(),
@@ -100,15 +199,14 @@ final class PartitionedJoin {
     }
 
     private void readRows(List<Integer> columns, Consumer<Batch> consumer) {
-        BitSet usedColumns = Expressions.getReferencedColumns(condition);
-        columns.forEach(usedColumns::set);
+        BitSet usedColumns = findUsedColumns(columns);
         ColumnMapping mapping = new ColumnMapping(usedColumns);
         List<Integer> outputColumns = columns.stream().map(mapping::mapColumn).toList();
-        int leftCount = left.getColumnCount();
+
         try (MemoryBudget budget = runner.getBudget().createPhase()) {
-            List<Partition> leftPartitions = partitionRows(left, usedColumns.get(0, leftCount), budget);
+            List<Partition> leftPartitions = partitionRows(left, left.selectColumns(usedColumns, 0), budget);
             List<Partition> rightPartitions =
-                    partitionRows(right, usedColumns.get(leftCount, leftCount + right.getColumnCount()), budget);
+                    partitionRows(right, right.selectColumns(usedColumns, left.getColumnCount()), budget);
             long buildBytes = IntStream.range(0, HashPartitioner.PARTITION_COUNT)
                     .mapToLong(index -> Math.min(
                             leftPartitions.get(index).rows.getSizeInBytes(),
@@ -119,37 +217,25 @@ final class PartitionedJoin {
                 try (MemoryBudget phase = budget.createPhase();
                         SpillBuffer _ = leftPartitions.get(index).rows;
                         SpillBuffer _ = rightPartitions.get(index).rows) {
-                    PipelineRunner phaseRunner = runner.withBudget(phase);
-                    Relation joined = new JoinExecutor(
-                                    phaseRunner,
-                                    new AggregateExecutor(phaseRunner, context, phase),
-                                    context,
-                                    true,
-                                    level + 1)
-                            .executeJoin(
-                                    joinType,
+                    joinPartitions(
+                            runner.withBudget(phase),
+                            level + 1,
+                            joinType,
+                            List.of(
                                     leftPartitions.get(index).toRelation(),
-                                    rightPartitions.get(index).toRelation(),
-                                    mapping.mapExpression(condition));
-                    phaseRunner.readRows(
-                            joined,
-                            branch -> outputColumns.stream()
-                                    .map(branch.outputs()::get)
-                                    .toList(),
+                                    rightPartitions.get(index).toRelation()),
+                            mapping.mapExpression(condition),
+                            outputColumns,
                             consumer);
                 }
             });
         }
     }
 
-    private List<Partition> partitionRows(Side side, BitSet usedColumns, MemoryBudget budget) {
-        List<Expression> references = ColumnMapping.createReferences(side.rows().getTypes(), 0);
-        List<Expression> expressions =
-                new ArrayList<>(usedColumns.stream().mapToObj(references::get).toList());
-        List<DataType> types = ColumnMapping.getTypes(expressions);
-        List<Integer> keyColumns = side.keys().stream()
-                .map(key -> Lists.addIfAbsent(expressions, key))
-                .toList();
+    private List<Partition> partitionRows(Side side, List<Expression> columns, MemoryBudget budget) {
+        List<Expression> expressions = new ArrayList<>(columns);
+        List<DataType> types = ColumnMapping.getTypes(columns);
+        List<Integer> keyColumns = side.addKeys(expressions);
         List<Partition> partitions = Stream.generate(() -> new Partition(types, new SpillBuffer(budget)))
                 .limit(HashPartitioner.PARTITION_COUNT)
                 .toList();

@@ -60,6 +60,10 @@ record Pipeline(Source source, List<Step> steps, List<Expression> outputs, List<
                 List.of(OrderKey.createRowNumber(types.size())));
     }
 
+    boolean runsOnWorkers() {
+        return source instanceof Source.Table || source instanceof Source.Exchange;
+    }
+
     int getColumnCount() {
         for (Step step : steps.reversed()) {
             if (step instanceof JoinStep join) {

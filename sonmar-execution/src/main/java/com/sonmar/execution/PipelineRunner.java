@@ -7,26 +7,34 @@ import com.sonmar.common.concurrent.TaskGroup;
 import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.execution.batch.Batches;
 import com.sonmar.execution.bounds.ScanBoundsBuilder;
+import com.sonmar.execution.exchange.Partitioning;
+import com.sonmar.execution.exchange.Shuffle;
+import com.sonmar.execution.exchange.ShuffleResult;
+import com.sonmar.execution.fragment.ExchangeFragment;
 import com.sonmar.execution.fragment.Fragment;
 import com.sonmar.execution.fragment.FragmentExecutor;
 import com.sonmar.execution.fragment.FragmentOutput;
 import com.sonmar.execution.fragment.FragmentRunner;
+import com.sonmar.execution.fragment.WorkerTask;
 import com.sonmar.execution.memory.Cancellation;
 import com.sonmar.execution.memory.MemoryBudget;
-import com.sonmar.execution.memory.SpillBuffer;
 import com.sonmar.execution.plan.SortKey;
 import com.sonmar.execution.sort.TopNBuffer;
 import com.sonmar.functions.expression.EvaluationContext;
 import com.sonmar.functions.expression.Expression;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Runs the pipelines of one query: those over a table as fragments, and the others on the calling thread. */
 final class PipelineRunner {
     private static final int MIN_PARALLEL_ROW_COUNT = 1 << 17;
     private static final int MAX_THREAD_COUNT = 16;
+    private static final int MIN_INLINE_OUTPUTS_PER_LIMIT = 8;
 
     private final FragmentRunner fragmentRunner;
     private final EvaluationContext context;
@@ -36,6 +44,10 @@ final class PipelineRunner {
         this.fragmentRunner = fragmentRunner;
         this.context = context;
         this.budget = budget;
+    }
+
+    EvaluationContext getContext() {
+        return context;
     }
 
     MemoryBudget getBudget() {
@@ -50,7 +62,7 @@ final class PipelineRunner {
     void runBranches(Relation relation, Function<Pipeline, FragmentOutput> outputFactory, Consumer<Batch> consumer) {
         Object lock = new Object();
         Lists.mapConcurrently(relation.branches(), branch -> {
-            runPipeline(branch, outputFactory.apply(branch)).forEach(batch -> {
+            runPipeline(branch, outputFactory.apply(branch), null).forEach(batch -> {
                 Cancellation.checkInterrupted();
                 synchronized (lock) {
                     consumer.accept(batch);
@@ -64,7 +76,7 @@ final class PipelineRunner {
     void runBranchesInParallel(
             Relation relation, Function<Pipeline, FragmentOutput> outputFactory, Consumer<Batch> consumer) {
         Lists.mapConcurrently(relation.branches(), branch -> {
-            consumeInParallel(runPipeline(branch, outputFactory.apply(branch)), consumer);
+            consumeInParallel(runPipeline(branch, outputFactory.apply(branch), consumer), consumer);
             return branch;
         });
     }
@@ -72,6 +84,41 @@ final class PipelineRunner {
     /** Passes the values of some expressions, in no particular order, to a thread-safe {@code consumer}. */
     void readRows(Relation relation, Function<Pipeline, List<Expression>> expressions, Consumer<Batch> consumer) {
         runBranchesInParallel(relation, branch -> new FragmentOutput.Rows(expressions.apply(branch)), consumer);
+    }
+
+    /** Leaves the output of the branches on the workers if it is large. Otherwise it acts like {@link #runBranchesInParallel}, and returns null. */
+    @Nullable
+    Shuffle shuffleBranches(
+            Relation relation,
+            Function<Pipeline, FragmentOutput> outputFactory,
+            Partitioning partitioning,
+            Consumer<Batch> consumer) {
+        if (!relation.runsOnWorkers() || partitioning.keyColumns().isEmpty()) {
+            runBranchesInParallel(relation, outputFactory, consumer);
+            return null;
+        }
+        List<WorkerTask> tasks = relation.branches().stream()
+                .flatMap(branch -> createTask(branch, outputFactory.apply(branch)).stream())
+                .toList();
+        Partitioning limited = partitioning.withMaxInlineBytes(
+                Math.min(partitioning.maxInlineBytes(), budget.getLimitBytes() / MIN_INLINE_OUTPUTS_PER_LIMIT));
+        List<ShuffleResult> results = Lists.mapConcurrently(tasks, task -> fragmentRunner.runShuffle(task, limited));
+        if (results.stream().allMatch(ShuffleResult.Inline.class::isInstance)) {
+            results.forEach(result -> consumeInParallel(((ShuffleResult.Inline) result).batches(), consumer));
+            return null;
+        }
+        return Lists.mapConcurrently(IntStream.range(0, tasks.size()).boxed().toList(), index -> {
+                    ShuffleResult result = results.get(index);
+                    if (result instanceof ShuffleResult.Inline inline) {
+                        inline.batches().close();
+                        result = fragmentRunner.runShuffle(
+                                tasks.get(index), partitioning.withMaxInlineBytes(Partitioning.NEVER_INLINE));
+                    }
+                    return ((ShuffleResult.Retained) result).shuffle();
+                })
+                .stream()
+                .reduce(Shuffle::merge)
+                .orElseThrow();
     }
 
     /** Returns the first {@code limit} rows of {@code relation}, in its order. They have to fit in memory. */
@@ -85,12 +132,6 @@ final class PipelineRunner {
         return fillBuffer(relation, TopNBuffer.UNLIMITED)
                 .takeSortedRows()
                 .flatMap(rows -> BatchStream.of(List.of(Batches.sliceColumns(rows, 0, columnCount))));
-    }
-
-    BufferedRelation bufferRows(Relation relation) {
-        BufferedRelation buffered = new BufferedRelation(RowLayout.create(relation), new SpillBuffer(budget));
-        readRows(relation, buffered.layout()::getExpressions, buffered.rows()::addRows);
-        return buffered;
     }
 
     /** Returns the rows in their order, and closes the buffer. */
@@ -163,47 +204,72 @@ final class PipelineRunner {
 
     /** Estimates the rows that the sources of {@code relation} supply. */
     long estimateRowCount(Relation relation) {
+        return estimateRowCount(relation, this::deriveBounds);
+    }
+
+    /** Like {@link #estimateRowCount(Relation)}, but cheaper, because it plans no files. */
+    long estimateSourceRowCount(Relation relation) {
+        return estimateRowCount(relation, (_, _) -> ScanBounds.ALL);
+    }
+
+    private long estimateRowCount(Relation relation, BiFunction<Pipeline, Source.Table, ScanBounds> bounds) {
         double rowCount = 0;
         for (Pipeline branch : relation.branches()) {
             rowCount += switch (branch.source()) {
                 case Source.Local local -> local.estimatedRowCount();
                 case Source.Streamed streamed -> streamed.estimatedRowCount();
-                case Source.Table table -> fragmentRunner.estimateRowCount(table.table(), deriveBounds(branch, table));
+                case Source.Exchange exchange -> exchange.estimatedRowCount();
+                case Source.Table table -> fragmentRunner.estimateRowCount(table.table(), bounds.apply(branch, table));
             };
         }
         return (long) rowCount;
     }
 
-    private BatchStream runPipeline(Pipeline pipeline, FragmentOutput output) {
-        if (pipeline.isEvidentlyEmpty()) {
-            return BatchStream.of(List.of());
+    /** A pipeline on the gateway passes what it can to {@code earlyOutput}, rather than holding it for the stream. */
+    private BatchStream runPipeline(Pipeline pipeline, FragmentOutput output, @Nullable Consumer<Batch> earlyOutput) {
+        if (pipeline.runsOnWorkers() || pipeline.isEvidentlyEmpty()) {
+            return switch (createTask(pipeline, output).orElse(null)) {
+                case null -> BatchStream.of(List.of());
+                case Fragment fragment -> fragmentRunner.run(fragment);
+                case ExchangeFragment fragment -> fragmentRunner.runExchange(fragment);
+            };
         }
         PrunedPipeline pruned = PrunedPipeline.create(pipeline, output);
-        return switch (pipeline.source()) {
-            case Source.Local local -> runLocally(local, pruned, isInSourceOrder(local, output));
-            case Source.Streamed streamed -> {
-                FragmentExecutor executor = new FragmentExecutor(pruned.stages(), pruned.output(), context, budget);
-                streamed.producer()
-                        .readRows(
-                                pruned.sourceColumns(),
-                                batch -> executor.borrowSink(sink -> sink.accept(EncodedBatch.of(batch))));
-                yield executor.finish(Runnable::run);
-            }
-            case Source.Table table -> {
-                ScanBounds bounds = deriveBounds(pipeline, table);
-                List<Integer> columns = pruned.sourceColumns().stream()
-                        .map(table.columns()::get)
-                        .toList();
-                yield ScanBoundsBuilder.isEmpty(bounds)
-                        ? BatchStream.of(List.of())
-                        : fragmentRunner.run(new Fragment(
-                                table.table(), columns, bounds, context, pruned.stages(), pruned.output()));
-            }
-        };
+        FragmentExecutor executor =
+                new FragmentExecutor(pruned.stages(), pruned.output(), context, budget, earlyOutput);
+        if (pipeline.source() instanceof Source.Local local) {
+            return runLocally(executor, local, pruned, isInSourceOrder(local, output));
+        }
+        ((Source.Streamed) pipeline.source())
+                .producer()
+                .readRows(
+                        pruned.sourceColumns(),
+                        batch -> executor.borrowSink(sink -> sink.accept(EncodedBatch.of(batch))));
+        return executor.finish(Runnable::run);
     }
 
-    private BatchStream runLocally(Source.Local source, PrunedPipeline pruned, boolean isInSourceOrder) {
-        FragmentExecutor executor = new FragmentExecutor(pruned.stages(), pruned.output(), context, budget);
+    /** Returns nothing if the pipeline evidently has no rows. */
+    private Optional<WorkerTask> createTask(Pipeline pipeline, FragmentOutput output) {
+        if (pipeline.isEvidentlyEmpty()) {
+            return Optional.empty();
+        }
+        PrunedPipeline pruned = PrunedPipeline.create(pipeline, output);
+        if (pipeline.source() instanceof Source.Exchange exchange) {
+            Source.OperatorColumns input = exchange.operatorFactory().apply(pruned.sourceColumns());
+            return Optional.of(
+                    new ExchangeFragment(input.operator(), input.columns(), context, pruned.stages(), pruned.output()));
+        }
+        Source.Table table = (Source.Table) pipeline.source();
+        ScanBounds bounds = deriveBounds(pipeline, table);
+        List<Integer> columns =
+                pruned.sourceColumns().stream().map(table.columns()::get).toList();
+        return ScanBoundsBuilder.isEmpty(bounds)
+                ? Optional.empty()
+                : Optional.of(new Fragment(table.table(), columns, bounds, context, pruned.stages(), pruned.output()));
+    }
+
+    private static BatchStream runLocally(
+            FragmentExecutor executor, Source.Local source, PrunedPipeline pruned, boolean isInSourceOrder) {
         Consumer<Batch> sink = executor.createSink();
         long rowNumber = 0;
         try (BatchStream stream = source.rows().get()) {

@@ -11,10 +11,14 @@ import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Value;
 import com.sonmar.execution.bounds.ScanBoundsBuilder;
+import com.sonmar.execution.exchange.PartitionOperator;
+import com.sonmar.execution.exchange.Partitioning;
+import com.sonmar.execution.exchange.Shuffle;
 import com.sonmar.execution.explain.PlanFormatter;
 import com.sonmar.execution.explain.StageRecorder;
 import com.sonmar.execution.fragment.FragmentRunner;
 import com.sonmar.execution.memory.MemoryBudget;
+import com.sonmar.execution.memory.SpillBuffer;
 import com.sonmar.execution.plan.OuterReferences;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.execution.plan.Plans;
@@ -30,6 +34,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -49,7 +54,7 @@ public final class PlanExecutor {
     private final AggregateExecutor aggregateExecutor;
     private final MemoryBudget budget;
     private final RandomCalls randomCalls = new RandomCalls();
-    private final SubplanRunner subplans = new Subplans();
+    private final SubplanRunner subplans = new Subplans(RowOrder.REQUIRED);
 
     public PlanExecutor(
             FragmentRunner fragmentRunner,
@@ -80,6 +85,10 @@ public final class PlanExecutor {
     }
 
     private Relation executeNode(PlanNode plan) {
+        return executeNode(plan, RowOrder.REQUIRED);
+    }
+
+    private Relation executeNode(PlanNode plan, RowOrder order) {
         return switch (plan) {
             case PlanNode.Scan scan -> Relation.of(Pipeline.createScan(scan));
             case PlanNode.Values values -> Relation.of(evaluateValues(values), values.types());
@@ -87,11 +96,11 @@ public final class PlanExecutor {
                 Relation.of(Pipeline.createLocal(
                         TableFunctions.createSource(function, tableFunctions, context), function.types()));
             case PlanNode.Filter filter ->
-                executeNode(filter.input())
+                executeNode(filter.input(), order)
                         .mapBranches(branch -> branch.addStep(
                                 new Pipeline.FilterStep(branch.bindExpression(filter.predicate(), context))));
             case PlanNode.Project project ->
-                executeNode(project.input())
+                executeNode(project.input(), order)
                         .mapBranches(branch -> branch.withOutputs(Plans.rewriteAll(
                                 project.expressions(), expression -> branch.bindExpression(expression, context))));
             case PlanNode.Sort sort -> executeNode(sort.input()).mapBranches(branch -> sortBranch(branch, sort.keys()));
@@ -99,12 +108,8 @@ public final class PlanExecutor {
             when aggregate.aggregates().stream().anyMatch(CollectingAggregateExecutor::isCollecting) ->
                 new CollectingAggregateExecutor(subplans, aggregate).execute();
             case PlanNode.Aggregate aggregate -> executeAggregate(aggregate);
-            case PlanNode.Apply apply -> new ApplyExecutor(subplans, context, apply).execute();
-            case PlanNode.Window window -> {
-                Batch rows = subplans.collectRows(new PlanNode.Sort(window.input(), window.getSortKeys()));
-                yield Relation.of(
-                        WindowEvaluator.appendResults(window, rows, context, budget), window.getOutputTypes());
-            }
+            case PlanNode.Apply apply -> new ApplyExecutor(new Subplans(order), context, apply).execute();
+            case PlanNode.Window window -> executeWindow(window);
             case PlanNode.Expansion expansion ->
                 ExpansionStream.createRelation(
                         expansion, subplans.collectRows(expansion.input()), tableFunctions, context);
@@ -113,34 +118,79 @@ public final class PlanExecutor {
                 throw new IllegalArgumentException("no recursion has the ID " + table.id());
             case PlanNode.Evaluated evaluated -> (Relation) evaluated.rows();
             case PlanNode.Limit limit -> executeLimit(limit);
-            case PlanNode.UnionAll union -> Relation.concatenate(executeInputs(union.inputs()));
+            case PlanNode.UnionAll union -> Relation.concatenate(executeInputs(union.inputs(), order));
             case PlanNode.Explain explain -> explainPlan(explain);
             case PlanNode.Join join
             when JoinOrderer.hasChoice(join) && !randomCalls.hasCalls() ->
                 new JoinOrderer(
-                                subplans,
+                                new Subplans(order),
                                 runner,
                                 new JoinExecutor(runner, aggregateExecutor, context, true, 0),
                                 context,
                                 join)
                         .execute();
             case PlanNode.Join join -> {
-                List<Relation> sides = executeInputs(List.of(join.left(), join.right()));
+                List<Relation> sides = executeJoinSides(List.of(join.left(), join.right()), order);
                 yield new JoinExecutor(runner, aggregateExecutor, context, !randomCalls.hasCalls(), 0)
                         .executeJoin(join.joinType(), sides.getFirst(), sides.getLast(), join.condition());
             }
         };
     }
 
-    private List<Relation> executeInputs(List<PlanNode> inputs) {
+    private List<Relation> executeInputs(List<PlanNode> inputs, RowOrder order) {
+        Function<PlanNode, Relation> executor = input -> executeNode(input, order);
         return inputs.stream().filter(PlanExecutor::runsFragments).count() > 1
-                ? Lists.mapConcurrently(inputs, this::executeNode)
-                : inputs.stream().map(this::executeNode).toList();
+                ? Lists.mapConcurrently(inputs, executor)
+                : inputs.stream().map(executor).toList();
+    }
+
+    /** Drops an irrelevant order if at least two sides are large, because one of those will be built. */
+    private List<Relation> executeJoinSides(List<PlanNode> inputs, RowOrder order) {
+        List<Relation> sides = executeInputs(inputs, order);
+        return order == RowOrder.IRRELEVANT
+                        && sides.stream()
+                                        .filter(side ->
+                                                runner.estimateSourceRowCount(side) > JoinExecutor.MAX_SORTED_ROW_COUNT)
+                                        .count()
+                                > 1
+                ? sides.stream().map(Relation::withoutOrder).toList()
+                : sides;
+    }
+
+    private Relation executeWindow(PlanNode.Window window) {
+        Relation input = executeNode(new PlanNode.Sort(window.input(), window.getSortKeys()));
+        RowLayout layout = RowLayout.create(input);
+        BufferedRelation buffered = new BufferedRelation(layout, new SpillBuffer(budget));
+        // The values of random() depend on the order keys, which must therefore not depend on where the window runs.
+        Partitioning partitioning =
+                new Partitioning(layout.getTypes(), randomCalls.hasCalls() ? List.of() : window.partitionColumns());
+        Shuffle rows = runner.shuffleBranches(
+                input,
+                branch -> layout.createOutput(branch, TopNBuffer.UNLIMITED),
+                partitioning,
+                buffered.rows()::addRows);
+        if (rows == null) {
+            return Relation.of(
+                    WindowEvaluator.appendResults(window, runner.collectRows(buffered), context, budget),
+                    window.getOutputTypes());
+        }
+        PlanNode.Window overLayout = new PlanNode.Window(
+                new PlanNode.Values(rows.types(), List.of()),
+                window.partitionColumns(),
+                window.order(),
+                window.calls());
+        List<Expression> columns = Plans.getColumns(overLayout);
+        Pipeline sorted = layout.createPipeline(
+                Source.Exchange.of(new PartitionOperator.Window(rows, layout.keys(), overLayout), columns.size()));
+        return Relation.of(sorted.withOutputs(
+                Lists.concatenate(sorted.outputs(), columns.subList(rows.types().size(), columns.size()))));
     }
 
     private Relation executeAggregate(PlanNode.Aggregate node) {
-        Relation groups =
-                aggregateExecutor.executeAggregate(executeNode(node.input()), node.groupKeys(), node.aggregates());
+        Relation groups = aggregateExecutor.executeAggregate(
+                executeNode(node.input(), randomCalls.hasCalls() ? RowOrder.REQUIRED : RowOrder.IRRELEVANT),
+                node.groupKeys(),
+                node.aggregates());
         // Only a row number identifies a group for random().
         return randomCalls.hasCalls()
                 ? Relation.of(runner.collectRows(groups, TopNBuffer.UNLIMITED), groups.getTypes())
@@ -246,14 +296,20 @@ public final class PlanExecutor {
     }
 
     private final class Subplans implements SubplanRunner {
-        @Override
-        public Relation executeNode(PlanNode plan) {
-            return PlanExecutor.this.executeNode(plan);
+        private final RowOrder order;
+
+        Subplans(RowOrder order) {
+            this.order = order;
         }
 
         @Override
-        public List<Relation> executeInputs(List<PlanNode> plans) {
-            return PlanExecutor.this.executeInputs(plans);
+        public Relation executeNode(PlanNode plan) {
+            return PlanExecutor.this.executeNode(plan, order);
+        }
+
+        @Override
+        public List<Relation> executeJoinSides(List<PlanNode> plans) {
+            return PlanExecutor.this.executeJoinSides(plans, order);
         }
 
         @Override
@@ -263,7 +319,7 @@ public final class PlanExecutor {
 
         @Override
         public Batch collectRows(PlanNode plan) {
-            return runner.collectRows(executeNode(plan), TopNBuffer.UNLIMITED);
+            return runner.collectRows(PlanExecutor.this.executeNode(plan), TopNBuffer.UNLIMITED);
         }
     }
 }

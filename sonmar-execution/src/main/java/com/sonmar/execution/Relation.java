@@ -49,7 +49,16 @@ record Relation(List<Pipeline> branches) implements PlanNode.Evaluated.Rows {
     }
 
     boolean isLocal() {
-        return branches.stream().allMatch(branch -> !(branch.source() instanceof Source.Table));
+        return branches.stream().noneMatch(Pipeline::runsOnWorkers);
+    }
+
+    boolean runsOnWorkers() {
+        return branches.stream().allMatch(Pipeline::runsOnWorkers);
+    }
+
+    /** Returns the rows for a consumer whose result does not depend on their order. */
+    Relation withoutOrder() {
+        return mapBranches(branch -> branch.withOrder(List.of()));
     }
 
     Relation mapBranches(UnaryOperator<Pipeline> mapper) {

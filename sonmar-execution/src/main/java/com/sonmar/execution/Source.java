@@ -4,8 +4,10 @@ import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BatchStream;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.execution.batch.Batches;
+import com.sonmar.execution.exchange.PartitionOperator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** The input of a {@link Pipeline}. */
@@ -19,6 +21,25 @@ sealed interface Source {
             return columns.size();
         }
     }
+
+    /** The output of an operator that runs on workers, on each hash partition of its input. It has no row number. */
+    record Exchange(Function<List<Integer>, OperatorColumns> operatorFactory, int columnCount, long estimatedRowCount)
+            implements Source {
+        static Exchange of(PartitionOperator operator, int columnCount) {
+            return new Exchange(
+                    columns -> new OperatorColumns(operator, columns),
+                    columnCount,
+                    operator.getInputs().getFirst().summary().rowCount());
+        }
+
+        @Override
+        public int getColumnCount() {
+            return columnCount;
+        }
+    }
+
+    /** An operator that computes the columns of an {@link Exchange} that a consumer reads, and their indexes in its output. */
+    record OperatorColumns(PartitionOperator operator, List<Integer> columns) {}
 
     /** Rows that are computed on the gateway, by several threads, each time that they are read. They have no row number. */
     record Streamed(RowProducer producer, int columnCount, long estimatedRowCount) implements Source {

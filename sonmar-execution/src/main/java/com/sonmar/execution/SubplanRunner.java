@@ -10,8 +10,8 @@ interface SubplanRunner {
     /** Returns the rows of {@code plan}, whose constants are folded, as pipelines. */
     Relation executeNode(PlanNode plan);
 
-    /** Executes several plans, concurrently if they wait for workers. */
-    List<Relation> executeInputs(List<PlanNode> plans);
+    /** Executes the inputs of a join, concurrently if they wait for workers. */
+    List<Relation> executeJoinSides(List<PlanNode> plans);
 
     /** Folds the constants of {@code plan} and pushes its predicates down. */
     PlanNode preparePlan(PlanNode plan);

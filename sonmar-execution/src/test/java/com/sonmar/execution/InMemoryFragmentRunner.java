@@ -3,21 +3,35 @@ package com.sonmar.execution;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BatchStream;
 import com.sonmar.common.batch.LongVector;
+import com.sonmar.common.codec.BatchCodec;
+import com.sonmar.common.codec.MessageCodec;
 import com.sonmar.common.schema.HiddenColumn;
 import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.execution.batch.Batches;
+import com.sonmar.execution.batch.HashPartitioner;
+import com.sonmar.execution.exchange.Partitioning;
+import com.sonmar.execution.exchange.Shuffle;
+import com.sonmar.execution.exchange.ShuffleBuffer;
+import com.sonmar.execution.exchange.ShuffleResult;
+import com.sonmar.execution.fragment.ExchangeFragment;
 import com.sonmar.execution.fragment.Fragment;
 import com.sonmar.execution.fragment.FragmentExecutor;
 import com.sonmar.execution.fragment.FragmentRunner;
+import com.sonmar.execution.fragment.WorkerTask;
+import com.sonmar.execution.memory.MemoryBudget;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -26,7 +40,7 @@ import java.util.stream.Stream;
  * Runs fragments over batches of whole table rows. It divides the rows at random among workers and sinks, drops every
  * row that the bounds allow it to drop, and adds the hidden columns: bucket 0, and the row's index as its offset.
  */
-public final class InMemoryFragmentRunner implements FragmentRunner {
+public class InMemoryFragmentRunner implements FragmentRunner {
     private static final long MEMORY_LIMIT_BYTES = 256L << 20;
     private static final int MAX_WORKER_COUNT = 3;
     private static final int SINK_COUNT = 2;
@@ -36,6 +50,9 @@ public final class InMemoryFragmentRunner implements FragmentRunner {
     private final Random random;
     private final List<Fragment> fragments = new CopyOnWriteArrayList<>();
     private final AtomicLong scannedRowCount = new AtomicLong();
+    private final List<ShuffleBuffer> buffers = new CopyOnWriteArrayList<>();
+    private final Set<Class<?>> partitionOperators = ConcurrentHashMap.newKeySet();
+    private OptionalLong maxInlineBytes = OptionalLong.empty();
 
     public InMemoryFragmentRunner(Map<Long, List<Batch>> batchesByTableId) {
         this(batchesByTableId, 0);
@@ -55,20 +72,43 @@ public final class InMemoryFragmentRunner implements FragmentRunner {
         return scannedRowCount.get();
     }
 
+    /** Returns a runner that holds every shuffled output above {@code maxInlineBytes} in partitions. */
+    public InMemoryFragmentRunner enableExchange(long maxInlineBytes) {
+        this.maxInlineBytes = OptionalLong.of(maxInlineBytes);
+        return this;
+    }
+
+    public Set<Class<?>> getPartitionOperators() {
+        return partitionOperators;
+    }
+
     @Override
     public BatchStream run(Fragment fragment) {
-        fragments.add(fragment);
-        List<Batch> splits = createSplits(fragment.table(), fragment.bounds());
-        Collections.shuffle(splits, random);
-        int workerCount = 1 + random.nextInt(MAX_WORKER_COUNT);
-        List<Batch> outputs = new ArrayList<>();
-        for (int worker = 0; worker < workerCount; worker++) {
-            List<Batch> workerSplits =
-                    splits.subList(splits.size() * worker / workerCount, splits.size() * (worker + 1) / workerCount);
-            outputs.addAll(runWorker(fragment, workerSplits));
+        return runTask(fragment);
+    }
+
+    @Override
+    public BatchStream runExchange(ExchangeFragment fragment) {
+        return runTask(fragment);
+    }
+
+    @Override
+    public ShuffleResult runShuffle(WorkerTask task, Partitioning requested) {
+        if (maxInlineBytes.isEmpty()) {
+            return FragmentRunner.super.runShuffle(task, requested);
         }
-        Collections.shuffle(outputs, random);
-        return BatchStream.of(outputs);
+        Partitioning partitioning =
+                requested.withMaxInlineBytes(Math.min(requested.maxInlineBytes(), maxInlineBytes.getAsLong()));
+        MemoryBudget budget = new MemoryBudget(MEMORY_LIMIT_BYTES / 16);
+        ShuffleBuffer buffer = new ShuffleBuffer(partitioning, 1, budget);
+        runWorkers(task, () -> new FragmentExecutor(task, partitioning, budget, buffer))
+                .forEach(buffer::addRows);
+        Shuffle.Summary summary = buffer.finishPartitions();
+        if (summary == null) {
+            return new ShuffleResult.Inline(buffer.takeInlineRows(), false);
+        }
+        buffers.add(buffer);
+        return new ShuffleResult.Retained(new Shuffle(List.of(buffers.indexOf(buffer)), partitioning.types(), summary));
     }
 
     @Override
@@ -78,8 +118,49 @@ public final class InMemoryFragmentRunner implements FragmentRunner {
                 .sum();
     }
 
-    private List<Batch> runWorker(Fragment fragment, List<Batch> splits) {
-        FragmentExecutor executor = new FragmentExecutor(fragment, MEMORY_LIMIT_BYTES);
+    private BatchStream runTask(WorkerTask task) {
+        return BatchStream.of(runWorkers(
+                task,
+                () -> new FragmentExecutor(
+                        task.stages(), task.output(), task.context(), new MemoryBudget(MEMORY_LIMIT_BYTES))));
+    }
+
+    private List<Batch> runWorkers(WorkerTask task, Supplier<FragmentExecutor> executors) {
+        if (!(task instanceof Fragment fragment)) {
+            return runPartitions(
+                    MessageCodec.decode(MessageCodec.encode(task), ExchangeFragment.class), executors.get());
+        }
+        fragments.add(fragment);
+        List<Batch> splits = createSplits(fragment.table(), fragment.bounds());
+        Collections.shuffle(splits, random);
+        int workerCount = 1 + random.nextInt(MAX_WORKER_COUNT);
+        List<Batch> outputs = new ArrayList<>();
+        for (int worker = 0; worker < workerCount; worker++) {
+            List<Batch> workerSplits =
+                    splits.subList(splits.size() * worker / workerCount, splits.size() * (worker + 1) / workerCount);
+            outputs.addAll(runWorker(fragment, executors.get(), workerSplits));
+        }
+        Collections.shuffle(outputs, random);
+        return outputs;
+    }
+
+    private List<Batch> runPartitions(ExchangeFragment fragment, FragmentExecutor executor) {
+        partitionOperators.add(fragment.operator().getClass());
+        PartitionExecutor partitions = new PartitionExecutor(fragment, new MemoryBudget(MEMORY_LIMIT_BYTES));
+        IntStream.range(0, HashPartitioner.PARTITION_COUNT)
+                .forEach(partition -> partitions.runPartition(input -> readPartition(input, partition), executor));
+        return executor.finish();
+    }
+
+    private BatchStream readPartition(Shuffle input, int partition) {
+        return BatchStream.of(input.taskIds().stream()
+                .map(buffers::get)
+                .flatMap(buffer -> IntStream.range(0, buffer.getBlockCount(partition))
+                        .mapToObj(index -> BatchCodec.decode(buffer.readBlock(partition, index))))
+                .toList());
+    }
+
+    private List<Batch> runWorker(Fragment fragment, FragmentExecutor executor, List<Batch> splits) {
         List<Consumer<Batch>> sinks =
                 Stream.generate(executor::createSink).limit(SINK_COUNT).toList();
         int tableColumnCount = fragment.table().columns().size();

@@ -14,8 +14,9 @@ import static com.sonmar.execution.TestPlans.getColumn;
 import static com.sonmar.execution.TestPlans.toBatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.sonmar.common.batch.Batch;
-import com.sonmar.common.batch.BatchStream;
 import com.sonmar.common.batch.BytesVector;
 import com.sonmar.common.batch.DictionaryVector;
 import com.sonmar.common.batch.Vector;
@@ -25,8 +26,7 @@ import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.ByteString;
 import com.sonmar.common.type.DataType;
-import com.sonmar.execution.fragment.Fragment;
-import com.sonmar.execution.fragment.FragmentRunner;
+import com.sonmar.execution.exchange.PartitionOperator;
 import com.sonmar.execution.memory.MemoryBudget;
 import com.sonmar.execution.memory.MemoryPool;
 import com.sonmar.execution.memory.SpillSpace;
@@ -91,6 +91,23 @@ class RandomPlanTest {
     }
 
     @Test
+    void matchesReferenceThroughExchanges() {
+        Multiset<Class<?>> operators = HashMultiset.create();
+        for (long seed = 0; seed < PLAN_COUNT; seed++) {
+            random = new Random(seed * 7919);
+            Map<Long, List<Batch>> tables = Map.of(0L, createBatches(30), 1L, createBatches(6));
+            PlanNode plan = random.nextBoolean() ? createSummary(createPlan(2)) : createPlan(3);
+            InMemoryFragmentRunner runner = createRunner(tables, 1_000_000).enableExchange(random.nextInt(400));
+            assertThat(executePlan(plan, runner))
+                    .as("seed %d", seed)
+                    .isEqualTo(new ReferenceExecutor(tables, CONTEXT).executePlan(plan));
+            operators.addAll(runner.getPartitionOperators());
+        }
+        assertThat(operators.count(PartitionOperator.Join.class)).isGreaterThan(PLAN_COUNT / 50);
+        assertThat(operators.count(PartitionOperator.Aggregation.class)).isGreaterThan(PLAN_COUNT / 50);
+    }
+
+    @Test
     void repeatsRandomValuesForEveryDivision() {
         for (long seed = 0; seed < PLAN_COUNT / 5; seed++) {
             random = new Random(seed * 7919);
@@ -121,18 +138,17 @@ class RandomPlanTest {
         }
     }
 
-    private FragmentRunner createRunner(Map<Long, List<Batch>> tables) {
-        FragmentRunner runner = new InMemoryFragmentRunner(tables, random.nextLong());
-        Random estimates = new Random(random.nextLong());
-        return new FragmentRunner() {
-            @Override
-            public BatchStream run(Fragment fragment) {
-                return runner.run(fragment);
-            }
+    private InMemoryFragmentRunner createRunner(Map<Long, List<Batch>> tables) {
+        return createRunner(tables, 100);
+    }
 
+    private InMemoryFragmentRunner createRunner(Map<Long, List<Batch>> tables, int maxEstimate) {
+        long seed = random.nextLong();
+        Random estimates = new Random(random.nextLong());
+        return new InMemoryFragmentRunner(tables, seed) {
             @Override
             public long estimateRowCount(TableDefinition table, ScanBounds bounds) {
-                return estimates.nextInt(100);
+                return estimates.nextInt(maxEstimate);
             }
         };
     }

@@ -46,7 +46,8 @@ final class BufferedTransaction implements WriteTransaction {
         String key = options.idempotencyKey();
         IdempotentRequest request =
                 key == null ? null : new IdempotentRequest(context.log(), command.table(), key, outcome);
-        try (CutEvaluator cut = new CutEvaluator(context, command.table(), options.timeZone(), rowLists)) {
+        try (CutEvaluator cut =
+                new CutEvaluator(context, command.table(), options.timeZone(), options.userName(), rowLists)) {
             long rowCount = addCommand(command, options.timeZone(), request, cut);
             usable = true;
             return rowCount;

@@ -24,15 +24,22 @@ final class CutEvaluator implements AutoCloseable {
     private final WriteContext context;
     private final TableDefinition table;
     private final String timeZone;
+    private final @Nullable String userName;
     private final RowListEvaluator rowLists;
     private @Nullable Cut cut;
     private @Nullable PinnedCut pinnedCut;
 
     CutEvaluator(WriteContext context, TableDefinition table, String timeZone) {
-        this(context, table, timeZone, new RowListEvaluator());
+        this(context, table, timeZone, null, new RowListEvaluator());
     }
 
-    CutEvaluator(WriteContext context, TableDefinition table, String timeZone, RowListEvaluator rowLists) {
+    CutEvaluator(
+            WriteContext context,
+            TableDefinition table,
+            String timeZone,
+            @Nullable String userName,
+            RowListEvaluator rowLists) {
+        this.userName = userName;
         this.rowLists = rowLists;
         this.context = context;
         this.table = table;
@@ -84,7 +91,8 @@ final class CutEvaluator implements AutoCloseable {
             consumer.accept(evaluateRowList(plan));
             return;
         }
-        try (BatchStream batches = context.queries().run(plan, getPinnedCut(), new QueryOptions(timeZone, false))) {
+        try (BatchStream batches =
+                context.queries().run(plan, getPinnedCut(), new QueryOptions(userName, timeZone, false))) {
             for (Batch batch = batches.readNext(); batch != null; batch = batches.readNext()) {
                 consumer.accept(batch);
             }

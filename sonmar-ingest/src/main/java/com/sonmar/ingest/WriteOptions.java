@@ -7,5 +7,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param timeZone as {@code SHOW TimeZone} prints it; it applies to expressions and to timestamps without an offset
  * @param idempotencyKey scoped to the table; its reuse for another write is SQLSTATE 22023
+ * @param userName whose limits apply to the statement's scans; null if none do
  */
-public record WriteOptions(String timeZone, @Nullable String idempotencyKey) {}
+public record WriteOptions(
+        String timeZone,
+        @Nullable String idempotencyKey,
+        @Nullable String userName) {
+    public WriteOptions(String timeZone, @Nullable String idempotencyKey) {
+        this(timeZone, idempotencyKey, null);
+    }
+}

@@ -5,16 +5,13 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Lists;
 import com.google.common.math.LongMath;
 import com.sonmar.archive.ArchiveFile;
-import com.sonmar.common.batch.BatchStream;
 import com.sonmar.common.concurrent.TaskGroup;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.Interval;
 import com.sonmar.common.type.TypeKind;
 import com.sonmar.coordinator.protocol.WorkerProtocol.ScanPurpose;
 import com.sonmar.coordinator.protocol.WorkerProtocol.ScanRequest;
-import com.sonmar.execution.fragment.Fragment;
 import com.sonmar.execution.fragment.FragmentExecutor;
-import com.sonmar.execution.memory.MemoryBudget;
 import com.sonmar.union.LogRange;
 import com.sonmar.union.RowRun;
 import com.sonmar.union.Split;
@@ -43,35 +40,30 @@ final class FragmentScan {
     private final FragmentExecutor executor;
     private final Queue<SplitReceipt> receipts = new ConcurrentLinkedQueue<>();
 
-    private FragmentScan(ScanRequest request, ScanResources resources, MemoryBudget budget) {
-        Fragment fragment = request.fragment();
+    private FragmentScan(ScanRequest request, SplitReader reader, TaskRun run) {
         this.request = request;
-        reader = resources.reader();
-        account = resources.scheduler().new Account();
-        ticket = resources.admission().new Ticket();
-        executor = new FragmentExecutor(fragment.stages(), fragment.output(), fragment.context(), budget);
+        this.reader = reader;
+        account = run.account();
+        ticket = run.ticket();
+        executor = run.executor();
     }
 
     static ScanResult runScan(ScanRequest request, ScanResources resources) {
-        MemoryBudget budget = resources.memory().createBudget();
-        try {
-            FragmentScan scan = new FragmentScan(request, resources, budget);
-            return ScanResult.of(scan.scanSplits().onClose(budget::close), List.copyOf(scan.receipts));
-        } catch (RuntimeException | Error e) {
-            budget.close();
-            throw e;
-        }
+        return TaskRun.runTask(
+                request.fragment(),
+                request.partitioning(),
+                resources,
+                run -> new FragmentScan(request, resources.reader(), run).scanSplits());
     }
 
     /** Reads the newest rows first, so that a LIMIT by time can skip the rest. */
-    private BatchStream scanSplits() {
-        try (ticket;
-                TaskGroup tasks = new TaskGroup(MAX_THREAD_COUNT)) {
+    private List<SplitReceipt> scanSplits() {
+        try (TaskGroup tasks = new TaskGroup(MAX_THREAD_COUNT)) {
             request.splits().stream()
                     .sorted(Comparator.comparingLong(this::getMaxTime).reversed())
                     .forEach(split -> tasks.submit(() -> scanSplit(split, tasks)));
             tasks.awaitCompletion();
-            return executor.finish(account::runStep);
+            return List.copyOf(receipts);
         }
     }
 

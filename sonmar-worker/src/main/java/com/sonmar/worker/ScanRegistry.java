@@ -1,10 +1,14 @@
 package com.sonmar.worker;
 
 import com.sonmar.common.batch.Batch;
+import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.coordinator.protocol.WorkerProtocol;
+import com.sonmar.coordinator.protocol.WorkerProtocol.BlockPage;
+import com.sonmar.coordinator.protocol.WorkerProtocol.BlockRequest;
 import com.sonmar.coordinator.protocol.WorkerProtocol.ScanPage;
+import com.sonmar.execution.exchange.ShuffleBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,12 +21,12 @@ import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The scans of a worker from START to their last page. */
+/** The scans of a worker from START to their last page or, if they hold partitions, until they are canceled. */
 final class ScanRegistry implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(ScanRegistry.class);
     private static final long MAX_PAGE_BYTES = 8 << 20;
     private static final Duration ABANDONMENT_TIMEOUT = Duration.ofSeconds(20);
-    private static final ScanPage PENDING = new ScanPage(List.of(), null);
+    private static final ScanPage PENDING = new ScanPage(List.of(), null, null);
 
     private final ConcurrentMap<Long, Scan> scans = new ConcurrentHashMap<>();
 
@@ -56,7 +60,7 @@ final class ScanRegistry implements AutoCloseable {
                     .completeOnTimeout(Optional.empty(), WorkerProtocol.POLL_WAIT.toMillis(), TimeUnit.MILLISECONDS)
                     .thenApply(finished -> finished.map(this::takePage).orElse(PENDING))
                     .whenComplete((page, failure) -> {
-                        if (failure != null || page.receipts() != null) {
+                        if (failure != null || (page.receipts() != null && page.retained() == null)) {
                             scans.remove(id, this);
                             releaseResult();
                         }
@@ -81,12 +85,17 @@ final class ScanRegistry implements AutoCloseable {
             for (long size = 0; size < MAX_PAGE_BYTES; ) {
                 Batch batch = finished.batches().readNext();
                 if (batch == null) {
-                    return new ScanPage(batches, finished.receipts());
+                    return new ScanPage(
+                            batches,
+                            finished.receipts(),
+                            finished.partitions() == null
+                                    ? null
+                                    : finished.partitions().summary());
                 }
                 batches.add(batch);
                 size += batch.getSizeInBytes();
             }
-            return new ScanPage(batches, null);
+            return new ScanPage(batches, null, null);
         }
     }
 
@@ -105,6 +114,50 @@ final class ScanRegistry implements AutoCloseable {
                 ? CompletableFuture.supplyAsync(scan::poll, Thread::startVirtualThread)
                         .thenCompose(page -> page)
                 : CompletableFuture.failedFuture(toMissingScan(scanId));
+    }
+
+    /** Reads on a thread of its own, because interrupting a reader would close the spill file for all. */
+    CompletableFuture<BlockPage> readBlocks(BlockRequest request) {
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    ShuffleBuffer buffer = getPartitions(request.scanId());
+                    int blockCount = buffer.getBlockCount(request.partition());
+                    List<byte[]> blocks = new ArrayList<>();
+                    try {
+                        for (long size = 0;
+                                size <= request.maxBytes() && request.firstBlock() + blocks.size() < blockCount;
+                                size += blocks.getLast().length) {
+                            blocks.add(buffer.readBlock(request.partition(), request.firstBlock() + blocks.size()));
+                        }
+                    } catch (SonmarException e) {
+                        // The gateway recomputes an output that it finds missing.
+                        cancel(request.scanId());
+                        throw new SonmarException(
+                                SqlState.SYSTEM_ERROR,
+                                "cannot read the output of scan " + request.scanId() + ": " + e.getMessage(),
+                                e);
+                    }
+                    return new BlockPage(blocks, request.firstBlock() + blocks.size() == blockCount);
+                },
+                Thread::startVirtualThread);
+    }
+
+    /** Returns whether the scan exists. */
+    boolean renew(long scanId) {
+        Scan scan = scans.get(scanId);
+        if (scan != null) {
+            scan.lastPollNanos = System.nanoTime();
+        }
+        return scan != null;
+    }
+
+    private ShuffleBuffer getPartitions(long scanId) {
+        Scan scan = scans.get(scanId);
+        if (scan == null
+                || !(Futures.getResult(scan.result).partitions() instanceof ScanResult.Partitions partitions)) {
+            throw toMissingScan(scanId);
+        }
+        return partitions.buffer();
     }
 
     private static SonmarException toMissingScan(long scanId) {

@@ -2,12 +2,25 @@ package com.sonmar.worker;
 
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BatchStream;
+import com.sonmar.execution.exchange.Shuffle;
+import com.sonmar.execution.exchange.ShuffleBuffer;
 import com.sonmar.union.SplitReceipt;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A fragment's output over some splits, and what was read for them. Closing the stream releases its memory. */
-record ScanResult(BatchStream batches, List<SplitReceipt> receipts) {
+record ScanResult(
+        BatchStream batches,
+        List<SplitReceipt> receipts,
+        @Nullable Partitions partitions) {
+    /** An output that stays on the worker, in place of the batches. */
+    record Partitions(ShuffleBuffer buffer, Shuffle.Summary summary) {}
+
+    ScanResult(BatchStream batches, List<SplitReceipt> receipts) {
+        this(batches, receipts, null);
+    }
+
     /** Divides large batches, so that each fits a reply. */
     static ScanResult of(BatchStream batches, List<SplitReceipt> receipts) {
         return new ScanResult(batches.flatMap(ScanResult::sliceBatch), receipts);

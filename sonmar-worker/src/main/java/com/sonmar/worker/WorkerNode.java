@@ -10,6 +10,8 @@ import com.sonmar.common.settings.Settings;
 import com.sonmar.coordinator.TableScanner;
 import com.sonmar.coordinator.protocol.WorkerAssignment;
 import com.sonmar.coordinator.protocol.WorkerProtocol;
+import com.sonmar.coordinator.protocol.WorkerProtocol.BlockPage;
+import com.sonmar.coordinator.protocol.WorkerProtocol.BlockRequest;
 import com.sonmar.coordinator.protocol.WorkerProtocol.CountRequest;
 import com.sonmar.execution.memory.MemoryPool;
 import com.sonmar.incremental.FragmentCache;
@@ -49,6 +51,7 @@ import org.slf4j.LoggerFactory;
 public final class WorkerNode implements RoleService {
     private static final Logger LOGGER = LoggerFactory.getLogger(WorkerNode.class);
     private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(500);
+    private static final Duration BLOCK_READ_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration IDLE_TAIL_TIMEOUT = Duration.ofSeconds(30);
 
     /** Parquet chunks serve only the key locator and the loads of the column cache. */
@@ -122,6 +125,12 @@ public final class WorkerNode implements RoleService {
                 WorkerProtocol.READ_CACHE,
                 request -> node.scans.start(
                         request.scanId(), () -> new CacheScan(request, scanner, node.reader).run(node.cache)));
+        server.register(
+                WorkerProtocol.START_EXCHANGE,
+                request -> node.scans.start(
+                        request.scanId(), () -> new ExchangeScan(request, node::readBlocks).runScan(node.resources)));
+        server.register(WorkerProtocol.READ_BLOCKS, node.scans::readBlocks);
+        server.register(WorkerProtocol.RENEW, scanId -> CompletableFuture.completedFuture(node.scans.renew(scanId)));
         server.register(WorkerProtocol.POLL, node.scans::poll);
         server.register(WorkerProtocol.CANCEL, scanId -> CompletableFuture.completedFuture(node.scans.cancel(scanId)));
         server.register(
@@ -150,6 +159,13 @@ public final class WorkerNode implements RoleService {
         columnCache.close();
         walClient.close();
         store.close();
+    }
+
+    private CompletableFuture<BlockPage> readBlocks(Member producer, BlockRequest request) {
+        return producer.name().equals(context.self().name())
+                ? scans.readBlocks(request)
+                : context.rpcClient()
+                        .call(producer.rpcAddress(), WorkerProtocol.READ_BLOCKS, request, BLOCK_READ_TIMEOUT);
     }
 
     private <T> CompletableFuture<T> readTail(CountRequest request, Function<TailView, T> reader) {

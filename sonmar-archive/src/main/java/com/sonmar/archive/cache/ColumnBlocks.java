@@ -46,7 +46,7 @@ public record ColumnBlocks(ByteBuffer bytes) {
 
         void appendBlock(Vector block) {
             int start = sink.size();
-            VectorCodec.write(block, VectorCodec.TextLayout.UNCOMPRESSED, sink);
+            VectorCodec.write(block, VectorCodec.Layout.TRANSIENT, sink);
             LongSummary summary = LongSummary.of(block);
             int entry = nextBlock * DIRECTORY_ENTRY_BYTES;
             // The first block predicts the size of the others, which saves growing the buffer repeatedly.

@@ -1,7 +1,8 @@
 package com.sonmar.benchmark.scan;
-import java.util.function.ToDoubleFunction;
+
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 
 /** The timings of one query on one engine. */
@@ -30,7 +31,10 @@ record Samples(List<ScanEngine.Timing> timings) {
 
     /** Returns the median and the worst rate, in millions of rows per CPU second. */
     String formatRate(long rowCount) {
-        return "%d (%d)".formatted(Math.round(rowCount / getMedian(ScanEngine.Timing::cpuSeconds) / 1e6), Math.round(rowCount / getMax(ScanEngine.Timing::cpuSeconds) / 1e6));
+        return "%d (%d)"
+                .formatted(
+                        Math.round(rowCount / getMedian(ScanEngine.Timing::cpuSeconds) / 1e6),
+                        Math.round(rowCount / getMax(ScanEngine.Timing::cpuSeconds) / 1e6));
     }
 
     /** Returns the median and the worst time. */

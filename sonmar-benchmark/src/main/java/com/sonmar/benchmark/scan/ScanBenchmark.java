@@ -11,22 +11,18 @@ import com.sonmar.benchmark.query.Query;
 import com.sonmar.benchmark.target.SonmarTarget;
 import com.sonmar.benchmark.target.TemporaryCluster;
 import com.sonmar.common.concurrent.TaskGroup;
-import com.sonmar.metadata.Role;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
-import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** The {@code scan} workload: uncached queries on each tier beside DuckDB, as docs/performance-scans.md describes. */
 public final class ScanBenchmark {
     private static final String TAIL_TABLE = "tail_events";
     private static final int PEAK_HOUR = 12;
     private static final int WRITER_COUNT = 4;
-    
+
     private static final double BASE_BYTES = 3e9;
     private static final double ARCHIVE_BYTES_PER_ROW = 30;
     private static final double TAIL_BYTES_PER_ROW = 100;
@@ -60,9 +56,12 @@ public final class ScanBenchmark {
         List<String> figures = new ArrayList<>();
         try (TemporaryCluster cluster = TemporaryCluster.startCluster(clusterOptions, bytes, bytes, console);
                 SonmarTarget target = new SonmarTarget(cluster, console);
-                ScanEngine sonmar = ScanEngine.connectToCluster(cluster); ScanEngine duckDb = ScanEngine.connectToDuckDb()) { target.createTables(dataset);
-// Compaction would replace the files that DuckDB reads.
-target.runStatement("CALL sonmar.pause_tiering('events')"); target.importHistory(dataset);
+                ScanEngine sonmar = ScanEngine.connectToCluster(cluster);
+                ScanEngine duckDb = ScanEngine.connectToDuckDb()) {
+            target.createTables(dataset);
+            // Compaction would replace the files that DuckDB reads.
+            target.runStatement("CALL sonmar.pause_tiering('events')");
+            target.importHistory(dataset);
             prepareDuckDb(duckDb, sonmar, cluster);
             console.printLine(
                     "%n%,d events on %d cores", rowCount, Runtime.getRuntime().availableProcessors());
@@ -87,7 +86,7 @@ target.runStatement("CALL sonmar.pause_tiering('events')"); target.importHistory
     /** DuckDB reads the archive's own files from the local disk, and gets copies of the small tables. */
     private static void prepareDuckDb(ScanEngine duckDb, ScanEngine sonmar, TemporaryCluster cluster) {
         duckDb.createParquetView("events", duckDb.listAppendOnlyFiles(cluster));
-duckDb.runStatement("CREATE TABLE stores (store_id integer, district integer)");
+        duckDb.runStatement("CREATE TABLE stores (store_id integer, district integer)");
         duckDb.runStatement(
                 "INSERT INTO stores VALUES " + toValues(sonmar.runStatement("SELECT store_id, district FROM stores")));
         duckDb.runStatement("CREATE TABLE holidays (holiday_date date, time_zone text)");
@@ -134,8 +133,10 @@ duckDb.runStatement("CREATE TABLE stores (store_id integer, district integer)");
                 console.printLine("WRONG ANSWER: %s", sql);
                 wrongCount++;
             }
-            Samples.Pair samples = Samples.timeAlternately(sonmar, sql, duckDb, peerSql, options.sampleCount); Samples own = samples.own(); Samples peer = samples.peer();
-double ratio = peer.getMedian(ScanEngine.Timing::cpuSeconds) / own.getMedian(ScanEngine.Timing::cpuSeconds);
+            Samples.Pair samples = Samples.timeAlternately(sonmar, sql, duckDb, peerSql, options.sampleCount);
+            Samples own = samples.own();
+            Samples peer = samples.peer();
+            double ratio = peer.getMedian(ScanEngine.Timing::cpuSeconds) / own.getMedian(ScanEngine.Timing::cpuSeconds);
             logRatioSum += Math.log(ratio);
             console.printLine(
                     ROW_FORMAT,
@@ -152,5 +153,4 @@ double ratio = peer.getMedian(ScanEngine.Timing::cpuSeconds) / own.getMedian(Sca
     static String formatRatio(double ratio) {
         return String.format(Locale.ROOT, "%.2fx", ratio);
     }
-
 }

@@ -1,10 +1,9 @@
 package com.sonmar.benchmark.scan;
-import com.sonmar.benchmark.target.TemporaryCluster;
-import java.util.stream.Stream;
-import com.sonmar.metadata.Role;
 
+import com.sonmar.benchmark.target.TemporaryCluster;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.metadata.Role;
 import java.math.BigDecimal;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -14,6 +13,7 @@ import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * A JDBC connection to an engine under test.
@@ -28,29 +28,42 @@ record ScanEngine(Connection connection, List<ProcessHandle> processes) implemen
     record Timing(double wallSeconds, double cpuSeconds) {}
 
     /** Connects with the cache of results and partial aggregates off. */
-static ScanEngine connectToCluster(TemporaryCluster cluster) {
-ScanEngine engine = connect(cluster.getNodes(Role.GATEWAY).getFirst().getJdbcUrl(), Stream.of(Role.GATEWAY, Role.WORKER, Role.OBJECT_STORE)
-.flatMap(role -> cluster.getNodes(role).stream()).flatMap(node -> Stream.ofNullable(node.pid())).map(pid -> ProcessHandle.of(pid).orElseThrow()).toList());
-engine.runStatement("SET sonmar.cache = off");
-return engine; }
+    static ScanEngine connectToCluster(TemporaryCluster cluster) {
+        ScanEngine engine = connect(
+                cluster.getNodes(Role.GATEWAY).getFirst().getJdbcUrl(),
+                Stream.of(Role.GATEWAY, Role.WORKER, Role.OBJECT_STORE)
+                        .flatMap(role -> cluster.getNodes(role).stream())
+                        .flatMap(node -> Stream.ofNullable(node.pid()))
+                        .map(pid -> ProcessHandle.of(pid).orElseThrow())
+                        .toList());
+        engine.runStatement("SET sonmar.cache = off");
+        return engine;
+    }
 
-static ScanEngine connectToDuckDb() {
-ScanEngine engine = connect("jdbc:duckdb:", List.of(ProcessHandle.current()));
-engine.runStatement("SET threads = " + Runtime.getRuntime().availableProcessors());
-engine.runStatement("SET parquet_metadata_cache = true");
-engine.runStatement("SET autoinstall_known_extensions = false");
-return engine; }
+    static ScanEngine connectToDuckDb() {
+        ScanEngine engine = connect("jdbc:duckdb:", List.of(ProcessHandle.current()));
+        engine.runStatement("SET threads = " + Runtime.getRuntime().availableProcessors());
+        engine.runStatement("SET parquet_metadata_cache = true");
+        engine.runStatement("SET autoinstall_known_extensions = false");
+        return engine;
+    }
 
-/** Returns, through DuckDB, the local paths of the archive's data files that name no shard. */
-List<String> listAppendOnlyFiles(TemporaryCluster cluster) {
-return cluster.getNodes(Role.OBJECT_STORE).stream()
-.map(node -> "SELECT file FROM glob('%s/**/*.parquet') WHERE file NOT SIMILAR TO '.*-shard\\d+.parquet'".formatted(node.dataDirectory()))
-.flatMap(sql -> runStatement(sql).stream()).map(List::getFirst).toList(); }
+    /** Returns, through DuckDB, the local paths of the archive's data files that name no shard. */
+    List<String> listAppendOnlyFiles(TemporaryCluster cluster) {
+        return cluster.getNodes(Role.OBJECT_STORE).stream()
+                .map(node -> "SELECT file FROM glob('%s/**/*.parquet') WHERE file NOT SIMILAR TO '.*-shard\\d+.parquet'"
+                        .formatted(node.dataDirectory()))
+                .flatMap(sql -> runStatement(sql).stream())
+                .map(List::getFirst)
+                .toList();
+    }
 
-void createParquetView(String name, List<String> files) {
-runStatement("CREATE VIEW %s AS SELECT * FROM read_parquet(['%s'])".formatted(name, String.join("', '", files))); }
+    void createParquetView(String name, List<String> files) {
+        runStatement(
+                "CREATE VIEW %s AS SELECT * FROM read_parquet(['%s'])".formatted(name, String.join("', '", files)));
+    }
 
-private static ScanEngine connect(String jdbcUrl, List<ProcessHandle> processes) {
+    private static ScanEngine connect(String jdbcUrl, List<ProcessHandle> processes) {
         try {
             ScanEngine engine = new ScanEngine(DriverManager.getConnection(jdbcUrl), processes);
             engine.runStatement("SET TIME ZONE 'UTC'");

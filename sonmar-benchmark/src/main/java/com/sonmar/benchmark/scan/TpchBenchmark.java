@@ -1,23 +1,24 @@
 package com.sonmar.benchmark.scan;
-import java.util.HashSet;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.util.List;
-import java.nio.charset.StandardCharsets;
-import java.util.Comparator;
-import java.util.Locale;
-import com.sonmar.benchmark.target.TemporaryCluster;
+
 import com.google.common.base.Splitter;
-import java.util.Set;
-import java.util.stream.Stream;
-import java.util.ArrayList;
-import com.sonmar.benchmark.target.SonmarTarget;
-import io.trino.tpch.TpchTable;
-import com.sonmar.benchmark.scan.ScanEngine.Timing;
-import com.google.common.io.Resources;
 import com.google.common.collect.Streams;
+import com.google.common.io.Resources;
 import com.google.common.primitives.Doubles;
 import com.sonmar.benchmark.load.Console;
+import com.sonmar.benchmark.scan.ScanEngine.Timing;
+import com.sonmar.benchmark.target.SonmarTarget;
+import com.sonmar.benchmark.target.TemporaryCluster;
+import io.trino.tpch.TpchTable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /** The {@code tpch} workload: the 22 TPC-H queries beside DuckDB on the same Parquet files. It is not an audited TPC-H result. */
 public record TpchBenchmark(double scaleFactor, int sampleCount, Console console) {
@@ -40,7 +41,11 @@ public record TpchBenchmark(double scaleFactor, int sampleCount, Console console
             Set<String> knownFiles = new HashSet<>();
             for (TpchTable<?> table : TpchTable.getTables()) {
                 new TpchLoader<>(table, scaleFactor).loadTable(target, cluster.getStagingDirectory());
-                duckDb.createParquetView(table.getTableName(), duckDb.listAppendOnlyFiles(cluster).stream().filter(knownFiles::add).toList());
+                duckDb.createParquetView(
+                        table.getTableName(),
+                        duckDb.listAppendOnlyFiles(cluster).stream()
+                                .filter(knownFiles::add)
+                                .toList());
                 console.printProgress("Imported %s", table.getTableName());
             }
             return compareEngines(sonmar, duckDb);
@@ -48,7 +53,9 @@ public record TpchBenchmark(double scaleFactor, int sampleCount, Console console
     }
 
     private boolean compareEngines(ScanEngine sonmar, ScanEngine duckDb) {
-        console.printLine("%nScale factor %s on %d cores", scaleFactor, Runtime.getRuntime().availableProcessors());
+        console.printLine(
+                "%nScale factor %s on %d cores",
+                scaleFactor, Runtime.getRuntime().availableProcessors());
         console.printLine("%43s %33s", "wall time in ms (worst)", "CPU time in ms (worst)");
         console.printLine(ROW_FORMAT, "", "Sonmar", "DuckDB", "ratio", "Sonmar", "DuckDB");
         double wallRatioProduct = 1;
@@ -65,24 +72,42 @@ public record TpchBenchmark(double scaleFactor, int sampleCount, Console console
                 wrongQueries.add(number);
             }
             Samples.Pair samples = Samples.timeAlternately(sonmar, sql, duckDb, sql, sampleCount);
-            double wallRatio = samples.own().getMedian(Timing::wallSeconds) / samples.peer().getMedian(Timing::wallSeconds);
+            double wallRatio = samples.own().getMedian(Timing::wallSeconds)
+                    / samples.peer().getMedian(Timing::wallSeconds);
             wallRatioProduct *= wallRatio;
-            cpuRatioProduct *= samples.own().getMedian(Timing::cpuSeconds) / samples.peer().getMedian(Timing::cpuSeconds);
-            console.printLine(ROW_FORMAT, "Q" + number, samples.own().formatMillis(Timing::wallSeconds), samples.peer().formatMillis(Timing::wallSeconds),
-                    ScanBenchmark.formatRatio(wallRatio), samples.own().formatMillis(Timing::cpuSeconds), samples.peer().formatMillis(Timing::cpuSeconds));
+            cpuRatioProduct *=
+                    samples.own().getMedian(Timing::cpuSeconds) / samples.peer().getMedian(Timing::cpuSeconds);
+            console.printLine(
+                    ROW_FORMAT,
+                    "Q" + number,
+                    samples.own().formatMillis(Timing::wallSeconds),
+                    samples.peer().formatMillis(Timing::wallSeconds),
+                    ScanBenchmark.formatRatio(wallRatio),
+                    samples.own().formatMillis(Timing::cpuSeconds),
+                    samples.peer().formatMillis(Timing::cpuSeconds));
         }
-        console.printLine("%n%s", wrongQueries.isEmpty()
-                ? "time relative to DuckDB, geometric mean: wall %s, CPU %s".formatted(ScanBenchmark.formatRatio(Math.pow(wallRatioProduct, 1.0 / QUERY_COUNT)), ScanBenchmark.formatRatio(Math.pow(cpuRatioProduct, 1.0 / QUERY_COUNT)))
-                : "invalid: the answers to queries " + wrongQueries + " differ from DuckDB's");
+        console.printLine(
+                "%n%s",
+                wrongQueries.isEmpty()
+                        ? "time relative to DuckDB, geometric mean: wall %s, CPU %s"
+                                .formatted(
+                                        ScanBenchmark.formatRatio(Math.pow(wallRatioProduct, 1.0 / QUERY_COUNT)),
+                                        ScanBenchmark.formatRatio(Math.pow(cpuRatioProduct, 1.0 / QUERY_COUNT)))
+                        : "invalid: the answers to queries " + wrongQueries + " differ from DuckDB's");
         return wrongQueries.isEmpty();
     }
 
     /** Returns the views that a query defines, and then the query. */
     private List<String> readStatements(int number) {
         try {
-            String text = Resources.toString(Resources.getResource("io/trino/tpch/queries/q" + number + ".sql"), StandardCharsets.UTF_8);
+            String text = Resources.toString(
+                    Resources.getResource("io/trino/tpch/queries/q" + number + ".sql"), StandardCharsets.UTF_8);
             // The specification divides the threshold of query 11 by the scale factor.
-            return Splitter.on(';').trimResults().omitEmptyStrings().splitToList(text.replaceAll("--.*", "").replace("0.0001", String.format(Locale.ROOT, "%.10f", 0.0001 / scaleFactor)));
+            return Splitter.on(';')
+                    .trimResults()
+                    .omitEmptyStrings()
+                    .splitToList(text.replaceAll("--.*", "")
+                            .replace("0.0001", String.format(Locale.ROOT, "%.10f", 0.0001 / scaleFactor)));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -90,7 +115,9 @@ public record TpchBenchmark(double scaleFactor, int sampleCount, Console console
 
     /** Ignores the order, because the engines may order ties differently. */
     private static boolean haveEqualRows(List<List<String>> left, List<List<String>> right) {
-        return left.size() == right.size() && Streams.zip(sortCells(left), sortCells(right), TpchBenchmark::areEqualCells).allMatch(Boolean::booleanValue);
+        return left.size() == right.size()
+                && Streams.zip(sortCells(left), sortCells(right), TpchBenchmark::areEqualCells)
+                        .allMatch(Boolean::booleanValue);
     }
 
     private static Stream<String> sortCells(List<List<String>> rows) {
@@ -98,7 +125,9 @@ public record TpchBenchmark(double scaleFactor, int sampleCount, Console console
     }
 
     private static boolean areEqualCells(String left, String right) {
-        return left.equals(right) || (Doubles.tryParse(left) instanceof Double first && Doubles.tryParse(right) instanceof Double second
-                && Math.abs(first - second) <= RELATIVE_TOLERANCE * Math.abs(second));
+        return left.equals(right)
+                || (Doubles.tryParse(left) instanceof Double first
+                        && Doubles.tryParse(right) instanceof Double second
+                        && Math.abs(first - second) <= RELATIVE_TOLERANCE * Math.abs(second));
     }
 }

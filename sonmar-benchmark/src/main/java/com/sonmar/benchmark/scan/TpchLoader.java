@@ -1,27 +1,28 @@
 package com.sonmar.benchmark.scan;
-import java.io.IOException;
-import com.sonmar.common.batch.Batch;
-import com.sonmar.common.batch.VectorBuilder;
-import java.util.stream.Collectors;
-import java.io.UncheckedIOException;
-import java.util.List;
-import com.google.common.io.MoreFiles;
-import com.sonmar.common.type.DataType;
-import java.nio.file.Path;
-import com.sonmar.common.batch.Vector;
-import java.util.stream.IntStream;
-import java.util.ArrayList;
-import java.nio.file.Files;
-import com.google.common.io.RecursiveDeleteOption;
-import com.sonmar.archive.parquet.ParquetFileWriter;
-import com.sonmar.common.type.ByteString;
-import com.sonmar.benchmark.target.SonmarTarget;
-import io.trino.tpch.TpchTable;
-import io.trino.tpch.TpchColumn;
-import io.trino.tpch.TpchEntity;
+
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import com.sonmar.archive.parquet.ParquetFileWriter;
+import com.sonmar.benchmark.target.SonmarTarget;
+import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.Vector;
+import com.sonmar.common.batch.VectorBuilder;
 import com.sonmar.common.schema.Column;
+import com.sonmar.common.type.ByteString;
+import com.sonmar.common.type.DataType;
+import io.trino.tpch.TpchColumn;
+import io.trino.tpch.TpchEntity;
+import io.trino.tpch.TpchTable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Generates one TPC-H table as Parquet files, and imports it as an append-only table. */
 final class TpchLoader<E extends TpchEntity> {
@@ -51,16 +52,21 @@ final class TpchLoader<E extends TpchEntity> {
 
     void loadTable(SonmarTarget target, Path stagingDirectory) {
         String name = table.getTableName();
-        target.runStatement(columns.stream().map(column -> column.name() + " " + column.type() + " NOT NULL")
+        target.runStatement(columns.stream()
+                .map(column -> column.name() + " " + column.type() + " NOT NULL")
                 .collect(Collectors.joining(", ", "CREATE TABLE " + name + " (", ")")));
         // Compaction would replace the files that DuckDB reads.
         target.runStatement("CALL sonmar.pause_tiering('" + name + "')");
         boolean hasFixedSize = name.equals("nation") || name.equals("region");
         int fileCount = hasFixedSize ? 1 : (int) Math.ceil(FILES_PER_SCALE_FACTOR * scaleFactor);
         try {
-            for (List<Integer> parts : Lists.partition(IntStream.rangeClosed(1, fileCount).boxed().toList(), FILES_PER_IMPORT)) {
+            for (List<Integer> parts :
+                    Lists.partition(IntStream.rangeClosed(1, fileCount).boxed().toList(), FILES_PER_IMPORT)) {
                 Path directory = Files.createDirectories(stagingDirectory.resolve(name));
-                parts.parallelStream().forEach(part -> writeFile(table.createGenerator(scaleFactor, part, fileCount), directory.resolve("%05d.parquet".formatted(part))));
+                parts.parallelStream()
+                        .forEach(part -> writeFile(
+                                table.createGenerator(scaleFactor, part, fileCount),
+                                directory.resolve("%05d.parquet".formatted(part))));
                 target.importFiles(name, directory);
                 MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
             }
@@ -72,7 +78,11 @@ final class TpchLoader<E extends TpchEntity> {
     private void writeFile(Iterable<E> rows, Path file) {
         ParquetFileWriter writer = new ParquetFileWriter(columns);
         for (List<E> rowGroup : Iterables.partition(rows, ROW_GROUP_SIZE)) {
-            writer.writeRowGroup(new Batch(IntStream.range(0, columns.size()).mapToObj(index -> toVector(index, rowGroup)).toList(), rowGroup.size()));
+            writer.writeRowGroup(new Batch(
+                    IntStream.range(0, columns.size())
+                            .mapToObj(index -> toVector(index, rowGroup))
+                            .toList(),
+                    rowGroup.size()));
         }
         try {
             Files.write(file, writer.finishFile());

@@ -57,8 +57,7 @@ record HistoryImport(String jdbcUrl, Path stagingDirectory, Console console) {
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
-        command.addAll(
-                List.of(MAIN_CLASS, "import", "--url", jdbcUrl, "--table", tableName, directory.toString()));
+        command.addAll(List.of(MAIN_CLASS, "import", "--url", jdbcUrl, "--table", tableName, directory.toString()));
         Path logFile = stagingDirectory.resolve(tableName + ".log");
         ProcessBuilder builder =
                 new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(logFile.toFile());

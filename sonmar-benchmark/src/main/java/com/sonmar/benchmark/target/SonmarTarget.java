@@ -1,5 +1,4 @@
 package com.sonmar.benchmark.target;
-import java.nio.file.Path;
 
 import com.sonmar.benchmark.data.Dataset;
 import com.sonmar.benchmark.data.Field;
@@ -74,10 +73,13 @@ public final class SonmarTarget implements Target, AutoCloseable {
     }
 
     @Override
-    public void loadHistory(Dataset dataset) { createTables(dataset); importHistory(dataset); }
+    public void loadHistory(Dataset dataset) {
+        createTables(dataset);
+        importHistory(dataset);
+    }
 
-/** Creates every table, and fills the small ones. */
-public void createTables(Dataset dataset) {
+    /** Creates every table, and fills the small ones. */
+    public void createTables(Dataset dataset) {
         runStatement(
                 "CREATE TABLE stores (store_id integer PRIMARY KEY, name text, region text, store_format text, district integer) WITH (buckets = 1)");
         runStatement(LongStream.rangeClosed(1, Retail.STORE_COUNT)
@@ -90,11 +92,14 @@ public void createTables(Dataset dataset) {
         runStatement(dataset.getHolidays().stream()
                 .map(holiday -> "('%s', '%s', '%s')".formatted(holiday.date(), holiday.name(), Holiday.TIME_ZONE))
                 .collect(Collectors.joining(", ", "INSERT INTO holidays VALUES ", "")));
-        Arrays.stream(Table.values()).forEach(this::createTable); }
+        Arrays.stream(Table.values()).forEach(this::createTable);
+    }
 
-public void importFiles(String tableName, Path directory) throws IOException { historyImport.runImport(tableName, directory); }
+    public void importFiles(String tableName, Path directory) throws IOException {
+        historyImport.runImport(tableName, directory);
+    }
 
-public void importHistory(Dataset dataset) {
+    public void importHistory(Dataset dataset) {
         ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
         try {
             Arrays.stream(Table.values())

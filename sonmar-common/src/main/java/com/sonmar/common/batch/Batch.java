@@ -23,6 +23,16 @@ public record Batch(List<Vector> columns, int rowCount) {
                 Math.toIntExact(batches.stream().mapToLong(Batch::rowCount).sum());
         List<Vector> columns = new ArrayList<>(types.size());
         for (int column = 0; column < types.size(); column++) {
+            int index = column;
+            if (ObjectVector.concatenateDecimals(
+                            batches.stream()
+                                    .map(batch -> batch.getColumn(index))
+                                    .toList(),
+                            rowCount)
+                    instanceof Vector decimals) {
+                columns.add(decimals);
+                continue;
+            }
             VectorBuilder builder =
                     !batches.isEmpty() && batches.getFirst().getColumn(column) instanceof DictionaryVector
                             ? VectorBuilder.createWithDictionary(types.get(column), rowCount)

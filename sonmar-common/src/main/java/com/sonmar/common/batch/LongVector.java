@@ -1,6 +1,5 @@
 package com.sonmar.common.batch;
 
-import java.math.BigDecimal;
 import org.jspecify.annotations.Nullable;
 
 /** Values held as 64-bit integers. */
@@ -30,12 +29,6 @@ public record LongVector(long[] values, boolean @Nullable [] nulls, int size) im
 
     /** Returns these unscaled values of a narrow {@code numeric} in the representation of a wide one. */
     public ObjectVector toWideNumeric(int scale) {
-        Object[] numbers = new Object[size];
-        for (int row = 0; row < size; row++) {
-            if (!isNull(row)) {
-                numbers[row] = BigDecimal.valueOf(values[row], scale);
-            }
-        }
-        return new ObjectVector(numbers, nulls, size);
+        return new ObjectVector(new ObjectVector.Decimals(this, scale));
     }
 }

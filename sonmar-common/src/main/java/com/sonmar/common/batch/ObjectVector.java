@@ -1,27 +1,116 @@
 package com.sonmar.common.batch;
 
+import static java.util.Objects.requireNonNull;
+
+import com.sonmar.common.type.DataType;
+import java.math.BigDecimal;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Boxed values. The slot of a null row may be null. */
-public record ObjectVector(Object[] values, boolean @Nullable [] nulls, int size) implements Vector {
+/**
+ * Boxed values. The slot of a null row may be null. Decimals that share a scale and fit a long may be held unscaled;
+ * they are boxed only if a consumer that has no loop for {@link #getDecimals} asks for {@link #values}.
+ */
+public final class ObjectVector implements Vector {
     private static final long ESTIMATED_VALUE_BYTES = 64;
+
+    private final @Nullable Decimals decimals;
+    private final boolean @Nullable [] nulls;
+    private final int size;
+    private volatile Object @Nullable [] values;
+
+    /** The numbers {@code unscaled / 10^scale}, whose display scale is {@code scale}. */
+    public record Decimals(LongVector unscaled, int scale) {}
+
+    public ObjectVector(Object[] values, boolean @Nullable [] nulls, int size) {
+        this.values = values;
+        this.nulls = nulls;
+        this.size = size;
+        decimals = null;
+    }
+
+    ObjectVector(Decimals decimals) {
+        this.decimals = decimals;
+        nulls = decimals.unscaled.nulls();
+        size = decimals.unscaled.size();
+    }
+
+    /** Returns the unscaled form of {@code vector}, or null if it has none. */
+    public static @Nullable Decimals getDecimals(Vector vector) {
+        return vector instanceof ObjectVector objects ? objects.decimals : null;
+    }
+
+    /** Returns null unless all {@code parts} are unscaled decimals of one scale. */
+    static @Nullable ObjectVector concatenateDecimals(List<Vector> parts, int rowCount) {
+        if (parts.isEmpty() || !(getDecimals(parts.getFirst()) instanceof Decimals first)) {
+            return null;
+        }
+        VectorBuilder unscaled = new VectorBuilder(DataType.BIGINT, rowCount);
+        for (Vector part : parts) {
+            if (!(getDecimals(part) instanceof Decimals decimals) || decimals.scale != first.scale) {
+                return null;
+            }
+            unscaled.appendAll(decimals.unscaled);
+        }
+        return ((LongVector) unscaled.build()).toWideNumeric(first.scale);
+    }
+
+    public Object[] values() {
+        Object[] boxed = values;
+        if (boxed == null) {
+            boxed = boxDecimals(requireNonNull(decimals));
+            values = boxed;
+        }
+        return boxed;
+    }
+
+    @Override
+    public boolean @Nullable [] nulls() {
+        return nulls;
+    }
+
+    @Override
+    public int size() {
+        return size;
+    }
 
     @Override
     public @Nullable Object getObject(int row) {
-        return isNull(row) ? null : values[row];
+        if (isNull(row)) {
+            return null;
+        }
+        return decimals == null
+                ? values()[row]
+                : BigDecimal.valueOf(decimals.unscaled.values()[row], decimals.scale);
     }
 
     @Override
     public ObjectVector select(int[] rows, int count) {
+        if (decimals != null) {
+            return decimals.unscaled.select(rows, count).toWideNumeric(decimals.scale);
+        }
+        Object[] boxed = values();
         Object[] selected = new Object[count];
         for (int i = 0; i < count; i++) {
-            selected[i] = values[rows[i]];
+            selected[i] = boxed[rows[i]];
         }
         return new ObjectVector(selected, selectNulls(rows, count), count);
     }
 
     @Override
     public long getSizeInBytes() {
-        return ESTIMATED_VALUE_BYTES * size;
+        return (decimals == null ? ESTIMATED_VALUE_BYTES : Long.BYTES) * size;
+    }
+
+    /** A run of equal values, such as a constant or a time bucket, shares one object. */
+    private static Object[] boxDecimals(Decimals decimals) {
+        long[] unscaled = decimals.unscaled.values();
+        Object[] boxed = new Object[decimals.unscaled.size()];
+        for (int i = 0; i < boxed.length; i++) {
+            boxed[i] = i > 0 && unscaled[i] == unscaled[i - 1]
+                    ? boxed[i - 1]
+                    : BigDecimal.valueOf(unscaled[i], decimals.scale);
+        }
+        return boxed;
     }
 }

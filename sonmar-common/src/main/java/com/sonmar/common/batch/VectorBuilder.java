@@ -4,6 +4,7 @@ import com.sonmar.common.type.ByteString;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Representation;
 import com.sonmar.common.type.Value;
+import java.math.BigDecimal;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,13 @@ public final class VectorBuilder {
 
     /** Returns {@code count} copies of a value. */
     public static Vector repeat(Value value, int count) {
+        if (value.object() instanceof BigDecimal number
+                && number.scale() >= 0
+                && number.precision() <= DataType.MAX_LONG_PRECISION) {
+            return LongVector.of(number.unscaledValue().longValueExact())
+                    .select(new int[count], count)
+                    .toWideNumeric(number.scale());
+        }
         VectorBuilder builder = new VectorBuilder(value.type(), 1);
         builder.appendObject(value.object());
         Vector single = builder.build();

@@ -8,19 +8,29 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Encodes a batch: a format version, the row and column counts, then each column. Equal rows give equal bytes. */
+/** Encodes a batch: a format version, the row and column counts, then each column.  */
 public final class BatchCodec {
     private static final int FORMAT_VERSION = 1;
 
     private BatchCodec() {}
 
+    /** Equal rows give equal bytes. */
     public static byte[] encode(Batch batch) {
+        return encodeColumns(batch, VectorCodec.Layout.CANONICAL);
+    }
+
+    /** Encodes a batch that is not stored durably. */
+    public static byte[] encodeTransient(Batch batch) {
+        return encodeColumns(batch, VectorCodec.Layout.TRANSIENT);
+    }
+
+    private static byte[] encodeColumns(Batch batch, VectorCodec.Layout layout) {
         ByteSink sink = new ByteSink(Math.toIntExact(64 + batch.columns().size() * (32 + 2L * batch.rowCount())));
         sink.putByte(FORMAT_VERSION);
         sink.putInt(batch.rowCount());
         sink.putInt(batch.columns().size());
         for (Vector column : batch.columns()) {
-            VectorCodec.write(column, VectorCodec.TextLayout.COMPRESSED, sink);
+            VectorCodec.write(column, layout, sink);
         }
         return sink.toBytes();
     }

@@ -56,7 +56,7 @@ public final class MessageCodec {
 
     private static ObjectMapper createMapper() {
         SimpleModule module = new SimpleModule();
-        addConversion(module, Batch.class, byte[].class, BatchCodec::encode, BatchCodec::decode);
+        addConversion(module, Batch.class, byte[].class, BatchCodec::encodeTransient, BatchCodec::decode);
         addConversion(module, ByteString.class, byte[].class, ByteString::bytes, ByteString::new);
         addConversion(module, Duration.class, Long.class, Duration::toNanos, Duration::ofNanos);
         addConversion(

@@ -9,6 +9,7 @@ import com.sonmar.common.batch.DoubleVector;
 import com.sonmar.common.batch.EncodedColumn;
 import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.batch.ObjectVector;
+import com.sonmar.common.batch.ObjectVector.Decimals;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.error.SqlState;
 import java.nio.ByteBuffer;
@@ -24,22 +25,23 @@ public final class VectorCodec {
     private static final int DICTIONARY = 3;
     private static final int OBJECTS = 4;
 
-    /** Occurs only in a process's own caches, never in the log or in a message. */
+    // These two occur only in the transient layout.
     private static final int UNCOMPRESSED_BYTES = 5;
+    private static final int DECIMALS = 6;
 
     private static final int MIN_COMPRESSED_SIZE = 2048;
     private static final int COMPRESSION_LEVEL = 1;
 
     private VectorCodec() {}
 
-    /** How text without a dictionary is stored. */
-    public enum TextLayout {
-        COMPRESSED,
-        /** Each row can be read by itself. */
-        UNCOMPRESSED
+    public enum Layout {
+        /** The log's: equal values give equal bytes, and text is compressed. */
+        CANONICAL,
+        /** For caches, messages and temporary files: text is not compressed, and unscaled decimals stay so. */
+        TRANSIENT
     }
 
-    public static void write(Vector vector, TextLayout layout, ByteSink sink) {
+    public static void write(Vector vector, Layout layout, ByteSink sink) {
         int size = vector.size();
         writeNulls(vector, sink);
         switch (vector) {
@@ -54,6 +56,13 @@ public final class VectorCodec {
                 PackedLongs.write(bits, doubles.nulls(), size, sink);
             }
             case BinaryVector binary -> writeBinary(binary, layout, sink);
+            case ObjectVector objects
+            when layout == Layout.TRANSIENT
+                    && ObjectVector.getDecimals(objects) instanceof Decimals(LongVector unscaled, int scale) -> {
+                sink.putByte(DECIMALS);
+                sink.putInt(scale);
+                PackedLongs.write(unscaled.values(), unscaled.nulls(), size, sink);
+            }
             case ObjectVector objects -> {
                 sink.putByte(OBJECTS);
                 for (int row = 0; row < size; row++) {
@@ -72,6 +81,13 @@ public final class VectorCodec {
                 PackedLongs values = new PackedLongs(buffer, size);
                 yield (rows, count, pool) ->
                         new LongVector(values.readLongs(rows, count, pool), readNulls(nullBits, rows, count), count);
+            }
+            case DECIMALS -> {
+                int scale = buffer.getInt();
+                PackedLongs unscaled = new PackedLongs(buffer, size);
+                yield (rows, count, pool) -> new LongVector(
+                                unscaled.readLongs(rows, count, pool), readNulls(nullBits, rows, count), count)
+                        .toWideNumeric(scale);
             }
             case DOUBLES -> {
                 PackedLongs bits = new PackedLongs(buffer, size);
@@ -160,9 +176,9 @@ public final class VectorCodec {
         return nulls;
     }
 
-    private static void writeBinary(BinaryVector vector, TextLayout layout, ByteSink sink) {
+    private static void writeBinary(BinaryVector vector, Layout layout, ByteSink sink) {
         DictionaryEncoder.Encoding encoding = DictionaryEncoder.encode(vector);
-        if (encoding == null && layout == TextLayout.UNCOMPRESSED) {
+        if (encoding == null && layout == Layout.TRANSIENT) {
             sink.putByte(UNCOMPRESSED_BYTES);
             long[] lengths = getLengths(vector);
             long[] offsets = new long[lengths.length + 1];

@@ -42,7 +42,12 @@ public record Setting<T>(String key, String defaultText, String help, Function<S
     }
 
     public static Setting<Long> ofByteSize(String key, String defaultText, String help) {
-        return new Setting<>(key, defaultText, help, text -> parseQuantity(text, BYTES_BY_UNIT));
+        return new Setting<>(key, defaultText, help, Setting::parseByteSize);
+    }
+
+    /** Parses text such as {@code 512KiB} or {@code 2GiB}. */
+    public static long parseByteSize(String text) {
+        return parseQuantity(text, BYTES_BY_UNIT);
     }
 
     /** Parses text such as {@code 250ms}, {@code 30s}, {@code 2m}, {@code 1h} or {@code 7d}. */

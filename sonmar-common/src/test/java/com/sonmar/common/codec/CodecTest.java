@@ -116,7 +116,7 @@ class CodecTest {
 
     @ParameterizedTest
     @EnumSource
-    void storedColumnsDecodeAnySelection(VectorCodec.TextLayout layout) {
+    void storedColumnsDecodeAnySelection(VectorCodec.Layout layout) {
         Random random = new Random(2);
         ArrayPool pool = ArrayPool.createRecycling();
         for (int width = 0; width <= 64; width++) {

@@ -46,6 +46,12 @@ public final class WorkerAssignment {
         };
     }
 
+    /** Returns the worker of a partition of an exchange. Consecutive numbers go to consecutive workers of the scan pool. */
+    public Member findPartitionOwner(int rotatedPartition, Predicate<Member> isAvailable) {
+        Member owner = scanPool.get(rotatedPartition % scanPool.size());
+        return isAvailable.test(owner) ? owner : findByHash(rotatedPartition, scanPool, isAvailable);
+    }
+
     /** Returns the worker whose cache serves a fragment. Fragments that can share a cube read the same columns. */
     public Member findCacheOwner(Fragment fragment, int ownerCount, Predicate<Member> isAvailable) {
         List<Member> owners = servingGroup.subList(0, Math.min(ownerCount, servingGroup.size()));

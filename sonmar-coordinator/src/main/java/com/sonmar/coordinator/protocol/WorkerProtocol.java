@@ -1,7 +1,11 @@
 package com.sonmar.coordinator.protocol;
 
 import com.sonmar.common.batch.Batch;
+import com.sonmar.execution.exchange.Partitioning;
+import com.sonmar.execution.exchange.Shuffle;
+import com.sonmar.execution.fragment.ExchangeFragment;
 import com.sonmar.execution.fragment.Fragment;
+import com.sonmar.metadata.Member;
 import com.sonmar.metadata.TableEntry;
 import com.sonmar.rpc.RpcMethod;
 import com.sonmar.union.LogRange;
@@ -9,6 +13,7 @@ import com.sonmar.union.Split;
 import com.sonmar.union.SplitReceipt;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,14 +42,49 @@ public final class WorkerProtocol {
     public static final RpcMethod<CountRequest, Long> ESTIMATE_ROWS =
             new RpcMethod<>("worker.estimate-rows", CountRequest.class, Long.class);
 
+    /** Like START, for some partitions of an exchange. */
+    public static final RpcMethod<ExchangeRequest, ScanPage> START_EXCHANGE =
+            new RpcMethod<>("worker.start-exchange", ExchangeRequest.class, ScanPage.class);
+
+    /** From one worker to another. */
+    public static final RpcMethod<BlockRequest, BlockPage> READ_BLOCKS =
+            new RpcMethod<>("worker.read-blocks", BlockRequest.class, BlockPage.class);
+
+    /** Keeps a scan's partitioned output, which CANCEL releases, from being abandoned. Returns whether the worker has it. */
+    public static final RpcMethod<Long, Boolean> RENEW = new RpcMethod<>("worker.renew", Long.class, Boolean.class);
+
     private WorkerProtocol() {}
+
+    /** @param producerCount the number of requests among which the task is divided */
+    public record OutputPartitioning(Partitioning partitioning, int producerCount) {}
+
+    /** The partitioned output of one scan. */
+    public record OutputLocation(Member worker, long scanId) {}
+
+    /** @param locations of the outputs of each task that the fragment reads, by task ID */
+    public record ExchangeRequest(
+            long scanId,
+            ExchangeFragment fragment,
+            List<Integer> partitions,
+            Map<Integer, List<OutputLocation>> locations,
+            @Nullable OutputPartitioning partitioning) {}
+
+    /** The reply has at least one block, if any remains, and ends with the one that reaches {@code maxBytes}. */
+    public record BlockRequest(long scanId, int partition, int firstBlock, long maxBytes) {}
+
+    public record BlockPage(List<byte[]> blocks, boolean isLast) {}
 
     /**
      * @param scanId random; names the scan in POLL and CANCEL
      * @param table the table in the cut's catalog version
      */
     public record ScanRequest(
-            long scanId, TableEntry table, Fragment fragment, List<Split> splits, ScanPurpose purpose) {}
+            long scanId,
+            TableEntry table,
+            Fragment fragment,
+            List<Split> splits,
+            ScanPurpose purpose,
+            @Nullable OutputPartitioning partitioning) {}
 
     public enum ScanPurpose {
         QUERY,
@@ -68,8 +108,12 @@ public final class WorkerProtocol {
             List<Long> positions,
             Fragment fragment) {}
 
-    /** @param receipts null unless this is the last page */
-    public record ScanPage(List<Batch> batches, @Nullable List<SplitReceipt> receipts) {}
+    /**
+     * @param receipts null unless this is the last page
+     * @param retained on the last page, describes the output if it stays on the worker
+     */
+    public record ScanPage(
+            List<Batch> batches, @Nullable List<SplitReceipt> receipts, Shuffle.@Nullable Summary retained) {}
 
     public record CountRequest(TableEntry table, LogRange range) {}
 }

@@ -45,6 +45,9 @@ final class Accumulators {
         if (representation != Representation.OBJECT) {
             return new GroupStateAccumulator(() -> new BinaryMoments(function, valueType), nullResult);
         }
+        if (valueType.kind() == TypeKind.NUMERIC && !function.isDispersion()) {
+            return new DecimalSumAccumulator(function);
+        }
         return new GroupStateAccumulator(
                 () -> valueType.kind() == TypeKind.INTERVAL ? new IntervalSum(function) : new DecimalMoments(function),
                 nullResult);

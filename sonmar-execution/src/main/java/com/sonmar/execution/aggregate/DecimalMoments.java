@@ -62,9 +62,7 @@ final class DecimalMoments implements GroupState {
         BigDecimal value = (BigDecimal) ((ObjectVector) values).values()[row];
         count++;
         sum = sum.add(value);
-        if (function.isDispersion()) {
-            squareSum = squareSum.add(value.multiply(value));
-        }
+        squareSum = squareSum.add(value.multiply(value));
     }
 
     @Override
@@ -85,11 +83,7 @@ final class DecimalMoments implements GroupState {
 
     @Override
     public @Nullable Object getResult() {
-        return switch (function) {
-            case SUM -> sum;
-            case AVG -> computeAverage(sum, count);
-            default -> computeDispersion(function, count, sum, squareSum);
-        };
+        return computeDispersion(function, count, sum, squareSum);
     }
 
     @Override

@@ -3,6 +3,7 @@ package com.sonmar.execution.aggregate;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.type.DataType;
+import com.sonmar.execution.key.DistinctRows;
 import com.sonmar.execution.key.GroupIndex;
 import com.sonmar.execution.plan.AggregateCall;
 import java.util.ArrayList;
@@ -98,16 +99,25 @@ public final class GroupTable {
         if (groups.length < keys.rowCount()) {
             groups = new int[keys.rowCount()];
         }
-        if (!keyTypes.isEmpty()) {
-            index.addAll(keys, groups);
+        DistinctRows distinct = DistinctRows.find(keys, groups);
+        if (distinct != null) {
+            int[] distinctGroups = new int[distinct.firstRows().length];
+            lookUpGroups(keys.select(distinct.firstRows(), distinctGroups.length), distinctGroups);
+            distinct.replaceCodes(distinctGroups, keys.rowCount());
+        } else if (!keyTypes.isEmpty()) {
+            lookUpGroups(keys, groups);
         }
+        return groups;
+    }
+
+    private void lookUpGroups(Batch keys, int[] rowGroups) {
+        index.addAll(keys, rowGroups);
         if (index.size() > groupCount) {
             updateGroupCount();
         }
         for (int column = 0; column < keyColumns.size(); column++) {
-            keyColumns.get(column).addKeys(groups, keys.getColumn(column), groupCount);
+            keyColumns.get(column).addKeys(rowGroups, keys.getColumn(column), groupCount);
         }
-        return groups;
     }
 
     Accumulator getAccumulator(int aggregateIndex) {

@@ -40,10 +40,26 @@ final class LongSumAccumulator implements Accumulator {
     @Override
     public void setGroupCount(int groupCount) {
         this.groupCount = groupCount;
-        if (2 * groupCount > countsAndLows.length) {
-            countsAndLows =
-                    Arrays.copyOf(countsAndLows, 2 * Accumulator.growLength(countsAndLows.length / 2, groupCount));
+        countsAndLows = growPairs(countsAndLows, groupCount);
+    }
+
+    static long[] growPairs(long[] pairs, int pairCount) {
+        return 2 * pairCount <= pairs.length
+                ? pairs
+                : Arrays.copyOf(pairs, 2 * Accumulator.growLength(pairs.length / 2, pairCount));
+    }
+
+    /** Returns the sum of each pair of count and sum, or NULL where the count is 0. */
+    static LongVector extractSums(long[] pairs, int pairCount) {
+        VectorBuilder sums = new VectorBuilder(DataType.BIGINT, pairCount);
+        for (int pair = 0; pair < pairCount; pair++) {
+            if (pairs[2 * pair] == 0) {
+                sums.appendNull();
+            } else {
+                sums.appendLong(pairs[2 * pair + 1]);
+            }
         }
+        return (LongVector) sums.build();
     }
 
     @Override
@@ -95,6 +111,10 @@ final class LongSumAccumulator implements Accumulator {
 
     @Override
     public Vector getResults() {
+        if (function == AggregateFunction.SUM && highs.length == 0) {
+            LongVector sums = extractSums(countsAndLows, groupCount);
+            return resultType.kind() == TypeKind.NUMERIC ? sums.toWideNumeric(scale) : sums;
+        }
         VectorBuilder results = new VectorBuilder(resultType, groupCount);
         for (int group = 0; group < groupCount; group++) {
             long count = countsAndLows[2 * group];

@@ -38,8 +38,8 @@ public final class SpillingGroupTable {
         this(keyTypes, aggregates, budget, 0);
     }
 
-    private SpillingGroupTable(
-            List<DataType> keyTypes, List<AggregateCall> aggregates, MemoryBudget budget, int level) {
+    /** Creates the table of states that have been partitioned {@code level} times. */
+    public SpillingGroupTable(List<DataType> keyTypes, List<AggregateCall> aggregates, MemoryBudget budget, int level) {
         this.keyTypes = keyTypes;
         this.aggregates = aggregates;
         this.budget = budget;
@@ -57,6 +57,10 @@ public final class SpillingGroupTable {
                         states,
                         states.columns().subList(0, keyTypes.size()),
                         (rows, partition) -> partitions.get(partition).mergeStates(rows));
+    }
+
+    public List<DataType> getStateTypes() {
+        return whole.table.getStateTypes();
     }
 
     public boolean isPartitioned() {

@@ -53,7 +53,9 @@ public final class Batches {
 
     /** Writes the indexes of the rows in which no column is NULL to {@code selected}, and returns their number. */
     public static int selectNonNullRows(List<Vector> columns, int rowCount, int[] selected) {
-        Arrays.setAll(selected, row -> row);
+        for (int row = 0; row < rowCount; row++) {
+            selected[row] = row;
+        }
         int count = rowCount;
         for (Vector column : columns) {
             boolean[] nulls = column.nulls();

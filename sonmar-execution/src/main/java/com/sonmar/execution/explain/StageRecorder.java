@@ -4,11 +4,16 @@ import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BatchStream;
 import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.execution.exchange.PartitionOperator;
+import com.sonmar.execution.exchange.Partitioning;
+import com.sonmar.execution.exchange.ShuffleResult;
+import com.sonmar.execution.fragment.ExchangeFragment;
 import com.sonmar.execution.fragment.Fragment;
 import com.sonmar.execution.fragment.FragmentOutput;
 import com.sonmar.execution.fragment.FragmentRunner;
 import com.sonmar.execution.fragment.ScanSummary;
 import com.sonmar.execution.fragment.Stage;
+import com.sonmar.execution.fragment.WorkerTask;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -30,9 +35,27 @@ public final class StageRecorder implements FragmentRunner {
 
     @Override
     public BatchStream run(Fragment fragment) {
-        RecordedStream stage = new RecordedStream(fragment);
-        stages.add(stage);
-        return stage;
+        return new RecordedStream(fragment).recordOutput(runner.runTraced(fragment));
+    }
+
+    @Override
+    public BatchStream runExchange(ExchangeFragment fragment) {
+        return new RecordedStream(fragment).recordOutput(new TracedOutput(runner.runExchange(fragment), false));
+    }
+
+    @Override
+    public ShuffleResult runShuffle(WorkerTask task, Partitioning partitioning) {
+        RecordedStream stage = new RecordedStream(task);
+        return switch (runner.runShuffle(task, partitioning)) {
+            case ShuffleResult.Inline(BatchStream batches, boolean isCached) ->
+                new ShuffleResult.Inline(stage.recordOutput(new TracedOutput(batches, isCached)), isCached);
+            case ShuffleResult.Retained retained -> {
+                stage.rowCount = retained.shuffle().summary().rowCount();
+                stage.isExchanged = true;
+                stage.recordOutput(stage.output);
+                yield retained;
+            }
+        };
     }
 
     @Override
@@ -53,9 +76,12 @@ public final class StageRecorder implements FragmentRunner {
         for (RecordedStream stage : stages.stream()
                 .sorted(Comparator.comparingLong(stream -> stream.firstNanos))
                 .toList()) {
-            Fragment fragment = stage.fragment;
-            lines.add("Stage " + ++number + ": " + describeFragment(fragment));
-            lines.add("  " + summarizeScan(fragment.table(), fragment.bounds()).format());
+            WorkerTask fragment = stage.fragment;
+            lines.add("Stage " + ++number + ": " + describeFragment(fragment)
+                    + (stage.isExchanged ? ", partition by hash" : ""));
+            if (fragment instanceof Fragment scan) {
+                lines.add("  " + summarizeScan(scan.table(), scan.bounds()).format());
+            }
             lines.add("  Cache: %s. Output: %d rows. Start: %s. Time: %s"
                     .formatted(
                             stage.output.isCached() ? "used" : "not used",
@@ -67,9 +93,18 @@ public final class StageRecorder implements FragmentRunner {
         return lines;
     }
 
-    private static String describeFragment(Fragment fragment) {
-        StringJoiner steps =
-                new StringJoiner(", ").add("scan " + fragment.table().name());
+    private static String describeFragment(WorkerTask fragment) {
+        StringJoiner steps = new StringJoiner(", ")
+                .add(
+                        switch (fragment) {
+                            case Fragment scan -> "scan " + scan.table().name();
+                            case ExchangeFragment exchange ->
+                                switch (exchange.operator()) {
+                                    case PartitionOperator.Aggregation _ -> "merge partitions";
+                                    case PartitionOperator.Join _ -> "join partitions";
+                                    case PartitionOperator.Window _ -> "window over partitions";
+                                };
+                        });
         for (Stage stage : fragment.stages()) {
             steps.add(
                     stage instanceof Stage.Join join
@@ -91,15 +126,22 @@ public final class StageRecorder implements FragmentRunner {
     }
 
     private final class RecordedStream implements BatchStream {
-        private final Fragment fragment;
+        private final WorkerTask fragment;
         private final long firstNanos = System.nanoTime();
-        private final TracedOutput output;
-        private long lastNanos = firstNanos;
+        private TracedOutput output = new TracedOutput(BatchStream.of(List.of()), false);
+        private long lastNanos;
         private long rowCount;
+        private boolean isExchanged;
 
-        RecordedStream(Fragment fragment) {
+        RecordedStream(WorkerTask fragment) {
             this.fragment = fragment;
-            output = runner.runTraced(fragment);
+        }
+
+        RecordedStream recordOutput(TracedOutput result) {
+            output = result;
+            lastNanos = System.nanoTime();
+            stages.add(this);
+            return this;
         }
 
         @Override

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Collects partial aggregate states in one table per sink. A sink whose table does not fit the budget empties it into a
- * table that all sinks share, which can spill.
+ * table that all sinks share, which can spill, or into the early output if there is one.
  */
 final class AggregateCollector implements OutputCollector {
     private static final double MAX_LIMIT_FRACTION = 0.5;
@@ -31,13 +31,23 @@ final class AggregateCollector implements OutputCollector {
     /** Merging this many groups takes about as long as handing the work to another thread. */
     private static final int MIN_PARALLEL_GROUP_COUNT = 1 << 15;
 
+    /** A larger table misses the CPU cache on most rows, so partitioning its states is cheaper than growing it. */
+    private static final int MAX_UNSHUFFLED_GROUP_COUNT = 1 << 17;
+
     private final FragmentOutput.PartialAggregate output;
     private final PartialAggregator aggregator;
     private final MemoryBudget budget;
     private final Deque<Sink> sinks = new ConcurrentLinkedDeque<>();
+    private final @Nullable Consumer<Batch> earlyOutput;
     private @Nullable SpillingGroupTable sharedTable;
+    private volatile boolean hasFlushed;
 
-    AggregateCollector(FragmentOutput.PartialAggregate output, EvaluationContext context, MemoryBudget budget) {
+    AggregateCollector(
+            FragmentOutput.PartialAggregate output,
+            EvaluationContext context,
+            MemoryBudget budget,
+            @Nullable Consumer<Batch> earlyOutput) {
+        this.earlyOutput = earlyOutput;
         this.output = output;
         this.budget = budget;
         aggregator = new PartialAggregator(output.groupKeys(), output.aggregates(), context);
@@ -59,7 +69,7 @@ final class AggregateCollector implements OutputCollector {
         if (sinks.stream().mapToLong(sink -> sink.table.getGroupCount()).sum() < MIN_PARALLEL_GROUP_COUNT) {
             return steps;
         }
-        if (hasSharedTable()) {
+        if (hasFlushed) {
             for (Sink sink = sinks.poll(); sink != null; sink = sinks.poll()) {
                 steps.add(sink::flushTable);
             }
@@ -113,6 +123,10 @@ final class AggregateCollector implements OutputCollector {
         }
 
         void updateReservation() {
+            if (earlyOutput != null && table.getGroupCount() > MAX_UNSHUFFLED_GROUP_COUNT) {
+                flushTable();
+                return;
+            }
             long sizeInBytes = table.getSizeInBytes();
             if (sizeInBytes == memory.getSizeInBytes()) {
                 return;
@@ -128,7 +142,12 @@ final class AggregateCollector implements OutputCollector {
         }
 
         void flushTable() {
-            getSharedTable().mergeStates(takeStates());
+            hasFlushed = true;
+            if (earlyOutput == null) {
+                getSharedTable().mergeStates(takeStates());
+            } else {
+                earlyOutput.accept(takeStates());
+            }
         }
 
         private Batch takeStates() {

@@ -18,4 +18,5 @@ public record Fragment(
         ScanBounds bounds,
         EvaluationContext context,
         List<Stage> stages,
-        FragmentOutput output) {}
+        FragmentOutput output)
+        implements WorkerTask {}

@@ -5,7 +5,10 @@ import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BatchStream;
 import com.sonmar.common.batch.EncodedBatch;
 import com.sonmar.common.concurrent.TaskGroup;
+import com.sonmar.execution.exchange.Partitioning;
+import com.sonmar.execution.exchange.ShuffleBuffer;
 import com.sonmar.execution.join.BroadcastJoin;
+import com.sonmar.execution.join.KeyFilter;
 import com.sonmar.execution.memory.MemoryBudget;
 import com.sonmar.functions.evaluate.ExpressionCompiler;
 import com.sonmar.functions.evaluate.RowFilter;
@@ -17,6 +20,7 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Runs the stages and the output of a fragment over the batches of its scan, on any number of threads. */
 public final class FragmentExecutor {
@@ -33,14 +37,36 @@ public final class FragmentExecutor {
     }
 
     public FragmentExecutor(List<Stage> stages, FragmentOutput output, EvaluationContext context, MemoryBudget budget) {
+        this(stages, output, context, budget, null);
+    }
+
+    /** Creates an executor that passes a part of its output to {@code buffer}. The caller adds what {@link #finish} returns. */
+    public FragmentExecutor(WorkerTask task, Partitioning partitioning, MemoryBudget budget, ShuffleBuffer buffer) {
+        this(task.stages(), task.output(), task.context(), budget, buffer::addRows);
+        if (partitioning.keyFilter() instanceof KeyFilter filter && task.output() instanceof FragmentOutput.Rows rows) {
+            scanFilter.addKeyFilter(
+                    task.stages(),
+                    rows.expressions().get(partitioning.keyColumns().getFirst()),
+                    filter);
+        }
+    }
+
+    /** {@code earlyOutput} is thread-safe, and takes the output that need not wait for {@link #finish}. */
+    public FragmentExecutor(
+            List<Stage> stages,
+            FragmentOutput output,
+            EvaluationContext context,
+            MemoryBudget budget,
+            @Nullable Consumer<Batch> earlyOutput) {
         indexMemory = budget.createReservation();
         List<Stage.Filter> firstFilters = stages.stream()
                 .takeWhile(Stage.Filter.class::isInstance)
                 .map(Stage.Filter.class::cast)
                 .toList();
         scanFilter = new ScanFilter(firstFilters, context);
-        for (Stage stage : stages.subList(firstFilters.size(), stages.size())) {
-            switch (stage) {
+        for (int index = firstFilters.size(); index < stages.size(); index++) {
+            List<Stage> earlierStages = stages.subList(0, index);
+            switch (stages.get(index)) {
                 case Stage.Filter filter -> {
                     RowFilter predicate = ExpressionCompiler.compileFilter(filter.predicate(), context);
                     operatorFactories.add(next -> new FilterOperator(predicate, filter.outputColumns(), next));
@@ -49,13 +75,15 @@ public final class FragmentExecutor {
                     BroadcastJoin operator = new BroadcastJoin(join, context);
                     indexMemory.grow(operator.getSizeInBytes());
                     operatorFactories.add(operator::createProbe);
+                    operator.listKeyFilters((key, filter) -> scanFilter.addKeyFilter(earlierStages, key, filter));
                 }
             }
         }
         collector = switch (output) {
-            case FragmentOutput.Rows rows -> new RowsCollector(rows, context, budget);
+            case FragmentOutput.Rows rows -> new RowsCollector(rows, context, budget, earlyOutput);
             case FragmentOutput.TopN topN -> new TopNCollector(topN, context, budget);
-            case FragmentOutput.PartialAggregate aggregate -> new AggregateCollector(aggregate, context, budget);
+            case FragmentOutput.PartialAggregate aggregate ->
+                new AggregateCollector(aggregate, context, budget, earlyOutput);
         };
     }
 

@@ -3,11 +3,23 @@ package com.sonmar.execution.fragment;
 import com.sonmar.common.batch.BatchStream;
 import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.execution.exchange.Partitioning;
+import com.sonmar.execution.exchange.ShuffleResult;
 
 /** Runs fragments at one cut. Several threads call it concurrently; interrupting a caller cancels its fragment. */
 public interface FragmentRunner {
     /** Returns the outputs of all workers, in any order. Together they cover each row within the bounds exactly once. */
     BatchStream run(Fragment fragment);
+
+    /** Runs a task whose output stays on the workers if it is large. The default is for a runner without workers. */
+    default ShuffleResult runShuffle(WorkerTask task, Partitioning partitioning) {
+        return new ShuffleResult.Inline(run((Fragment) task), false);
+    }
+
+    /** Like {@link #run}, over outputs that {@link #runShuffle} left on the workers. */
+    default BatchStream runExchange(ExchangeFragment fragment) {
+        throw new IllegalStateException("this runner has retained no output");
+    }
 
     /** Estimates the number of rows within {@code bounds}. The estimate affects the speed of a query, never its result. */
     long estimateRowCount(TableDefinition table, ScanBounds bounds);

@@ -4,8 +4,11 @@ import com.sonmar.common.batch.ArrayPool;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.EncodedBatch;
 import com.sonmar.common.batch.Vector;
+import com.sonmar.common.type.DataType;
+import com.sonmar.execution.join.KeyFilter;
 import com.sonmar.execution.memory.Cancellation;
 import com.sonmar.execution.plan.ColumnMapping;
+import com.sonmar.execution.plan.JoinType;
 import com.sonmar.functions.evaluate.ConstantFolder;
 import com.sonmar.functions.evaluate.ExpressionCompiler;
 import com.sonmar.functions.evaluate.RangeFilter;
@@ -13,6 +16,7 @@ import com.sonmar.functions.evaluate.RowFilter;
 import com.sonmar.functions.expression.EvaluationContext;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
+import com.sonmar.functions.numeric.Numerics;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -24,7 +28,16 @@ import org.jspecify.annotations.Nullable;
  * the rows that the earlier ones selected, and the output columns are decoded last. Thread-safe.
  */
 final class ScanFilter {
+    /** A key filter that passes more than this fraction of a batch saves less than it costs. */
+    private static final double MAX_PASSED_FRACTION = 0.7;
+
+    /** The number of batches for which such a filter is then skipped. */
+    private static final int SKIPPED_BATCH_COUNT = 15;
+
     private final List<Conjunct> conjuncts = new ArrayList<>();
+
+    /** Optional: a later join drops the same rows. */
+    private final List<Conjunct> keyFilters = new ArrayList<>();
 
     /** Null for all input columns. */
     private final @Nullable List<Integer> outputColumns;
@@ -45,6 +58,29 @@ final class ScanFilter {
             columns = filter.outputColumns().stream().map(toInput::applyAsInt).toList();
         }
         outputColumns = columns;
+    }
+
+    /** Applies {@code filter} if {@code key}, over the output of {@code stages}, is an input column. Call it before any operator exists. */
+    void addKeyFilter(List<Stage> stages, Expression key, KeyFilter filter) {
+        Expression operand = key instanceof Expression.Cast cast
+                        && cast.type().equals(DataType.BIGINT)
+                        && Numerics.isInteger(cast.operand().type().kind())
+                ? cast.operand()
+                : key;
+        int column = operand instanceof Expression.ColumnReference reference ? reference.index() : -1;
+        for (int index = stages.size() - 1; index >= 0 && column >= 0; index--) {
+            column = switch (stages.get(index)) {
+                case Stage.Filter earlier -> earlier.outputColumns().get(column);
+                // Whether a scalar subquery fails must not depend on which batches were filtered.
+                case Stage.Join join ->
+                    join.joinType() != JoinType.SINGLE && join.outputColumns().get(column) < join.probeColumnCount()
+                            ? join.outputColumns().get(column)
+                            : -1;
+            };
+        }
+        if (column >= 0) {
+            keyFilters.add(new Conjunct(List.of(column), filter, null));
+        }
     }
 
     /** Returns an operator for one thread, which decodes its output into the arrays of {@code outputPool}. */
@@ -80,6 +116,7 @@ final class ScanFilter {
         private final ArrayPool selectionPool = ArrayPool.createRecycling();
         private final ArrayPool outputPool;
         private final Consumer<Batch> output;
+        private final int[] remainingSkipCounts = new int[keyFilters.size()];
         private int @Nullable [] rows;
         private int rowCount;
 
@@ -93,12 +130,18 @@ final class ScanFilter {
             Cancellation.checkInterrupted();
             rows = batch.rows();
             rowCount = batch.rowCount();
-            if (!conjuncts.isEmpty()) {
-                selectionPool.releaseArrays();
-                int[] first = selectionPool.takeInts(rowCount);
-                int[] second = selectionPool.takeInts(conjuncts.size() > 1 ? rowCount : 0);
-                for (int index = 0; index < conjuncts.size() && rowCount > 0; index++) {
-                    applyConjunct(conjuncts.get(index), batch, rows == first ? second : first);
+            selectionPool.releaseArrays();
+            int filterCount = conjuncts.size() + keyFilters.size();
+            int[] first = selectionPool.takeInts(filterCount > 0 ? rowCount : 0);
+            int[] second = selectionPool.takeInts(filterCount > 1 ? rowCount : 0);
+            for (int index = 0; index < conjuncts.size() && rowCount > 0; index++) {
+                applyConjunct(conjuncts.get(index), batch, rows == first ? second : first);
+            }
+            for (int index = 0; index < keyFilters.size() && rowCount > 0; index++) {
+                if (--remainingSkipCounts[index] < 0) {
+                    int inputCount = rowCount;
+                    applyConjunct(keyFilters.get(index), batch, rows == first ? second : first);
+                    remainingSkipCounts[index] = rowCount > MAX_PASSED_FRACTION * inputCount ? SKIPPED_BATCH_COUNT : 0;
                 }
             }
             if (rowCount > 0) {

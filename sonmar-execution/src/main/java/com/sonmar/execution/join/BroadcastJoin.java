@@ -1,5 +1,6 @@
 package com.sonmar.execution.join;
 
+import com.sonmar.common.batch.ArrayPool;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.error.SonmarException;
@@ -18,6 +19,7 @@ import com.sonmar.functions.expression.EvaluationContext;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 public final class BroadcastJoin {
     private final JoinType joinType;
     private final JoinIndex index;
+    private final List<Comparison> keys;
     private final Projection probeKeys;
     private final @Nullable Evaluator rangeValue;
     private final @Nullable RowFilter residual;
@@ -38,8 +41,8 @@ public final class BroadcastJoin {
         JoinCondition condition = JoinCondition.analyze(stage.condition(), stage.probeColumnCount());
         joinType = stage.joinType();
         index = new JoinIndex(stage.build(), condition, context);
-        probeKeys =
-                new Projection(condition.keys().stream().map(Comparison::left).toList(), context);
+        keys = condition.keys();
+        probeKeys = new Projection(keys.stream().map(Comparison::left).toList(), context);
         Expression value = condition.getRangeValue();
         rangeValue = value == null ? null : ExpressionCompiler.compile(value, context);
         ColumnMapping mapping = new ColumnMapping(ColumnMapping.findColumns(condition.residual()));
@@ -62,6 +65,14 @@ public final class BroadcastJoin {
         return JoinCondition.analyze(condition, leftColumnCount).keys();
     }
 
+    /** Passes each integer probe key, with a filter that every output row passes, to {@code consumer}. */
+    public void listKeyFilters(BiConsumer<Expression, KeyFilter> consumer) {
+        for (int key = 0; key < keys.size() && (joinType == JoinType.INNER || joinType == JoinType.SEMI); key++) {
+            Expression probeKey = keys.get(key).left();
+            index.getKeys().findFilter(key).ifPresent(filter -> consumer.accept(probeKey, filter));
+        }
+    }
+
     public long getSizeInBytes() {
         return index.getSizeInBytes();
     }
@@ -76,6 +87,7 @@ public final class BroadcastJoin {
         private final boolean outputsPairs = joinType != JoinType.SEMI && joinType != JoinType.ANTI;
         private final int[] probeRows = new int[Batch.TARGET_ROW_COUNT];
         private final int[] buildRows = new int[Batch.TARGET_ROW_COUNT];
+        private final ArrayPool pool = ArrayPool.createRecycling();
 
         Probe(Consumer<Batch> output) {
             this.output = output;
@@ -83,7 +95,7 @@ public final class BroadcastJoin {
 
         @Override
         public void accept(Batch probe) {
-            boolean[] isMatched = new boolean[probe.rowCount()];
+            boolean[] isMatched = new boolean[joinType == JoinType.INNER ? 0 : probe.rowCount()];
             findPairs(probe, isMatched);
             if (joinType == JoinType.INNER) {
                 return;
@@ -91,9 +103,8 @@ public final class BroadcastJoin {
             int[] rows = new int[probe.rowCount()];
             int count = 0;
             for (int row = 0; row < rows.length; row++) {
-                if (isMatched[row] == (joinType == JoinType.SEMI)) {
-                    rows[count++] = row;
-                }
+                rows[count] = row;
+                count += isMatched[row] == (joinType == JoinType.SEMI) ? 1 : 0;
             }
             if (count > 0) {
                 output.accept(outputColumns.gatherPairs(probe, rows, null, count));
@@ -101,45 +112,82 @@ public final class BroadcastJoin {
         }
 
         private void findPairs(Batch probe, boolean[] isMatched) {
-            int[] keyIds = index.findKeys(probeKeys.evaluate(probe));
-            if (rangeValue == null && index.hasUniqueKeys()) {
+            int[] keyIds = pool.getScratchInts(probe.rowCount());
+            index.getKeys().findIds(probeKeys.evaluate(probe), keyIds);
+            if (rangeValue != null) {
+                findRangePairs(probe, keyIds, (LongVector) rangeValue.evaluate(probe), isMatched);
+            } else if (index.hasUniqueKeys() || (!outputsPairs && residual == null)) {
                 findUniquePairs(probe, keyIds, isMatched);
-                return;
+            } else {
+                findEqualPairs(probe, keyIds, isMatched);
             }
-            LongVector values = rangeValue == null ? null : (LongVector) rangeValue.evaluate(probe);
-            boolean needsOneCandidate = !outputsPairs && residual == null;
+        }
+
+        private void findEqualPairs(Batch probe, int[] keyIds, boolean[] isMatched) {
             int pairCount = 0;
-            for (int row = 0; row < keyIds.length; row++) {
+            for (int row = 0; row < probe.rowCount(); row++) {
                 int keyId = keyIds[row];
-                if (keyId == GroupIndex.ABSENT || (values != null && values.isNull(row))) {
+                if (keyId != GroupIndex.ABSENT) {
+                    int end = index.getFirstEntry(keyId + 1);
+                    for (int entry = index.getFirstEntry(keyId);
+                            entry < end && (outputsPairs || !isMatched[row]);
+                            entry++) {
+                        pairCount = appendPair(probe, row, entry, pairCount, isMatched);
+                    }
+                }
+            }
+            emitPairs(probe, pairCount, isMatched);
+        }
+
+        private void findRangePairs(Batch probe, int[] keyIds, LongVector values, boolean[] isMatched) {
+            int pairCount = 0;
+            // Neighboring rows are close in time, so the last match usually saves the binary search.
+            int lastKeyId = GroupIndex.ABSENT;
+            int lastEntry = 0;
+            for (int row = 0; row < probe.rowCount(); row++) {
+                int keyId = keyIds[row];
+                long value = values.values()[row];
+                if (keyId == GroupIndex.ABSENT || values.isNull(row)) {
                     continue;
                 }
-                long value = values == null ? 0 : values.values()[row];
+                if (keyId == lastKeyId && index.isOnlyMatch(keyId, lastEntry, value)) {
+                    pairCount = appendPair(probe, row, lastEntry, pairCount, isMatched);
+                    continue;
+                }
                 int entry = index.findPreviousMatch(keyId, index.findEnd(keyId, value), value);
                 while (entry >= 0) {
-                    probeRows[pairCount] = row;
-                    buildRows[pairCount++] = index.getBuildRow(entry);
-                    if (pairCount == probeRows.length) {
-                        emitPairs(probe, pairCount, isMatched);
-                        pairCount = 0;
-                    }
-                    boolean isDecided = needsOneCandidate || (!outputsPairs && isMatched[row]);
+                    lastKeyId = keyId;
+                    lastEntry = entry;
+                    pairCount = appendPair(probe, row, entry, pairCount, isMatched);
+                    boolean isDecided = !outputsPairs && (residual == null || isMatched[row]);
                     entry = isDecided ? -1 : index.findPreviousMatch(keyId, entry, value);
                 }
             }
             emitPairs(probe, pairCount, isMatched);
         }
 
-        /** The join to a dimension table, in which a probe row has at most one candidate. */
+        /** Returns the new number of pairs, which is 0 after a full batch has been emitted. */
+        private int appendPair(Batch probe, int row, int entry, int pairCount, boolean[] isMatched) {
+            probeRows[pairCount] = row;
+            buildRows[pairCount] = index.getBuildRow(entry);
+            if (pairCount + 1 < probeRows.length) {
+                return pairCount + 1;
+            }
+            emitPairs(probe, probeRows.length, isMatched);
+            return 0;
+        }
+
+        /** For a probe row that has at most one candidate, as in a dimension table, or whose build row is not read. */
         private void findUniquePairs(Batch probe, int[] keyIds, boolean[] isMatched) {
-            for (int start = 0; start < keyIds.length; start += probeRows.length) {
-                int end = Math.min(keyIds.length, start + probeRows.length);
+            for (int start = 0; start < probe.rowCount() && !index.isEmpty(); start += probeRows.length) {
+                int end = Math.min(probe.rowCount(), start + probeRows.length);
                 int pairCount = 0;
                 for (int row = start; row < end; row++) {
-                    if (keyIds[row] != GroupIndex.ABSENT) {
-                        probeRows[pairCount] = row;
-                        buildRows[pairCount++] = index.getBuildRow(keyIds[row]);
-                    }
+                    probeRows[pairCount] = row;
+                    pairCount += ~keyIds[row] >>> 31;
+                }
+                for (int pair = 0; pair < pairCount; pair++) {
+                    buildRows[pair] = index.getBuildRow(keyIds[probeRows[pair]]);
                 }
                 emitPairs(probe, pairCount, isMatched);
             }

@@ -5,7 +5,6 @@ import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.execution.batch.Batches;
 import com.sonmar.execution.batch.Projection;
-import com.sonmar.execution.key.GroupIndex;
 import com.sonmar.execution.plan.ColumnMapping;
 import com.sonmar.execution.plan.Comparison;
 import com.sonmar.execution.sort.RowSorter;
@@ -23,12 +22,15 @@ import org.jspecify.annotations.Nullable;
  * a range can still contain the value. Immutable.
  */
 final class JoinIndex {
-    private final GroupIndex keyIndex;
+    private final BuildKeys keyIndex;
     /** The entries of key {@code k} are those from {@code keyStarts[k]} to {@code keyStarts[k + 1]}. */
     private final int[] keyStarts;
 
     private final int[] buildRows;
+
+    /** These three are empty if the condition has no bounds. */
     private final long[] lows;
+
     private final long[] highs;
     private final long[] runningMaxHighs;
 
@@ -37,37 +39,75 @@ final class JoinIndex {
         List<Expression> keyExpressions =
                 condition.keys().stream().map(Comparison::right).toList();
         Batch keys = new Projection(keyExpressions, context).evaluate(build);
-        boolean[] isUnmatchable = new boolean[rowCount];
-        LongVector rowLows = evaluateBound(condition.lowerBound(), Long.MIN_VALUE, build, isUnmatchable, context);
-        LongVector rowHighs = evaluateBound(condition.upperBound(), Long.MAX_VALUE, build, isUnmatchable, context);
-
         List<Vector> requiredColumns = new ArrayList<>(keys.columns());
-        requiredColumns.add(new LongVector(rowLows.values(), isUnmatchable, rowCount));
+        List<LongVector> bounds = new ArrayList<>();
+        if (condition.getRangeValue() != null) {
+            boolean[] isUnmatchable = new boolean[rowCount];
+            bounds.add(evaluateBound(condition.lowerBound(), Long.MIN_VALUE, build, isUnmatchable, context));
+            bounds.add(evaluateBound(condition.upperBound(), Long.MAX_VALUE, build, isUnmatchable, context));
+            requiredColumns.add(new LongVector(bounds.getFirst().values(), isUnmatchable, rowCount));
+        }
         int[] rows = new int[rowCount];
         int count = Batches.selectNonNullRows(requiredColumns, rowCount, rows);
+        if (!bounds.isEmpty()) {
+            rows = sortByBound(bounds.getFirst(), rows, count);
+        }
         int[] keyIds = new int[count];
-        keyIndex = new GroupIndex(ColumnMapping.getTypes(keyExpressions));
-        keyIndex.addAll(keys.select(rows, count), keyIds);
-
-        Batch sortColumns =
-                Batch.of(LongVector.of(Arrays.stream(keyIds).asLongStream().toArray()), rowLows.select(rows, count));
-        int[] order = RowSorter.sortRows(sortColumns, RowSorter.createAscendingKeys(2));
-        buildRows = Arrays.stream(order).map(index -> rows[index]).toArray();
-        lows = rowLows.select(buildRows, count).values();
-        highs = rowHighs.select(buildRows, count).values();
+        keyIndex = new BuildKeys(
+                ColumnMapping.getTypes(keyExpressions),
+                bounds.isEmpty() && count == rowCount ? keys : keys.select(rows, count),
+                keyIds);
         keyStarts = new int[keyIndex.size() + 1];
-        runningMaxHighs = new long[count];
-        for (int entry = 0; entry < count; entry++) {
-            int keyId = keyIds[order[entry]];
-            runningMaxHighs[entry] =
-                    entry == keyStarts[keyId] ? highs[entry] : Math.max(highs[entry], runningMaxHighs[entry - 1]);
-            keyStarts[keyId + 1] = entry + 1;
+        buildRows = new int[count];
+        sortByKey(rows, keyIds);
+        lows = bounds.isEmpty()
+                ? new long[0]
+                : bounds.getFirst().select(buildRows, count).values();
+        highs = bounds.isEmpty()
+                ? new long[0]
+                : bounds.getLast().select(buildRows, count).values();
+        runningMaxHighs = highs.clone();
+        for (int keyId = 0; !bounds.isEmpty() && keyId < keyIndex.size(); keyId++) {
+            for (int entry = keyStarts[keyId] + 1; entry < keyStarts[keyId + 1]; entry++) {
+                runningMaxHighs[entry] = Math.max(highs[entry], runningMaxHighs[entry - 1]);
+            }
         }
     }
 
-    /** Returns the key ID of each probe row, or {@link GroupIndex#ABSENT}. */
-    int[] findKeys(Batch keys) {
-        return keyIndex.findAll(keys);
+    private static int[] sortByBound(LongVector bounds, int[] rows, int count) {
+        return Arrays.stream(RowSorter.sortRows(Batch.of(bounds.select(rows, count)), RowSorter.createAscendingKeys(1)))
+                .map(index -> rows[index])
+                .toArray();
+    }
+
+    /** A stable counting sort. */
+    private void sortByKey(int[] rows, int[] keyIds) {
+        for (int keyId : keyIds) {
+            keyStarts[keyId]++;
+        }
+        for (int keyId = 1; keyId < keyStarts.length; keyId++) {
+            keyStarts[keyId] += keyStarts[keyId - 1];
+        }
+        for (int index = keyIds.length - 1; index >= 0; index--) {
+            buildRows[--keyStarts[keyIds[index]]] = rows[index];
+        }
+    }
+
+    BuildKeys getKeys() {
+        return keyIndex;
+    }
+
+    /** Returns the first entry of a key. The entries of the previous key end there. */
+    int getFirstEntry(int keyId) {
+        return keyStarts[keyId];
+    }
+
+    /** Returns whether {@code entry}, of {@code keyId}, is evidently the only one whose range contains {@code value}. */
+    boolean isOnlyMatch(int keyId, int entry, long value) {
+        return lows[entry] <= value
+                && value <= highs[entry]
+                && (entry + 1 == keyStarts[keyId + 1] || value < lows[entry + 1])
+                && (entry == keyStarts[keyId] || runningMaxHighs[entry - 1] < value);
     }
 
     /** Returns the entry after the last one of {@code keyId} whose range starts at or before {@code value}. */
@@ -103,12 +143,16 @@ final class JoinIndex {
         return buildRows.length == keyIndex.size();
     }
 
+    boolean isEmpty() {
+        return buildRows.length == 0;
+    }
+
     int getBuildRow(int entry) {
         return buildRows[entry];
     }
 
     long getSizeInBytes() {
-        return keyIndex.getSizeInBytes() + (2L * Integer.BYTES + 3L * Long.BYTES) * buildRows.length;
+        return keyIndex.getSizeInBytes() + 2L * Integer.BYTES * buildRows.length + 3L * Long.BYTES * lows.length;
     }
 
     /** Returns the inclusive bound of each row, and marks the rows whose bound admits no value. */

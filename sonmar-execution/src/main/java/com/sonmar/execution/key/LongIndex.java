@@ -137,10 +137,14 @@ public final class LongIndex implements KeyIndex {
     private int copyHashedIds(long[] keys, int start, int end, int[] ids) {
         long[] slots = table;
         int shift = hashShift;
+        int id = ABSENT;
         for (int row = start; row < end; row++) {
-            int id = (int) slots[findSlot(slots, shift, keys[row]) + 1] - 1;
-            if (id == ABSENT) {
-                return row;
+            // Time buckets come in runs.
+            if (id == ABSENT || keys[row] != keys[row - 1]) {
+                id = (int) slots[findSlot(slots, shift, keys[row]) + 1] - 1;
+                if (id == ABSENT) {
+                    return row;
+                }
             }
             ids[row] = id;
         }

@@ -3,6 +3,7 @@ package com.sonmar.execution.memory;
 import static java.util.Objects.requireNonNull;
 
 import com.sonmar.common.error.SqlState;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +43,13 @@ public final class MemoryBudget implements AutoCloseable {
 
     public Reservation createReservation() {
         return new Reservation();
+    }
+
+    /** Writes what {@link Reservation#tryResize} refused to disk, and returns the function that reads it. */
+    public Supplier<byte[]> spillBytes(byte[] bytes) {
+        SpillFile file = getSpillFile();
+        SpillFile.Extent extent = file.writeBytes(bytes);
+        return () -> file.readBytes(extent);
     }
 
     /** Returns the file for what {@link Reservation#tryResize} refused. */

@@ -30,7 +30,11 @@ final class SpillFile implements AutoCloseable {
     }
 
     Extent writeBatch(Batch batch) {
-        ByteBuffer bytes = ByteBuffer.wrap(BatchCodec.encode(batch));
+        return writeBytes(BatchCodec.encodeTransient(batch));
+    }
+
+    Extent writeBytes(byte[] content) {
+        ByteBuffer bytes = ByteBuffer.wrap(content);
         try {
             Extent extent = allocateExtent(bytes.remaining());
             while (bytes.hasRemaining()) {
@@ -43,6 +47,10 @@ final class SpillFile implements AutoCloseable {
     }
 
     Batch readBatch(Extent extent) {
+        return BatchCodec.decode(readBytes(extent));
+    }
+
+    byte[] readBytes(Extent extent) {
         ByteBuffer bytes = ByteBuffer.allocate(extent.length());
         try {
             while (bytes.hasRemaining()) {
@@ -53,7 +61,7 @@ final class SpillFile implements AutoCloseable {
         } catch (IOException e) {
             throw toException(e);
         }
-        return BatchCodec.decode(bytes.array());
+        return bytes.array();
     }
 
     @Override

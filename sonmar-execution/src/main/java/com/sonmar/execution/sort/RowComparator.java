@@ -1,10 +1,13 @@
 package com.sonmar.execution.sort;
 
+import static java.util.Objects.requireNonNull;
+
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BinaryVector;
 import com.sonmar.common.batch.DoubleVector;
 import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.batch.ObjectVector;
+import com.sonmar.common.batch.ObjectVector.Decimals;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.type.Value;
 import com.sonmar.execution.plan.SortKey;
@@ -75,11 +78,14 @@ public interface RowComparator {
                                 other.getStart(rightRow),
                                 other.getEnd(rightRow));
             }
-            case ObjectVector vector -> {
-                Object[] leftValues = vector.values();
-                Object[] rightValues = ((ObjectVector) right).values();
-                yield (leftRow, rightRow) -> sign * Value.compare(leftValues[leftRow], rightValues[rightRow]);
-            }
+            case ObjectVector _
+            when ObjectVector.getDecimals(left) instanceof Decimals first
+                    && ObjectVector.getDecimals(right) instanceof Decimals second
+                    && first.scale() == second.scale() -> createForValues(first.unscaled(), second.unscaled(), sign);
+            case ObjectVector _ ->
+                (leftRow, rightRow) -> sign
+                        * Value.compare(
+                                requireNonNull(left.getObject(leftRow)), requireNonNull(right.getObject(rightRow)));
         };
     }
 }

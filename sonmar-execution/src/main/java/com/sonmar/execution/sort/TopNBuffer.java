@@ -100,6 +100,9 @@ public final class TopNBuffer implements AutoCloseable {
         Batch rows = Batch.concatenate(types, batches);
         batches.clear();
         rowCount = 0;
+        if (keys.isEmpty() && limit >= rows.rowCount()) {
+            return rows;
+        }
         return rows.select(RowSorter.sortRows(rows, keys), (int) Math.min(limit, rows.rowCount()));
     }
 

@@ -6,6 +6,7 @@ import com.sonmar.common.batch.DictionaryVector;
 import com.sonmar.common.batch.DoubleVector;
 import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.batch.ObjectVector;
+import com.sonmar.common.batch.ObjectVector.Decimals;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.batch.VectorBuilder;
 import com.sonmar.common.type.Value;
@@ -33,6 +34,9 @@ final class ConstantEvaluator implements Evaluator {
             case BytesVector vector -> new BytesVector(vector.data(), vector.offsets(), vector.nulls(), count);
             case DictionaryVector vector ->
                 new DictionaryVector(vector.dictionary(), vector.indexes(), vector.nulls(), count);
+            case ObjectVector vector
+            when ObjectVector.getDecimals(vector) instanceof Decimals(LongVector unscaled, int scale) ->
+                new LongVector(unscaled.values(), null, count).toWideNumeric(scale);
             case ObjectVector vector -> new ObjectVector(vector.values(), vector.nulls(), count);
         };
     }

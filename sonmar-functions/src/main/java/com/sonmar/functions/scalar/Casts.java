@@ -1,7 +1,6 @@
 package com.sonmar.functions.scalar;
 
 import com.sonmar.common.batch.LongVector;
-import com.sonmar.common.batch.ObjectVector;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.batch.VectorBuilder;
 import com.sonmar.common.error.SqlState;
@@ -155,7 +154,10 @@ public final class Casts {
                     : BigDecimal.valueOf(value, source.scale()).doubleValue());
         }
         if (isLongSource && target.equals(DataType.NUMERIC)) {
-            return (arguments, _) -> boxDecimals((LongVector) arguments[0], source.scale());
+            return (arguments, _) -> ((LongVector) arguments[0]).toWideNumeric(source.scale());
+        }
+        if (target.equals(DataType.NUMERIC)) {
+            return Kernels.IDENTITY;
         }
         if (!isLongSource || target.getRepresentation() != Representation.LONG) {
             return Kernels.mapRows(
@@ -176,16 +178,6 @@ public final class Casts {
             }
             return value * factor;
         });
-    }
-
-    /** A run of equal values, such as a time bucket, shares one object. */
-    private static Vector boxDecimals(LongVector vector, int scale) {
-        long[] values = vector.values();
-        Object[] results = new Object[vector.size()];
-        for (int i = 0; i < results.length; i++) {
-            results[i] = i > 0 && values[i] == values[i - 1] ? results[i - 1] : BigDecimal.valueOf(values[i], scale);
-        }
-        return new ObjectVector(results, vector.nulls(), results.length);
     }
 
     private static Object convertDecimal(BigDecimal number, DataType target) {

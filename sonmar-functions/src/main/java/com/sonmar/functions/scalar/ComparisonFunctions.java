@@ -148,8 +148,12 @@ final class ComparisonFunctions {
             case DOUBLE -> (arguments, count) -> compareDoubles(operator, arguments, count);
             case BYTES -> (arguments, count) -> compareBytes(operator, arguments, count);
             case OBJECT ->
-                Kernels.mapRows(
-                        DataType.BOOLEAN, row -> operator.test(Value.compare(row.getObject(0), row.getObject(1))));
+                DecimalKernels.combineAligned(
+                        DataType.BOOLEAN,
+                        (arguments, count) -> compareLongs(operator, arguments, count),
+                        Kernels.mapRows(
+                                DataType.BOOLEAN,
+                                row -> operator.test(Value.compare(row.getObject(0), row.getObject(1)))));
         };
     }
 

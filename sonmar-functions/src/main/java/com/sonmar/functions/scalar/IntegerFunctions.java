@@ -149,7 +149,7 @@ final class IntegerFunctions {
     }
 
     /** Returns a number that has as many significant bits as the longest of {@code values}, not counting the sign. */
-    private static long combineMagnitudes(long[] values, int count) {
+    static long combineMagnitudes(long[] values, int count) {
         long bits = 0;
         for (int i = 0; i < count; i++) {
             bits |= values[i] ^ (values[i] >> (Long.SIZE - 1));

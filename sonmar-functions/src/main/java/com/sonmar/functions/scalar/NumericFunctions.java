@@ -31,14 +31,14 @@ public final class NumericFunctions {
     private NumericFunctions() {}
 
     static void register(FunctionRegistry registry) {
-        defineBinary(registry, NumericFunctions::deriveSumType, site -> addLongs(site, 1), BigDecimal::add, "+");
-        defineBinary(registry, NumericFunctions::deriveSumType, site -> addLongs(site, -1), BigDecimal::subtract, "-");
+        defineSum(registry, "+", 1, BigDecimal::add);
+        defineSum(registry, "-", -1, BigDecimal::subtract);
         defineBinary(
                 registry,
                 (left, right) ->
                         Numerics.deriveType(left.precision() + right.precision(), left.scale() + right.scale()),
                 _ -> NumericFunctions::multiplyLongs,
-                NumericFunctions::multiply,
+                DecimalKernels.multiply(NumericFunctions::multiplyLongs, combineDecimals(NumericFunctions::multiply)),
                 "*");
         registry.define("%", "mod")
                 .withParameters(NUMERIC, NUMERIC)
@@ -106,16 +106,26 @@ public final class NumericFunctions {
                         computeWidthBucket(row.getDecimal(0), row.getDecimal(1), row.getDecimal(2), row.getLong(3)));
     }
 
+    private static void defineSum(
+            FunctionRegistry registry, String name, int rightSign, BinaryOperator<BigDecimal> operator) {
+        defineBinary(
+                registry,
+                NumericFunctions::deriveSumType,
+                site -> addLongs(getAlignmentFactor(site, 0), rightSign * getAlignmentFactor(site, 1)),
+                DecimalKernels.combineAligned(NUMERIC, addLongs(1, rightSign), combineDecimals(operator)),
+                name);
+    }
+
     private static void defineBinary(
             FunctionRegistry registry,
             BinaryOperator<DataType> resultRule,
             Function<CallSite, Kernel> longKernel,
-            BinaryOperator<BigDecimal> operator,
+            Kernel wideKernel,
             String name) {
         registry.define(name)
                 .withParameters(NUMERIC, NUMERIC)
                 .withTypeRule(types -> deriveBinary(types, resultRule))
-                .implement(site -> isLong(site) ? longKernel.apply(site) : combineDecimals(operator));
+                .implement(site -> isLong(site) ? longKernel.apply(site) : wideKernel);
     }
 
     private static void defineDecimal(FunctionRegistry registry, BinaryOperator<BigDecimal> operator, String... names) {
@@ -200,9 +210,7 @@ public final class NumericFunctions {
                 Math.max(site.getType(1 - index).scale() - site.getType(index).scale(), 0));
     }
 
-    private static Kernel addLongs(CallSite site, int rightSign) {
-        long leftFactor = getAlignmentFactor(site, 0);
-        long rightFactor = rightSign * getAlignmentFactor(site, 1);
+    private static Kernel addLongs(long leftFactor, long rightFactor) {
         return (arguments, count) -> {
             long[] left = Kernels.getLongs(arguments[0]);
             long[] right = Kernels.getLongs(arguments[1]);

@@ -159,7 +159,8 @@ final class PlannedStatement implements SessionStatement {
         PlanNode plan = new StatementContext(session, cut).bindPlan(query.plan(), values);
         SessionVariables variables = session.getVariables();
         variables.overwriteValue(SessionVariable.LAST_CUT, cut.getCut().toToken());
-        QueryOptions options = new QueryOptions(session.getTimeZone(), variables.isOn(SessionVariable.CACHE));
+        QueryOptions options = new QueryOptions(
+                session.getUser().name(), session.getTimeZone(), variables.isOn(SessionVariable.CACHE));
         return new SessionCalls(session)
                 .runPlan(plan, runnable -> session.getServices().queryRunner().run(runnable, cut, options));
     }

@@ -107,7 +107,10 @@ record Procedures(GatewaySession session) {
         PlanNode plan = Plans.bindParameters(new PlanNode.Values(types, List.of(call.arguments())), values);
         List<Batch> batches = session.getServices()
                 .queryRunner()
-                .run(plan, session.getCuts().getSharedCut(), new QueryOptions(session.getTimeZone(), false))
+                .run(
+                        plan,
+                        session.getCuts().getSharedCut(),
+                        new QueryOptions(session.getUser().name(), session.getTimeZone(), false))
                 .readAll();
         return Batch.concatenate(types, batches).columns().stream()
                 .map(column -> {

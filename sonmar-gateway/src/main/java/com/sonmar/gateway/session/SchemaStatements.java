@@ -65,7 +65,8 @@ record SchemaStatements(GatewaySession session) {
                 : transaction.addWrite(
                         "SELECT ",
                         new WriteCommand.Insert(table, rows, null),
-                        new WriteOptions(session.getTimeZone(), null));
+                        new WriteOptions(
+                                session.getTimeZone(), null, session.getUser().name()));
         finishStatement();
         return tag;
     }

@@ -17,8 +17,10 @@ record WriteStatements(GatewaySession session) {
     /** Buffers the write, uses up the session's idempotency key, and returns the provisional command tag. */
     String addWrite(BoundStatement bound, List<Value> values) {
         SessionVariables variables = session.getVariables();
-        WriteOptions options =
-                new WriteOptions(session.getTimeZone(), variables.getValueIfSet(SessionVariable.IDEMPOTENCY_KEY));
+        WriteOptions options = new WriteOptions(
+                session.getTimeZone(),
+                variables.getValueIfSet(SessionVariable.IDEMPOTENCY_KEY),
+                session.getUser().name());
         variables.overwriteValue(SessionVariable.IDEMPOTENCY_KEY, "");
         Transaction transaction = session.getTransaction();
         return switch (bound) {

@@ -303,7 +303,7 @@ class CommitDuringPlanningTest {
                 .toList());
         List<List<Long>> rows = toRows(coordinator
                 .getQueryRunner()
-                .run(plan, cut, new QueryOptions("UTC", true))
+                .run(plan, cut, new QueryOptions("analyst", "UTC", true))
                 .readAll());
         int revisionCount = countRevisions(cut.getCut());
         assertThat(rows)

@@ -40,7 +40,7 @@ final class SealedChunk implements TailChunk {
         ByteSink sink = new ByteSink(2 * rowCount * columns.size());
         for (int column = 0; column < columns.size(); column++) {
             columnOffsets[column] = sink.size();
-            VectorCodec.write(columns.get(column), VectorCodec.TextLayout.COMPRESSED, sink);
+            VectorCodec.write(columns.get(column), VectorCodec.Layout.CANONICAL, sink);
         }
         data = memory.allocate(sink.size()).asByteBuffer().put(0, sink.reserve(0), 0, sink.size());
     }

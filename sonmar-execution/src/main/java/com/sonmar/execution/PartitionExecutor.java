@@ -1,0 +1,102 @@
+package com.sonmar.execution;
+
+import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.BatchStream;
+import com.sonmar.common.batch.EncodedBatch;
+import com.sonmar.common.schema.ScanBounds;
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.execution.aggregate.SpillingGroupTable;
+import com.sonmar.execution.batch.Batches;
+import com.sonmar.execution.batch.HashPartitioner;
+import com.sonmar.execution.exchange.PartitionOperator;
+import com.sonmar.execution.exchange.Shuffle;
+import com.sonmar.execution.fragment.ExchangeFragment;
+import com.sonmar.execution.fragment.Fragment;
+import com.sonmar.execution.fragment.FragmentExecutor;
+import com.sonmar.execution.fragment.FragmentRunner;
+import com.sonmar.execution.memory.MemoryBudget;
+import com.sonmar.execution.sort.TopNBuffer;
+import com.sonmar.execution.window.WindowEvaluator;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** Runs the operator of an {@link ExchangeFragment} on a worker, one hash partition at a time. Thread-safe. */
+public record PartitionExecutor(ExchangeFragment fragment, MemoryBudget budget) {
+    /** The memory that merging or sorting takes, relative to its rows. */
+    private static final int BUFFER_SIZE_FACTOR = 3;
+
+    private static final FragmentRunner NO_TABLES = new FragmentRunner() {
+        @Override
+        public BatchStream run(Fragment fragment) {
+            throw new IllegalStateException(
+                    "a partition cannot scan table " + fragment.table().name());
+        }
+
+        @Override
+        public long estimateRowCount(TableDefinition table, ScanBounds bounds) {
+            throw new IllegalStateException("a partition cannot scan table " + table.name());
+        }
+    };
+
+    /** Returns how many partitions of the average size fit the budget at once. */
+    public int getConcurrency() {
+        long inputBytes = fragment.operator().getInputs().stream()
+                .mapToLong(input -> input.summary().sizeInBytes())
+                .min()
+                .orElseThrow();
+        int factor = fragment.operator() instanceof PartitionOperator.Join
+                ? PartitionedJoin.BUILD_SIZE_FACTOR
+                : BUFFER_SIZE_FACTOR;
+        return Math.clamp(
+                budget.getLimitBytes() / 2 / Math.max(1, factor * inputBytes / HashPartitioner.PARTITION_COUNT),
+                1,
+                Runtime.getRuntime().availableProcessors());
+    }
+
+    /**
+     * Passes the fragment's input for one partition to {@code executor}.
+     *
+     * @param reader returns that partition of an input, and may be called repeatedly
+     */
+    public void runPartition(Function<Shuffle, BatchStream> reader, FragmentExecutor executor) {
+        Consumer<Batch> sink = rows -> executor.borrowSink(borrowed -> borrowed.accept(EncodedBatch.of(rows)));
+        Consumer<Batch> wholeRowSink = rows ->
+                Batches.splitRows(rows.selectColumns(fragment.columns())).forEach(sink);
+        try (MemoryBudget phase = budget.createPhase()) {
+            switch (fragment.operator()) {
+                case PartitionOperator.Aggregation aggregation -> {
+                    SpillingGroupTable table =
+                            new SpillingGroupTable(aggregation.keyTypes(), aggregation.aggregates(), phase, 1);
+                    reader.apply(aggregation.states()).forEach(table::mergeStates);
+                    table.takeResults(wholeRowSink);
+                }
+                case PartitionOperator.Join join ->
+                    PartitionedJoin.joinPartitions(
+                            new PipelineRunner(NO_TABLES, fragment.context(), phase),
+                            1,
+                            join.joinType(),
+                            List.of(toRelation(join.left(), reader), toRelation(join.right(), reader)),
+                            join.condition(),
+                            fragment.columns(),
+                            sink);
+                case PartitionOperator.Window window -> {
+                    TopNBuffer buffer =
+                            new TopNBuffer(window.rows().types(), window.sortKeys(), TopNBuffer.UNLIMITED, phase);
+                    reader.apply(window.rows()).forEach(buffer::addRows);
+                    wholeRowSink.accept(WindowEvaluator.appendResults(
+                            window.window(), buffer.takeAllRows(), fragment.context(), phase));
+                }
+            }
+        }
+    }
+
+    private static Relation toRelation(PartitionOperator.JoinSide side, Function<Shuffle, BatchStream> reader) {
+        Shuffle rows = side.rows();
+        Source.Local source = new Source.Local(
+                () -> reader.apply(rows),
+                rows.types().size(),
+                rows.summary().rowCount() / HashPartitioner.PARTITION_COUNT);
+        return Relation.of(Pipeline.createLocal(source, rows.types()).withOutputs(side.columns()));
+    }
+}

@@ -1,0 +1,158 @@
+package com.sonmar.execution.aggregate;
+
+import static java.util.Objects.requireNonNull;
+
+import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.LongVector;
+import com.sonmar.common.batch.ObjectVector;
+import com.sonmar.common.batch.ObjectVector.Decimals;
+import com.sonmar.common.batch.Vector;
+import com.sonmar.common.batch.VectorBuilder;
+import com.sonmar.common.type.DataType;
+import java.math.BigDecimal;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * {@code sum} and {@code avg} of wide decimals. The state columns are the count and the sum, which is NULL for a group
+ * without values. Unscaled values of the first scale that occurs are added as longs, and all others as BigDecimal.
+ */
+final class DecimalSumAccumulator implements Accumulator {
+    private static final int NO_SCALE = -1;
+    private static final long BOXED_SUM_BYTES = 128;
+
+    private final AggregateFunction function;
+    private int scale = NO_SCALE;
+
+    /** Pairs of the count and the sum of the unscaled values. */
+    private long[] countsAndSums = {};
+
+    /** Both are empty until a value is boxed or a sum overflows. */
+    private @Nullable BigDecimal[] boxedSums = {};
+
+    private long[] boxedCounts = {};
+    private int groupCount;
+
+    DecimalSumAccumulator(AggregateFunction function) {
+        this.function = function;
+    }
+
+    @Override
+    public void setGroupCount(int groupCount) {
+        this.groupCount = groupCount;
+        countsAndSums = LongSumAccumulator.growPairs(countsAndSums, groupCount);
+    }
+
+    @Override
+    public void addValues(int[] groups, Vector vector) {
+        long[] unscaled = findUnscaledValues(vector);
+        int count = vector.size();
+        for (int row = 0; unscaled != null && row < count; row++) {
+            addUnscaled(groups[row], 1, unscaled[row]);
+        }
+        for (int row = 0; unscaled == null && row < count; row++) {
+            addBoxed(groups[row], 1, (BigDecimal) requireNonNull(vector.getObject(row)));
+        }
+    }
+
+    @Override
+    public void mergeStates(int[] groups, Batch states, int firstColumn) {
+        long[] counts = ((LongVector) states.getColumn(firstColumn)).values();
+        Vector sums = states.getColumn(firstColumn + 1);
+        long[] unscaled = findUnscaledValues(sums);
+        for (int row = 0; row < states.rowCount(); row++) {
+            if (unscaled != null && counts[row] > 0) {
+                addUnscaled(groups[row], counts[row], unscaled[row]);
+            } else if (sums.getObject(row) instanceof BigDecimal sum) {
+                addBoxed(groups[row], counts[row], sum);
+            }
+        }
+    }
+
+    @Override
+    public List<DataType> getStateTypes() {
+        return List.of(DataType.BIGINT, DataType.NUMERIC);
+    }
+
+    @Override
+    public List<Vector> getStates() {
+        long[] counts = new long[groupCount];
+        Arrays.setAll(counts, this::getCount);
+        return List.of(LongVector.of(counts), getSums());
+    }
+
+    @Override
+    public Vector getResults() {
+        Vector sums = getSums();
+        if (function == AggregateFunction.SUM) {
+            return sums;
+        }
+        VectorBuilder averages = new VectorBuilder(DataType.NUMERIC, groupCount);
+        for (int group = 0; group < groupCount; group++) {
+            averages.appendObject(
+                    sums.getObject(group) instanceof BigDecimal sum
+                            ? DecimalMoments.computeAverage(sum, getCount(group))
+                            : null);
+        }
+        return averages.build();
+    }
+
+    @Override
+    public long getSizeInBytes() {
+        return (long) Long.BYTES * countsAndSums.length + BOXED_SUM_BYTES * boxedSums.length;
+    }
+
+    private long @Nullable [] findUnscaledValues(Vector vector) {
+        Decimals decimals = ObjectVector.getDecimals(vector);
+        if (decimals != null && scale == NO_SCALE) {
+            scale = decimals.scale();
+        }
+        return decimals != null && decimals.scale() == scale
+                ? decimals.unscaled().values()
+                : null;
+    }
+
+    private void addUnscaled(int group, long count, long value) {
+        long previous = countsAndSums[2 * group + 1];
+        long sum = previous + value;
+        if (((previous ^ sum) & (value ^ sum)) < 0) {
+            addBoxed(group, 0, BigDecimal.valueOf(previous, scale));
+            sum = value;
+        }
+        countsAndSums[2 * group] += count;
+        countsAndSums[2 * group + 1] = sum;
+    }
+
+    private void addBoxed(int group, long count, BigDecimal value) {
+        if (group >= boxedSums.length) {
+            boxedSums = Arrays.copyOf(boxedSums, countsAndSums.length / 2);
+            boxedCounts = Arrays.copyOf(boxedCounts, boxedSums.length);
+        }
+        BigDecimal previous = boxedSums[group];
+        boxedSums[group] = previous == null ? value : previous.add(value);
+        boxedCounts[group] += count;
+    }
+
+    private long getCount(int group) {
+        return countsAndSums[2 * group] + (group < boxedCounts.length ? boxedCounts[group] : 0);
+    }
+
+    /** A sum has the largest scale of its own group's values. */
+    private Vector getSums() {
+        if (boxedSums.length == 0 && scale != NO_SCALE) {
+            return LongSumAccumulator.extractSums(countsAndSums, groupCount).toWideNumeric(scale);
+        }
+        VectorBuilder sums = new VectorBuilder(DataType.NUMERIC, groupCount);
+        for (int group = 0; group < groupCount; group++) {
+            BigDecimal boxed = group < boxedSums.length ? boxedSums[group] : null;
+            sums.appendObject(
+                    countsAndSums[2 * group] == 0
+                            ? boxed
+                            : BigDecimal.valueOf(countsAndSums[2 * group + 1], scale)
+                                    .add(Objects.requireNonNullElse(boxed, BigDecimal.ZERO)));
+        }
+        return sums.build();
+    }
+}

@@ -1,0 +1,13 @@
+package com.sonmar.execution.fragment;
+
+import com.sonmar.functions.expression.EvaluationContext;
+import java.util.List;
+
+/** The part of a query that runs on workers: the batches of an input pass through {@code stages} into {@code output}. */
+public sealed interface WorkerTask permits Fragment, ExchangeFragment {
+    EvaluationContext context();
+
+    List<Stage> stages();
+
+    FragmentOutput output();
+}

@@ -1,0 +1,172 @@
+package com.sonmar.testing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.sonmar.localcluster.NodeStatus;
+import com.sonmar.metadata.Role;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.FutureTask;
+import java.util.function.DoublePredicate;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.postgresql.ds.PGSimpleDataSource;
+
+/** Queries far larger than the memory limit, on three workers. */
+class LargeQueryTest {
+    private static final long ROW_COUNT = 1_500_000;
+    private static final List<String> WORKERS = List.of("worker-1", "worker-2", "worker-3");
+    private static final Duration TIMEOUT = Duration.ofMinutes(3);
+
+    /** The peers are a permutation of the IDs, so each row has exactly one match. */
+    private static final String JOIN = """
+            SELECT count(*), sum(a.id + b.id), count(*) FILTER (WHERE b.digest = md5(a.peer::text) AND a.digest = md5(a.id::text))
+            FROM items a JOIN items b ON a.peer = b.id""";
+
+    private static final List<String> JOIN_RESULT = toRow(ROW_COUNT, ROW_COUNT * (ROW_COUNT - 1), ROW_COUNT);
+
+    private static TestCluster cluster;
+
+    @BeforeAll
+    static void loadTable() throws SQLException {
+        cluster = TestCluster.start(options -> options.setNodeCount(Role.WORKER, WORKERS.size())
+                .putSetting("query.memory-limit", "24MiB")
+                .putSetting("query.large-size", "1KiB")
+                .putSetting("query.user-max-scan-size", "0, intern=2MiB")
+                .putSetting("query.user-max-large-queries", "0, analyst=1")
+                .putSetting("query.user-queue-timeout", "200ms"));
+        String insert = "INSERT INTO items SELECT n, n * 7 %% %d, md5(n::text) FROM generate_series(%d, %d) n";
+        cluster.execute("CREATE TABLE items (id bigint PRIMARY KEY, peer bigint, digest text)");
+        for (String user : List.of("intern", "analyst", "other")) {
+            cluster.execute("CREATE USER " + user + " SUPERUSER");
+        }
+        long step = ROW_COUNT / 15;
+        for (long start = 0; start < ROW_COUNT; start += step) {
+            if (start == 10 * step) {
+                cluster.execute("CALL sonmar.tier('items')", "CALL sonmar.pause_tiering('items')");
+            }
+            cluster.execute(insert.formatted(ROW_COUNT, start, start + step - 1));
+        }
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        cluster.close();
+    }
+
+    @AfterEach
+    void checkWorkersHoldNothing() {
+        for (String worker : WORKERS) {
+            for (String metric :
+                    List.of("sonmar_worker_scans", "sonmar_query_memory_bytes", "sonmar_query_spilled_bytes")) {
+                waitForMetric(worker, metric, value -> value == 0);
+            }
+        }
+    }
+
+    @Test
+    void joinsSidesLargerThanMemoryOnWorkers() throws Exception {
+        CompletableFuture<List<List<String>>> rows = startQuery(JOIN);
+        waitForMetric("worker-1", "sonmar_query_spilled_bytes", value -> value > 0);
+        assertThat(rows.get()).containsExactly(JOIN_RESULT);
+    }
+
+    @Test
+    void recomputesThePartitionsOfAKilledWorker() throws Exception {
+        CompletableFuture<List<List<String>>> rows = startQuery(JOIN);
+        // The worker then holds the partitions of the build side, and runs a later stage.
+        waitForMetric("worker-2", "sonmar_worker_scans", value -> value >= 2);
+        cluster.getProcesses().killNode("worker-2");
+        try {
+            assertThat(rows).isNotDone();
+            assertThat(rows.get()).containsExactly(JOIN_RESULT);
+        } finally {
+            cluster.restartNode("worker-2");
+        }
+    }
+
+    @Test
+    void countsDistinctValuesAndEvaluatesWindowsOnWorkers() throws Exception {
+        String distinctCount = "SELECT count(DISTINCT peer / 2) FROM items";
+        assertThat(startQuery(distinctCount).get()).containsExactly(toRow(ROW_COUNT / 2));
+        assertThat(startQuery("EXPLAIN ANALYZE " + distinctCount).get().toString())
+                .contains("merge partitions");
+        assertThat(startQuery("""
+                        SELECT count(*), count(*) FILTER (WHERE number = id % 10 + 1)
+                        FROM (SELECT id, row_number() OVER (PARTITION BY id / 10 ORDER BY id) AS number FROM items) t""").get()).containsExactly(toRow(ROW_COUNT, ROW_COUNT));
+    }
+
+    @Test
+    void refusesAScanAboveTheUsersLimit() throws SQLException {
+        try (SqlClient intern = connectAs("intern")) {
+            intern.assertFails("54000", "SELECT max(digest) FROM items");
+            intern.assertFails("54000", "CREATE TABLE copied AS SELECT max(digest) FROM items");
+            assertThat(intern.queryValue("SELECT peer FROM items WHERE id = 3")).isEqualTo("21");
+        }
+    }
+
+    @Test
+    void runawayCrossJoinHoldsOnlyItsUsersSlot() throws Exception {
+        try (SqlClient runaway = connectAs("analyst");
+                SqlClient sameUser = connectAs("analyst");
+                SqlClient otherUser = connectAs("other");
+                Statement statement = runaway.connection().createStatement()) {
+            FutureTask<Boolean> product = new FutureTask<>(() ->
+                    statement.execute("SELECT max(md5((a.id + b)::text)) FROM items a, generate_series(1, 9000) b"));
+            Thread.startVirtualThread(product);
+            waitForMetric("worker-1", "sonmar_worker_scans", value -> value > 0);
+            sameUser.assertFails("53000", "SELECT min(peer) FROM items");
+            assertThat(otherUser.queryValue("SELECT min(peer) FROM items")).isEqualTo("0");
+            statement.cancel();
+            assertThatThrownBy(product::get).cause().extracting("SQLState").isEqualTo("57014");
+            assertThat(sameUser.queryValue("SELECT min(peer) FROM items")).isEqualTo("0");
+            otherUser.assertFails("53200", "SELECT max(a.digest || b.digest) FROM items a, items b");
+        }
+        assertThat(cluster.getProcesses().getNodes()).allMatch(NodeStatus::isRunning);
+    }
+
+    private static SqlClient connectAs(String userName) throws SQLException {
+        PGSimpleDataSource source = new PGSimpleDataSource();
+        source.setUrl(cluster.getProcesses().getNode(TestCluster.FIRST_GATEWAY).getJdbcUrl());
+        source.setUser(userName);
+        SqlClient client = new SqlClient(source.getConnection());
+        client.execute("SET sonmar.cache = off");
+        return client;
+    }
+
+    private static CompletableFuture<List<List<String>>> startQuery(String sql) {
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    try (SqlClient client = connectAs("other")) {
+                        return client.queryRows(sql);
+                    } catch (SQLException e) {
+                        throw new CompletionException(e);
+                    }
+                },
+                Thread::startVirtualThread);
+    }
+
+    private static void waitForMetric(String node, String name, DoublePredicate isExpected) {
+        await(name + " of " + node)
+                .pollInterval(Duration.ofMillis(10))
+                .atMost(TIMEOUT)
+                .until(() -> cluster.sendGet(node, "/metrics")
+                        .body()
+                        .lines()
+                        .filter(line -> line.startsWith(name))
+                        .anyMatch(line -> isExpected.test(Double.parseDouble(line.substring(line.lastIndexOf(' '))))));
+    }
+
+    private static List<String> toRow(long... values) {
+        return LongStream.of(values).mapToObj(Long::toString).toList();
+    }
+}

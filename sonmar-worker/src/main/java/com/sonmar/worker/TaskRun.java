@@ -1,0 +1,46 @@
+package com.sonmar.worker;
+
+import com.sonmar.common.batch.BatchStream;
+import com.sonmar.coordinator.protocol.WorkerProtocol.OutputPartitioning;
+import com.sonmar.execution.exchange.Shuffle;
+import com.sonmar.execution.exchange.ShuffleBuffer;
+import com.sonmar.execution.fragment.FragmentExecutor;
+import com.sonmar.execution.fragment.WorkerTask;
+import com.sonmar.execution.memory.MemoryBudget;
+import com.sonmar.union.SplitReceipt;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** One task on one worker: its share of the cores, its executor, and the destination of its output. */
+record TaskRun(
+        FragmentExecutor executor, ScanScheduler.Account account, ScanAdmission.Ticket ticket, MemoryBudget budget) {
+    /** @param feeder passes the whole input to the executor, and returns its receipts */
+    static ScanResult runTask(
+            WorkerTask task,
+            @Nullable OutputPartitioning output,
+            ScanResources resources,
+            Function<TaskRun, List<SplitReceipt>> feeder) {
+        MemoryBudget budget = resources.memory().createBudget();
+        try (ScanAdmission.Ticket ticket = resources.admission().new Ticket()) {
+            ScanScheduler.Account account = resources.scheduler().new Account();
+            if (output == null) {
+                FragmentExecutor executor = new FragmentExecutor(task.stages(), task.output(), task.context(), budget);
+                List<SplitReceipt> receipts = feeder.apply(new TaskRun(executor, account, ticket, budget));
+                return ScanResult.of(executor.finish(account::runStep).onClose(budget::close), receipts);
+            }
+            ShuffleBuffer buffer = new ShuffleBuffer(output.partitioning(), output.producerCount(), budget);
+            FragmentExecutor executor = new FragmentExecutor(task, output.partitioning(), budget, buffer);
+            List<SplitReceipt> receipts = feeder.apply(new TaskRun(executor, account, ticket, budget));
+            executor.finish(account::runStep).forEach(buffer::addRows);
+            Shuffle.Summary summary = buffer.finishPartitions();
+            BatchStream inlineRows = buffer.takeInlineRows().onClose(budget::close);
+            return summary == null
+                    ? ScanResult.of(inlineRows, receipts)
+                    : new ScanResult(inlineRows, receipts, new ScanResult.Partitions(buffer, summary));
+        } catch (RuntimeException | Error e) {
+            budget.close();
+            throw e;
+        }
+    }
+}
