@@ -1,4 +1,5 @@
 package com.sonmar.sql;
+import com.sonmar.testsupport.QueryResult;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -35,24 +36,6 @@ class PostgresComparisonTest {
     private static Connection connection;
 
     private final TestDatabase database = new TestDatabase(PLANNER);
-
-    private record Outcome(String state, List<String> columns, List<List<String>> rows) {
-        static Outcome ofError(String state) {
-            return new Outcome(state, List.of(), List.of());
-        }
-
-        static Outcome ofRows(String sql, List<String> columns, List<List<String>> rows) {
-            boolean isOrdered = FINAL_ORDER_BY.matcher(sql).find();
-            return new Outcome(
-                    "00000",
-                    columns,
-                    isOrdered
-                            ? rows
-                            : rows.stream()
-                                    .sorted(Comparator.comparing(List::toString))
-                                    .toList());
-        }
-    }
 
     @BeforeAll
     static void startOracle() throws SQLException {
@@ -93,20 +76,22 @@ class PostgresComparisonTest {
     @ParameterizedTest
     @MethodSource("readQueries")
     void queryMatchesPostgres(String sql) {
-        assertThat(runOnSonmar(null, sql)).as(sql).isEqualTo(runOnOracle(null, sql));
+        compareQuery(sql);
     }
 
     @ParameterizedTest
     @MethodSource("readWrites")
     void writeMatchesPostgres(String sql) {
-        assertThat(runOnSonmar(sql, WRITTEN_ROWS)).as(sql).isEqualTo(runOnOracle(sql, WRITTEN_ROWS));
+        QueryResult expected = QueryResult.run(connection, sql);
+assertThat(database.runStatement(sql).state()).as(sql).isEqualTo(expected.state());
+if (expected.isSuccess()) { compareQuery(WRITTEN_ROWS); }
     }
 
     @ParameterizedTest
     @MethodSource("readUnsupportedStatements")
     void refusesValidStatementAsUnsupported(String sql) throws SQLException {
         executeOnOracle(sql);
-        assertThat(runOnSonmar(null, sql)).as(sql).isEqualTo(Outcome.ofError("0A000"));
+        assertThat(database.runStatement(sql).state()).as(sql).isEqualTo("0A000");
     }
 
     @ParameterizedTest
@@ -126,8 +111,7 @@ class PostgresComparisonTest {
     void infersParameterTypesAsPostgresDoes(String sql) throws SQLException {
         executeOnOracle("DEALLOCATE ALL");
         executeOnOracle("PREPARE p AS " + sql);
-        Outcome expected =
-                runOnOracle(null, "SELECT parameter_types::text FROM pg_prepared_statements WHERE name = 'p'");
+        QueryResult expected = QueryResult.run(connection, "SELECT parameter_types::text FROM pg_prepared_statements WHERE name = 'p'");
         String types = database.plan(sql).parameters().types().stream()
                 .map(DataType::toString)
                 .collect(Collectors.joining(",", "{", "}"));
@@ -136,47 +120,13 @@ class PostgresComparisonTest {
                 .isEqualTo(expected.rows().getFirst().getFirst().replace("\"", ""));
     }
 
-    private Outcome runOnSonmar(String write, String sql) {
-        try {
-            if (write != null) {
-                database.execute(write);
-            }
-            BoundStatement.Query query = (BoundStatement.Query) database.plan(sql);
-            List<String> columns = query.columns().stream()
-                    .map(column -> column.name() + ":" + TypeOids.getOid(column.type()))
-                    .toList();
-            return Outcome.ofRows(sql, columns, database.queryRows(query));
-        } catch (SonmarException error) {
-            return Outcome.ofError(error.getState().getCode());
-        }
-    }
+    private void compareQuery(String sql) {
+QueryResult actual = database.runStatement(sql);
+QueryResult expected = QueryResult.run(connection, sql);
+assertThat(FINAL_ORDER_BY.matcher(sql).find() ? actual.findDifference(expected) : actual.sortRows().findDifference(expected.sortRows())).as(sql).isEmpty();
+}
 
-    private static Outcome runOnOracle(String write, String sql) {
-        try (Statement statement = connection.createStatement()) {
-            statement.setEscapeProcessing(false);
-            if (write != null) {
-                statement.execute(write);
-            }
-            ResultSet result = statement.executeQuery(sql);
-            List<String> columns = new ArrayList<>();
-            for (int column = 1; column <= result.getMetaData().getColumnCount(); column++) {
-                int oid = result.unwrap(PgResultSet.class).getColumnOID(column);
-                columns.add(result.getMetaData().getColumnLabel(column) + ":" + oid);
-            }
-            List<List<String>> rows = new ArrayList<>();
-            while (result.next()) {
-                rows.add(new ArrayList<>());
-                for (int column = 1; column <= columns.size(); column++) {
-                    rows.getLast().add(result.getString(column));
-                }
-            }
-            return Outcome.ofRows(sql, columns, rows);
-        } catch (SQLException error) {
-            return Outcome.ofError(error.getSQLState());
-        }
-    }
-
-    private static void executeOnOracle(String sql) throws SQLException {
+private static void executeOnOracle(String sql) throws SQLException {
         try (Statement statement = connection.createStatement()) {
             statement.execute(sql);
         }

@@ -1,4 +1,7 @@
 package com.sonmar.sql;
+import com.sonmar.common.error.SonmarException;
+import com.sonmar.functions.format.TypeOids;
+import com.sonmar.testsupport.QueryResult;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -82,8 +85,24 @@ final class TestDatabase {
     }
 
     /** Applies a write or a CREATE TABLE, which replaces a table of the same name. */
-    void execute(String sql) {
-        switch (plan(sql)) {
+    void execute(String sql) { execute(plan(sql)); }
+
+/** Returns what a client would observe, but no row count for a write. */
+QueryResult runStatement(String sql) {
+try {
+BoundStatement statement = plan(sql);
+if (statement instanceof BoundStatement.Query query) {
+List<String> columns = query.columns().stream().map(column -> column.name() + ":" + TypeOids.getOid(column.type())).toList();
+return new QueryResult(QueryResult.SUCCESS, "", columns, queryRows(query));
+}
+execute(statement);
+return new QueryResult(QueryResult.SUCCESS, "", List.of(), List.of());
+} catch (SonmarException error) {
+return new QueryResult(error.getState().getCode(), error.getMessage(), List.of(), List.of());
+}
+}
+
+private void execute(BoundStatement statement) { switch (statement) {
             case BoundStatement.CreateTable(TableDefinition table, boolean _, BoundStatement.Query _) -> {
                 long id = rows.size();
                 rows.put(id, new LinkedHashMap<>());

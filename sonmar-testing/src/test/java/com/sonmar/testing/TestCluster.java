@@ -1,4 +1,5 @@
 package com.sonmar.testing;
+import com.sonmar.testsupport.QueryResult;
 
 import static com.google.common.base.Preconditions.checkState;
 
@@ -135,18 +136,10 @@ public final class TestCluster implements AutoCloseable {
     }
 
     public static List<List<String>> readRows(ResultSet result) throws SQLException {
-        List<List<String>> rows = new ArrayList<>();
-        while (result.next()) {
-            List<String> row = new ArrayList<>();
-            for (int column = 1; column <= result.getMetaData().getColumnCount(); column++) {
-                row.add(result.getString(column));
-            }
-            rows.add(row);
-        }
-        return rows;
-    }
+        return QueryResult.readRows(result);
+}
 
-    public HttpResponse<String> sendGet(String nodeName, String path) throws IOException, InterruptedException {
+public HttpResponse<String> sendGet(String nodeName, String path) throws IOException, InterruptedException {
         return httpClient.send(createRequest(nodeName, path).build(), HttpResponse.BodyHandlers.ofString());
     }
 
