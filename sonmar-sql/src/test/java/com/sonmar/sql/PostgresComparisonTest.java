@@ -1,19 +1,13 @@
 package com.sonmar.sql;
-import com.sonmar.testsupport.QueryResult;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.type.DataType;
-import com.sonmar.functions.format.TypeOids;
-import com.sonmar.sql.statement.BoundStatement;
 import com.sonmar.testsupport.PostgresOracle;
+import com.sonmar.testsupport.QueryResult;
 import java.sql.Connection;
-import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -24,7 +18,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.postgresql.jdbc.PgResultSet;
 
 /** Compares values, types, labels and SQLSTATEs with PostgreSQL's. All statements share one plan cache. */
 class PostgresComparisonTest {
@@ -83,8 +76,10 @@ class PostgresComparisonTest {
     @MethodSource("readWrites")
     void writeMatchesPostgres(String sql) {
         QueryResult expected = QueryResult.run(connection, sql);
-assertThat(database.runStatement(sql).state()).as(sql).isEqualTo(expected.state());
-if (expected.isSuccess()) { compareQuery(WRITTEN_ROWS); }
+        assertThat(database.runStatement(sql).state()).as(sql).isEqualTo(expected.state());
+        if (expected.isSuccess()) {
+            compareQuery(WRITTEN_ROWS);
+        }
     }
 
     @ParameterizedTest
@@ -111,7 +106,8 @@ if (expected.isSuccess()) { compareQuery(WRITTEN_ROWS); }
     void infersParameterTypesAsPostgresDoes(String sql) throws SQLException {
         executeOnOracle("DEALLOCATE ALL");
         executeOnOracle("PREPARE p AS " + sql);
-        QueryResult expected = QueryResult.run(connection, "SELECT parameter_types::text FROM pg_prepared_statements WHERE name = 'p'");
+        QueryResult expected = QueryResult.run(
+                connection, "SELECT parameter_types::text FROM pg_prepared_statements WHERE name = 'p'");
         String types = database.plan(sql).parameters().types().stream()
                 .map(DataType::toString)
                 .collect(Collectors.joining(",", "{", "}"));
@@ -121,12 +117,17 @@ if (expected.isSuccess()) { compareQuery(WRITTEN_ROWS); }
     }
 
     private void compareQuery(String sql) {
-QueryResult actual = database.runStatement(sql);
-QueryResult expected = QueryResult.run(connection, sql);
-assertThat(FINAL_ORDER_BY.matcher(sql).find() ? actual.findDifference(expected) : actual.sortRows().findDifference(expected.sortRows())).as(sql).isEmpty();
-}
+        QueryResult actual = database.runStatement(sql);
+        QueryResult expected = QueryResult.run(connection, sql);
+        assertThat(
+                        FINAL_ORDER_BY.matcher(sql).find()
+                                ? actual.findDifference(expected)
+                                : actual.sortRows().findDifference(expected.sortRows()))
+                .as(sql)
+                .isEmpty();
+    }
 
-private static void executeOnOracle(String sql) throws SQLException {
+    private static void executeOnOracle(String sql) throws SQLException {
         try (Statement statement = connection.createStatement()) {
             statement.execute(sql);
         }

@@ -1,12 +1,11 @@
 package com.sonmar.sql;
-import com.sonmar.common.error.SonmarException;
-import com.sonmar.functions.format.TypeOids;
-import com.sonmar.testsupport.QueryResult;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.VectorBuilder;
+import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.schema.CatalogObject.View;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Value;
@@ -18,9 +17,13 @@ import com.sonmar.functions.expression.EvaluationContext;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
 import com.sonmar.functions.format.TextFormat;
+import com.sonmar.functions.format.TypeOids;
 import com.sonmar.sql.parser.SqlParser;
 import com.sonmar.sql.statement.BoundStatement;
 import com.sonmar.sql.statement.BoundStatement.OnConflict;
+import com.sonmar.sql.statement.SchemaCommand;
+import com.sonmar.sql.statement.TableLookup;
+import com.sonmar.testsupport.QueryResult;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -35,14 +38,18 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Plans statements and runs them on rows in memory. */
-final class TestDatabase {
+final class TestDatabase implements TableLookup {
     private static final EvaluationContext CONTEXT = new EvaluationContext(0, "UTC", "cut");
     private static final long MEMORY_LIMIT_BYTES = 256L << 20;
 
     private final Planner planner;
     private final Map<String, TableDefinition> tables = new HashMap<>();
+    private final Map<String, View> views = new HashMap<>();
     /** By table ID and primary key; the key of an append-only row is its index. */
     private final Map<Long, Map<Object, List<Value>>> rows = new HashMap<>();
+
+    /** The columnar form of {@link #rows}, until the next write. */
+    private final Map<Long, List<Batch>> batches = new HashMap<>();
 
     /** Creates the tables and rows of schema.sql. */
     TestDatabase(Planner planner) {
@@ -61,11 +68,28 @@ final class TestDatabase {
         }
     }
 
+    @Override
+    public Optional<TableDefinition> findTable(String name) {
+        return Optional.ofNullable(tables.get(name));
+    }
+
+    @Override
+    public Optional<TableDefinition> findTableById(long id) {
+        return tables.values().stream().filter(table -> table.id() == id).findAny();
+    }
+
+    @Override
+    public Optional<View> findView(String name) {
+        return Optional.ofNullable(views.get(name));
+    }
+
+    @Override
+    public Optional<View> findViewById(long id) {
+        return views.values().stream().filter(view -> view.id() == id).findAny();
+    }
+
     BoundStatement plan(String sql, DataType... parameterTypes) {
-        return planner.plan(
-                SqlParser.parse(sql).getFirst(),
-                name -> Optional.ofNullable(tables.get(name)),
-                List.of(parameterTypes));
+        return planner.plan(SqlParser.parse(sql).getFirst(), this, List.of(parameterTypes));
     }
 
     /** Returns the rows of a query as text. */
@@ -84,28 +108,32 @@ final class TestDatabase {
         return queryRows((BoundStatement.Query) plan(sql));
     }
 
-    /** Applies a write or a CREATE TABLE, which replaces a table of the same name. */
-    void execute(String sql) { execute(plan(sql)); }
+    /** Applies a write or a definition, which replaces a relation of the same name. */
+    void execute(String sql) {
+        execute(plan(sql));
+    }
 
-/** Returns what a client would observe, but no row count for a write. */
-QueryResult runStatement(String sql) {
-try {
-BoundStatement statement = plan(sql);
-if (statement instanceof BoundStatement.Query query) {
-List<String> columns = query.columns().stream().map(column -> column.name() + ":" + TypeOids.getOid(column.type())).toList();
-return new QueryResult(QueryResult.SUCCESS, "", columns, queryRows(query));
-}
-execute(statement);
-return new QueryResult(QueryResult.SUCCESS, "", List.of(), List.of());
-} catch (SonmarException error) {
-return new QueryResult(error.getState().getCode(), error.getMessage(), List.of(), List.of());
-}
-}
+    /** Returns what a client would observe, but no row count for a write. */
+    QueryResult runStatement(String sql) {
+        try {
+            BoundStatement statement = plan(sql);
+            if (statement instanceof BoundStatement.Query query) {
+                List<String> columns = query.columns().stream()
+                        .map(column -> column.name() + ":" + TypeOids.getOid(column.type()))
+                        .toList();
+                return new QueryResult(QueryResult.SUCCESS, "", columns, queryRows(query));
+            }
+            execute(statement);
+            return new QueryResult(QueryResult.SUCCESS, "", List.of(), List.of());
+        } catch (SonmarException error) {
+            return new QueryResult(error.getState().getCode(), error.getMessage(), List.of(), List.of());
+        }
+    }
 
-private void execute(BoundStatement statement) { switch (statement) {
+    private void execute(BoundStatement statement) {
+        switch (statement) {
             case BoundStatement.CreateTable(TableDefinition table, boolean _, BoundStatement.Query _) -> {
-                long id = rows.size();
-                rows.put(id, new LinkedHashMap<>());
+                long id = allocateRelation();
                 tables.put(
                         table.name(),
                         new TableDefinition(
@@ -117,13 +145,29 @@ private void execute(BoundStatement statement) { switch (statement) {
                                 table.bucketKey(),
                                 table.timeColumn()));
             }
+            case SchemaCommand.CreateView create -> {
+                View view = Views.defineView(create.name(), create.columnNames(), create.sql(), this);
+                views.put(
+                        view.name(),
+                        new View(allocateRelation(), view.name(), view.sql(), view.columns(), view.sources()));
+            }
+            case SchemaCommand.Drop drop ->
+                drop.names().forEach(drop.kind() == SchemaCommand.RelationKind.VIEW ? views::remove : tables::remove);
+            case SchemaCommand.CreateIndex _ -> {}
             case BoundStatement.Insert insert ->
                 run(insert.source()).forEach(row -> write(insert.table(), row, insert.onConflict()));
             case BoundStatement.Update update -> run(update.source()).forEach(row -> write(update.table(), row, null));
             case BoundStatement.Delete delete ->
                 run(delete.source()).forEach(rows.get(delete.table().id())::remove);
-            default -> throw new IllegalArgumentException("not a write: " + sql);
+            default -> throw new IllegalArgumentException("not a write: " + statement);
         }
+        batches.clear();
+    }
+
+    private long allocateRelation() {
+        long id = rows.size();
+        rows.put(id, new LinkedHashMap<>());
+        return id;
     }
 
     private void write(TableDefinition table, List<Value> row, OnConflict onConflict) {
@@ -145,16 +189,18 @@ private void execute(BoundStatement statement) { switch (statement) {
     }
 
     private List<List<Value>> run(PlanNode plan) {
-        Map<Long, List<Batch>> batches = new HashMap<>();
-        rows.forEach((id, tableRows) -> batches.put(
-                id,
-                tableRows.values().stream()
-                        .map(row -> new Batch(
-                                row.stream()
-                                        .map(value -> VectorBuilder.repeat(value, 1))
-                                        .toList(),
-                                1))
-                        .toList()));
+        tables.values()
+                .forEach(table -> batches.computeIfAbsent(
+                        table.id(),
+                        id -> List.of(Batch.concatenate(
+                                table.getColumnTypes(),
+                                rows.get(id).values().stream()
+                                        .map(row -> new Batch(
+                                                row.stream()
+                                                        .map(value -> VectorBuilder.repeat(value, 1))
+                                                        .toList(),
+                                                1))
+                                        .toList()))));
         PlanExecutor executor =
                 new PlanExecutor(new InMemoryFragmentRunner(batches), (_, _) -> List.of(), CONTEXT, MEMORY_LIMIT_BYTES);
         List<DataType> types = plan.getOutputTypes();

@@ -59,3 +59,4 @@ SELECT * FROM events WHERE
 SELECT select FROM events
 SELECT 1 day
 SELEC 1
+SELECT -(2147483648), - - 2, 1 AND, ratio IN (0.1, amount), ratio IN (0.1, 7, amount) FROM events * ORDER BY - - 4, 5

@@ -82,3 +82,4 @@ SELECT count(DISTINCT j), count(*) FILTER (WHERE j IN ('1', '3')), count(*) FILT
 SELECT * FROM (VALUES ('1.0'::jsonb), ('2')) a (j) JOIN (VALUES ('1.00'::jsonb), ('2.0'), ('"1"')) b (k) ON j = k
 SELECT j, j > '9', rank() OVER (ORDER BY j) FROM (VALUES ('10'::jsonb), ('9.5'), ('-1'), ('-1.5'), ('-10'), ('0'), ('"b"'), ('"ab"'), ('true'), ('null'), ('[]'), ('[3]'), ('[[]]'), ('[1, 2]'), ('{}'), ('{"b": 1}'), ('{"aa": 1}'), (NULL)) t (j) ORDER BY j
 SELECT '1.0'::jsonb EXCEPT SELECT '1.00'
+SELECT DISTINCT CASE WHEN refunded THEN 0 ELSE (SELECT count(*) FROM stores s WHERE s.store_id = e.store_id) END FROM events e ORDER BY 1

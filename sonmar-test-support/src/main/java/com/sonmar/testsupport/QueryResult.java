@@ -1,25 +1,32 @@
 package com.sonmar.testsupport;
-import java.sql.ResultSet;
-import java.util.ArrayList;
-import java.util.Optional;
-import java.util.Comparator;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.sql.SQLException;
-import org.postgresql.jdbc.PgResultSet;
-import java.sql.Statement;
+
+import java.math.BigDecimal;
+import java.math.MathContext;
 import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.postgresql.jdbc.PgResultSet;
 
 /** What a client observes of a statement. Each of {@code columns} is a label and a type OID. */
 public record QueryResult(String state, String message, List<String> columns, List<List<String>> rows) {
     public static final String SUCCESS = "00000";
+
+    private static final Pattern FRACTION = Pattern.compile("-0|-?\\d+\\.\\d+");
 
     /** The result of a write is one row with its row count. */
     public static QueryResult run(Connection connection, String sql) {
         try (Statement statement = connection.createStatement()) {
             statement.setEscapeProcessing(false);
             if (!statement.execute(sql)) {
-                return new QueryResult(SUCCESS, "", List.of(), List.of(List.of(String.valueOf(statement.getUpdateCount()))));
+                return new QueryResult(
+                        SUCCESS, "", List.of(), List.of(List.of(String.valueOf(statement.getUpdateCount()))));
             }
             PgResultSet result = statement.getResultSet().unwrap(PgResultSet.class);
             List<String> columns = new ArrayList<>();
@@ -32,9 +39,19 @@ public record QueryResult(String state, String message, List<String> columns, Li
         }
     }
 
-    public static List<List<String>> readRows(ResultSet result) throws SQLException { List<List<String>> rows = new ArrayList<>(); while (result.next()) { List<String> row = new ArrayList<>(); for (int column = 1; column <= result.getMetaData().getColumnCount(); column++) { row.add(result.getString(column)); } rows.add(row); } return rows; }
+    public static List<List<String>> readRows(ResultSet result) throws SQLException {
+        List<List<String>> rows = new ArrayList<>();
+        while (result.next()) {
+            List<String> row = new ArrayList<>();
+            for (int column = 1; column <= result.getMetaData().getColumnCount(); column++) {
+                row.add(result.getString(column));
+            }
+            rows.add(row);
+        }
+        return rows;
+    }
 
-public boolean isSuccess() {
+    public boolean isSuccess() {
         return state.equals(SUCCESS);
     }
 
@@ -44,13 +61,37 @@ public boolean isSuccess() {
     }
 
     public QueryResult sortRows() {
-        return new QueryResult(state, message, columns, rows.stream().sorted(Comparator.comparing(List::toString)).toList());
+        return new QueryResult(
+                state,
+                message,
+                columns,
+                rows.stream().sorted(Comparator.comparing(List::toString)).toList());
+    }
+
+    /** Rounds fractions to 12 digits and drops trailing zeros: a group can have any of its equal keys, and sums any order. */
+    public QueryResult normalizeNumbers() {
+        return new QueryResult(
+                state,
+                message,
+                columns,
+                rows.stream()
+                        .map(row -> row.stream()
+                                .map(value ->
+                                        value != null && FRACTION.matcher(value).matches()
+                                                ? new BigDecimal(value)
+                                                        .round(new MathContext(12))
+                                                        .stripTrailingZeros()
+                                                        .toPlainString()
+                                                : value)
+                                .toList())
+                        .toList());
     }
 
     /** Describes the first difference from {@code expected}, other than in the message. */
     public Optional<String> findDifference(QueryResult expected) {
         if (!state.equals(expected.state)) {
-            return Optional.of("SQLSTATE %s (%s), expected %s (%s)".formatted(state, message, expected.state, expected.message));
+            return Optional.of(
+                    "SQLSTATE %s (%s), expected %s (%s)".formatted(state, message, expected.state, expected.message));
         }
         if (!columns.equals(expected.columns)) {
             return Optional.of("columns %s, expected %s".formatted(columns, expected.columns));

@@ -1,5 +1,4 @@
 package com.sonmar.testing;
-import com.sonmar.testsupport.QueryResult;
 
 import static com.google.common.base.Preconditions.checkState;
 
@@ -10,6 +9,7 @@ import com.sonmar.common.net.PortRange;
 import com.sonmar.localcluster.ClusterOptions;
 import com.sonmar.localcluster.LocalCluster;
 import com.sonmar.localcluster.NodeStatus;
+import com.sonmar.testsupport.QueryResult;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.http.HttpClient;
@@ -23,7 +23,6 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -137,9 +136,9 @@ public final class TestCluster implements AutoCloseable {
 
     public static List<List<String>> readRows(ResultSet result) throws SQLException {
         return QueryResult.readRows(result);
-}
+    }
 
-public HttpResponse<String> sendGet(String nodeName, String path) throws IOException, InterruptedException {
+    public HttpResponse<String> sendGet(String nodeName, String path) throws IOException, InterruptedException {
         return httpClient.send(createRequest(nodeName, path).build(), HttpResponse.BodyHandlers.ofString());
     }
 

@@ -39,6 +39,7 @@ import com.sonmar.sql.syntax.WindowNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Resolves the names and types of the expressions of one clause. */
@@ -166,7 +167,11 @@ final class ExpressionBinder {
         if (qualifier != null && !isTableKnown) {
             throw Scope.createMissingTableError(column.offset(), qualifier);
         }
-        if (qualifier == null && scope.findTable(column.name()) != null) {
+        if (qualifier == null
+                && Stream.concat(
+                                Stream.of(scope),
+                                environment.correlations().stream().map(Correlation::getScope))
+                        .anyMatch(visible -> visible.findTable(column.name()) != null)) {
             throw SqlException.forUnsupported(column.offset(), "a row as a value");
         }
         throw new SqlException(SqlState.UNDEFINED_COLUMN, column.offset(), "column %s does not exist", name);

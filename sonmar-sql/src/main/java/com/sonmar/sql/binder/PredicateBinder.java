@@ -2,6 +2,7 @@ package com.sonmar.sql.binder;
 
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.type.DataType;
+import com.sonmar.execution.plan.ColumnMapping;
 import com.sonmar.execution.plan.Plans;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expression.Case;
@@ -21,7 +22,9 @@ import com.sonmar.sql.syntax.ExpressionNode.RowConstructor;
 import com.sonmar.sql.syntax.SqlException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -79,20 +82,25 @@ final class PredicateBinder {
 
     Expression bindInList(InList in) {
         List<Expression> operand = bindFields(in.operand());
-        List<List<Expression>> candidates =
-                in.candidates().stream().map(this::bindFields).toList();
-        if (operand.size() == 1 && candidates.size() > 1 && candidates.stream().allMatch(row -> row.size() == 1)) {
-            List<Expression> values = new ArrayList<>(operand);
-            candidates.forEach(values::addAll);
-            DataType type = findListType(values);
-            if (type != null) {
-                List<Expression> converted = Plans.rewriteAll(values, value -> coercions.convert(value, type));
-                return new In(converted.getFirst(), converted.subList(1, converted.size()));
-            }
+        // As in PostgreSQL, only the candidates without column references share a type.
+        Map<Boolean, List<List<Expression>>> candidates = in.candidates().stream()
+                .map(this::bindFields)
+                .collect(Collectors.partitioningBy(
+                        row -> row.size() == 1 && ColumnMapping.findColumns(row).isEmpty()));
+        List<List<Expression>> constants = candidates.getOrDefault(true, List.of());
+        List<Expression> values = new ArrayList<>(operand);
+        constants.forEach(values::addAll);
+        List<Expression> tests = new ArrayList<>();
+        if (operand.size() == 1 && constants.size() > 1 && findListType(values) instanceof DataType type) {
+            List<Expression> converted = Plans.rewriteAll(values, value -> coercions.convert(value, type));
+            tests.add(new In(converted.getFirst(), converted.subList(1, converted.size())));
+        } else {
+            constants.forEach(candidate -> tests.add(compareRows("=", copy(operand), candidate)));
         }
-        return Expressions.or(candidates.stream()
-                .map(candidate -> compareRows("=", copy(operand), candidate))
-                .toList());
+        candidates
+                .getOrDefault(false, List.of())
+                .forEach(candidate -> tests.add(compareRows("=", copy(operand), candidate)));
+        return Expressions.or(tests);
     }
 
     /** Unlike {@code =}, an IN list compares a real with exact numbers as reals. */

@@ -101,7 +101,9 @@ final class RowSource {
             resolveWindowFunctions(expressions);
             resolveRowSets(expressions);
         }
-        return expressions.stream().map(this::resolve).toList();
+        // Equal expressions stay equal, as ORDER BY after DISTINCT requires.
+        Map<Expression, Expression> results = new HashMap<>();
+        return Plans.rewriteAll(expressions, expression -> results.computeIfAbsent(expression, this::resolve));
     }
 
     /** Returns {@code expression} without subqueries, over the columns that {@link #getRelation} then has. */

@@ -99,13 +99,21 @@ final class ExpressionParser {
         if (token.kind() == Kind.OPERATOR) {
             return getOperatorPrecedence(token.text());
         }
-        if (token.kind() != Kind.WORD) {
+        if (token.matches("isnull") || token.matches("notnull")) {
+            return Precedence.IS;
+        }
+        // A keyword that no operand follows is a column label.
+        if (token.kind() != Kind.WORD
+                || tokens.peek(1).kind() == Kind.END
+                || tokens.peek(1).matches(",")
+                || tokens.peek(1).matches(")")
+                || tokens.peek(1).isKeywordIn(QueryParser.SELECT_LIST_ENDS)) {
             return Precedence.NONE;
         }
         return switch (token.text()) {
             case "or" -> Precedence.OR;
             case "and" -> Precedence.AND;
-            case "is", "isnull", "notnull" -> Precedence.IS;
+            case "is" -> Precedence.IS;
             case "not" -> tokens.peek(1).isKeywordIn(PATTERN_KEYWORDS) ? Precedence.PATTERN : Precedence.NONE;
             case "operator" -> tokens.peek(1).matches("(") ? Precedence.OTHER_OPERATOR : Precedence.NONE;
             case "at" -> tokens.peek(1).matches("time") ? Precedence.TIME_ZONE : Precedence.NONE;
@@ -140,7 +148,7 @@ final class ExpressionParser {
         }
         tokens.next();
         ExpressionNode operand = parseAbove(level == Precedence.ADDITION ? Precedence.SIGN : level);
-        return new Operation(token.start(), token.text(), List.of(operand));
+        return operands.applyPrefixOperator(token, operand);
     }
 
     private ExpressionNode parseLogicalChain(ExpressionNode first, LogicalOperator operator, Precedence level) {

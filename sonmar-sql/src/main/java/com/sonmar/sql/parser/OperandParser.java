@@ -5,6 +5,7 @@ import com.sonmar.common.type.ByteString;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.TypeKind;
 import com.sonmar.common.type.Value;
+import com.sonmar.functions.numeric.Numerics;
 import com.sonmar.functions.resolve.TypeCoercion;
 import com.sonmar.sql.parser.ExpressionParser.Precedence;
 import com.sonmar.sql.parser.Token.Kind;
@@ -16,6 +17,7 @@ import com.sonmar.sql.syntax.ExpressionNode.DefaultValue;
 import com.sonmar.sql.syntax.ExpressionNode.Exists;
 import com.sonmar.sql.syntax.ExpressionNode.FunctionCall;
 import com.sonmar.sql.syntax.ExpressionNode.Literal;
+import com.sonmar.sql.syntax.ExpressionNode.Operation;
 import com.sonmar.sql.syntax.ExpressionNode.ParameterMarker;
 import com.sonmar.sql.syntax.ExpressionNode.RowConstructor;
 import com.sonmar.sql.syntax.ExpressionNode.ScalarSubquery;
@@ -25,6 +27,7 @@ import com.sonmar.sql.syntax.ExpressionNode.TypeCast;
 import com.sonmar.sql.syntax.FromItem;
 import com.sonmar.sql.syntax.QueryNode;
 import com.sonmar.sql.syntax.SqlException;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -53,6 +56,22 @@ final class OperandParser {
         return tokens.isAt("-")
                 && tokens.peek(1).kind() == Kind.NUMBER
                 && !tokens.peek(2).matches("::");
+    }
+
+    /** A negated number is a literal even in parentheses, which decides its type and makes it an ordinal. */
+    ExpressionNode applyPrefixOperator(Token operator, ExpressionNode operand) {
+        if (operator.matches("-")
+                && operand instanceof Literal literal
+                && Numerics.isInteger(literal.value().type().kind())
+                && literal.value().object() instanceof Long number) {
+            shape.pinLiteral(literal);
+            return new Literal(
+                    literal.offset(),
+                    TypeCoercion.parseNumberLiteral(
+                            BigInteger.valueOf(number).negate().toString()),
+                    Literal.NO_SLOT);
+        }
+        return new Operation(operator.start(), operator.text(), List.of(operand));
     }
 
     ExpressionNode parseOperand() {
@@ -322,7 +341,10 @@ final class OperandParser {
         boolean withinGroup = orderBy.isEmpty() && !distinct && tokens.acceptSequence("within", "group", "(");
         if (withinGroup) {
             orderBy = queries.parseOrderBy();
-            tokens.expect(orderBy.isEmpty() ? "order" : ")");
+            if (orderBy.isEmpty()) {
+                throw tokens.createSyntaxError();
+            }
+            tokens.expect(")");
         }
         ExpressionNode filter = null;
         if (tokens.acceptSequence("filter", "(", "where")) {

@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 /** Parses queries and their clauses. */
 final class QueryParser {
     private static final String DATABASE_NAME = "sonmar";
-    private static final Set<String> SELECT_LIST_ENDS =
+    static final Set<String> SELECT_LIST_ENDS =
             Keywords.toSet("from where group having order limit offset fetch union intersect except");
     private static final Set<String> JOIN_STARTS = Keywords.toSet("join inner left right full cross natural");
     private static final Set<String> WRITE_STARTS = Set.of("insert", "update", "delete");
@@ -318,6 +318,7 @@ final class QueryParser {
         }
         tokens.accept("only");
         TableReference table = parseTableName();
+        tokens.accept("*");
         Alias alias = parseOptionalAlias();
         tokens.refuse("tablesample", "TABLESAMPLE");
         return new TableReference(offset, table.schema(), table.name(), alias);

@@ -1,18 +1,19 @@
 package com.sonmar.testing.sql;
-import com.google.common.base.CharMatcher;
-import com.sonmar.testsupport.QueryResult;
+
 import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
 import com.google.common.base.Stopwatch;
+import com.google.common.io.Resources;
+import com.sonmar.testsupport.QueryResult;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.sql.SQLException;
-import java.io.IOException;
-import java.util.List;
-import java.util.regex.Pattern;
-import com.google.common.io.Resources;
-import com.google.common.base.Splitter;
-import java.sql.PreparedStatement;
 
 /** The tables of a TPC benchmark in both systems. */
 final class TpcDatabase implements AutoCloseable {
@@ -37,28 +38,37 @@ final class TpcDatabase implements AutoCloseable {
     }
 
     static String readResource(String name) throws IOException {
-        return Resources.toString(Resources.getResource(name), StandardCharsets.UTF_8).replaceAll("--.*", "").strip();
+        return Resources.toString(Resources.getResource(name), StandardCharsets.UTF_8)
+                .replaceAll("--.*", "")
+                .strip();
     }
 
     /** Runs statements, the last of which is a query, and compares its rows in order. All output columns break ties. */
     void compareScript(String name, String script) throws SQLException {
-        List<String> statements = Splitter.on(';').trimResults().omitEmptyStrings().splitToList(script);
+        List<String> statements =
+                Splitter.on(';').trimResults().omitEmptyStrings().splitToList(script);
         try (DatabasePair.Sessions sessions = databases.openSessions()) {
             // PostgreSQL underestimates filtered WITH queries, and then takes hours to join them.
             sessions.executeOnPostgres("SET enable_nestloop = off; SET work_mem = '128MB'");
             statements.subList(0, statements.size() - 1).forEach(sessions::execute);
             String query = statements.getLast();
             try (PreparedStatement described = sessions.postgres().prepareStatement(query)) {
-                String ordinals = IntStream.rangeClosed(1, described.getMetaData().getColumnCount())
-                    .mapToObj(String::valueOf)
-                    .collect(Collectors.joining(", ", hasFinalOrderBy(query) ? ", " : " ORDER BY ", " "));
+                String ordinals = IntStream.rangeClosed(
+                                1, described.getMetaData().getColumnCount())
+                        .mapToObj(String::valueOf)
+                        .collect(Collectors.joining(", ", hasFinalOrderBy(query) ? ", " : " ORDER BY ", " "));
                 String sql = query.replaceFirst("(?i)(LIMIT \\d+)?$", ordinals + "$0");
-QueryResult expected = QueryResult.run(sessions.postgres(), sql);
-// Below scale factor 1, two TPC-DS queries divide by zero.
-assertThat(expected.isSuccess() || (SCALE < 1 && expected.isDataError())).as(expected.message()).isTrue();
-Stopwatch stopwatch = Stopwatch.createStarted();
-assertThat(QueryResult.run(sessions.sonmar(), sql).findDifference(expected)).as(sql).isEmpty();
-System.out.printf("query %s: %d rows in %s%n", name, expected.rows().size(), stopwatch);
+                QueryResult expected = QueryResult.run(sessions.postgres(), sql);
+                // Below scale factor 1, two TPC-DS queries divide by zero.
+                assertThat(expected.isSuccess() || (SCALE < 1 && expected.isDataError()))
+                        .as(expected.message())
+                        .isTrue();
+                Stopwatch stopwatch = Stopwatch.createStarted();
+                assertThat(QueryResult.run(sessions.sonmar(), sql).findDifference(expected))
+                        .as(sql)
+                        .isEmpty();
+                System.out.printf(
+                        "query %s: %d rows in %s%n", name, expected.rows().size(), stopwatch);
             }
         }
     }
@@ -68,8 +78,10 @@ System.out.printf("query %s: %d rows in %s%n", name, expected.rows().size(), sto
         databases.close();
     }
 
-private static boolean hasFinalOrderBy(String query) {
-int start = query.lastIndexOf("ORDER BY");
-return start >= 0 && CharMatcher.is('(').countIn(query.substring(start)) == CharMatcher.is(')').countIn(query.substring(start));
-}
+    private static boolean hasFinalOrderBy(String query) {
+        int start = query.lastIndexOf("ORDER BY");
+        return start >= 0
+                && CharMatcher.is('(').countIn(query.substring(start))
+                        == CharMatcher.is(')').countIn(query.substring(start));
+    }
 }

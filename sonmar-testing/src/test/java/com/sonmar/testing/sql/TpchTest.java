@@ -1,12 +1,13 @@
 package com.sonmar.testing.sql;
-import java.util.stream.Stream;
-import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.api.AfterAll;
+
 import java.io.IOException;
+import java.sql.SQLException;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.params.ParameterizedTest;
-import java.sql.SQLException;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Compares the TPC-H queries with PostgreSQL. {@code -Dtpc.scale} sets the scale factor. */
 class TpchTest {
