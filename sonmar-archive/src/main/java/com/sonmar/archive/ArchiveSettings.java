@@ -29,7 +29,7 @@ public final class ArchiveSettings {
             "Time after which a failing object-store request is no longer retried.");
     public static final Setting<Double> HEAP_CACHE_FRACTION = Setting.ofFraction(
             "archive.heap-cache-fraction",
-            0.22,
+            0.15,
             "Fraction of a worker's heap that may hold the archive columns that it has scanned.");
     public static final Setting<Long> DISK_CACHE_SIZE = Setting.ofByteSize(
             "archive.disk-cache-size",

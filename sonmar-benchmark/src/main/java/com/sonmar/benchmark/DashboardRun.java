@@ -11,6 +11,7 @@ import com.sonmar.benchmark.load.LiveIngest;
 import com.sonmar.benchmark.load.MeasuredInterval;
 import com.sonmar.benchmark.load.QueryClient;
 import com.sonmar.benchmark.load.Target;
+import com.sonmar.benchmark.load.Timeline;
 import com.sonmar.benchmark.model.Sample;
 import com.sonmar.benchmark.target.ClusterMonitor;
 import com.sonmar.common.concurrent.TaskGroup;
@@ -21,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /** The load of the {@code dashboards} workload on one target: continuous ingest, and any number of measured intervals. */
 final class DashboardRun implements AutoCloseable {
@@ -136,6 +138,13 @@ final class DashboardRun implements AutoCloseable {
         console.printLine("Every figure is measured over %.0f s; none is extrapolated.%n", seconds);
         printLatencies(measurement);
         console.printFailures("Sampled answers whose cut could not be read", client.getSamplingFailures());
+        console.printLine(
+                "Panels' p50/p99 in ms for each %.0f s since the warm-up began: %s",
+                Micros.toSeconds(Timeline.PERIOD_MICROS),
+                measurement.dashboards.getTimeline().listPeriods().stream()
+                        .map(period -> Latencies.formatMillis(period.getMillis(50)) + "/"
+                                + Latencies.formatMillis(period.getMillis(99)))
+                        .collect(Collectors.joining(" ")));
         measurement.monitor.printReport(console);
     }
 

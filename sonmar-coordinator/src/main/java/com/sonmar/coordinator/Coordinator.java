@@ -1,7 +1,5 @@
 package com.sonmar.coordinator;
 
-import com.github.benmanes.caffeine.cache.AsyncCache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import com.sonmar.archive.Archive;
 import com.sonmar.archive.ObjectStore;
 import com.sonmar.common.batch.BatchStream;
@@ -27,6 +25,7 @@ import com.sonmar.union.SplitPlanner;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,8 +33,6 @@ import org.slf4j.LoggerFactory;
 public final class Coordinator implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(Coordinator.class);
     private static final Duration ADOPTION_RETRY_DELAY = Duration.ofSeconds(1);
-
-    private static final Duration ESTIMATE_LIFETIME = Duration.ofSeconds(1);
 
     private final CatalogStore catalogStore;
     private final Archive archive;
@@ -45,9 +42,7 @@ public final class Coordinator implements AutoCloseable {
     private final TableScanner scanner;
     private final MemoryPool memory;
     private final UserLimits userLimits;
-    private final AsyncCache<Long, Long> tailRowCounts =
-            Caffeine.newBuilder().expireAfterWrite(ESTIMATE_LIFETIME).buildAsync();
-
+    private final TailEstimates tailRowCounts = new TailEstimates();
     private final Semaphore catalogChanges = new Semaphore(1);
     private final Thread adoptionThread =
             Thread.ofVirtual().name("catalog-adoption").unstarted(this::adoptCatalogVersions);
@@ -114,17 +109,20 @@ public final class Coordinator implements AutoCloseable {
         EvaluationContext context = new EvaluationContext(
                 cut.getCut().timestampMicros(), options.timeZone(), cut.getCut().toToken());
         MemoryBudget budget = memory.createBudget();
+        AtomicBoolean isRestartable = new AtomicBoolean(options.restartable());
         // The plan has run when its stream is returned, so a slow client holds nothing on the workers.
         try (QueryExchange exchange = new QueryExchange(workers, budget);
                 UserLimits.Usage usage = userLimits.new Usage(options.userName())) {
             FragmentRunner runner = new CutFragmentRunner(
-                    cut, options, archive, workers, scanner, budget, exchange, usage, tailRowCounts);
+                    cut, options, archive, workers, scanner, budget, exchange, usage, tailRowCounts, isRestartable);
             return new PlanExecutor(runner, tableFunctions, context, budget)
                     .execute(plan)
                     .onClose(budget::close);
         } catch (RuntimeException | Error e) {
             budget.close();
             throw e;
+        } finally {
+            isRestartable.set(false);
         }
     }
 

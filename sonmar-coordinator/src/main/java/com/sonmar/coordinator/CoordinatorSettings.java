@@ -17,10 +17,10 @@ public final class CoordinatorSettings {
 
     public static final Setting<Integer> CACHE_WORKERS = Setting.ofInteger(
             "cache.worker-count",
-            2,
+            1,
             1,
             16,
-            "The number of workers that hold shared partial aggregates. Each of them reads the whole log.");
+            "The number of workers that divide one table's shared partial aggregates. Each of them reads the table's whole log.");
 
     public static final Setting<PerUserLimit> USER_MAX_SCAN_SIZE = new Setting<>(
             "query.user-max-scan-size",

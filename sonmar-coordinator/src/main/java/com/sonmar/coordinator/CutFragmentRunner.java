@@ -1,12 +1,11 @@
 package com.sonmar.coordinator;
 
-import com.github.benmanes.caffeine.cache.AsyncCache;
 import com.sonmar.archive.Archive;
 import com.sonmar.archive.ArchiveFile;
 import com.sonmar.archive.ArchiveSnapshot;
 import com.sonmar.archive.SnapshotTotals;
 import com.sonmar.common.batch.BatchStream;
-import com.sonmar.common.concurrent.Futures;
+import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.common.schema.TableDefinition;
@@ -29,12 +28,16 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Runs the fragments of one query. Every table's snapshot and tail come from the one cut that it is given.
  *
  * @param tailRowCounts recent estimates by table ID, shared by all queries
+ * @param isRestartable cleared once the query has scanned a large table or may have returned rows
  */
 record CutFragmentRunner(
         PinnedCut cut,
@@ -45,8 +48,11 @@ record CutFragmentRunner(
         MemoryBudget budget,
         QueryExchange exchange,
         UserLimits.Usage usage,
-        AsyncCache<Long, Long> tailRowCounts)
+        TailEstimates tailRowCounts,
+        AtomicBoolean isRestartable)
         implements FragmentRunner {
+    private static final Logger LOGGER = LoggerFactory.getLogger(CutFragmentRunner.class);
+
     /** A worker keeps a whole copy of a table with at most this many rows. */
     private static final long SMALL_TABLE_ROW_COUNT = 20_000;
     /** With this many archived rows a table is too large to broadcast, whatever its tail. */
@@ -145,22 +151,37 @@ record CutFragmentRunner(
         if (!isAggregate
                 && (snapshot.getRowCount() > SMALL_TABLE_ROW_COUNT
                         || estimateTailRowCount(table) > SMALL_TABLE_ROW_COUNT)) {
+            isRestartable.set(false);
             return null;
         }
-        return workers.readCache(
-                new CacheRequest(
-                        ThreadLocalRandom.current().nextLong(),
-                        table,
-                        snapshot.findLedgerLocation().orElse(""),
-                        archive.loadCoverage(table).positions(),
-                        snapshot.getRowCount(),
-                        cut.getCut().positions(),
-                        fragment),
-                budget);
+        BatchStream batches = readCache(new CacheRequest(
+                ThreadLocalRandom.current().nextLong(),
+                table,
+                snapshot.findLedgerLocation().orElse(""),
+                archive.loadCoverage(table).positions(),
+                snapshot.getRowCount(),
+                cut.getCut().positions(),
+                fragment));
+        if (batches == null && isAggregate) {
+            isRestartable.set(false);
+        }
+        return batches;
+    }
+
+    private @Nullable BatchStream readCache(CacheRequest request) {
+        try {
+            return workers.readCache(request, budget);
+        } catch (SonmarException e) {
+            if (e.getState() != SqlState.SERIALIZATION_FAILURE || isRestartable.get()) {
+                throw e;
+            }
+            LOGGER.debug("Scanning table {}: {}", request.table().definition().name(), e.getMessage());
+            return null;
+        }
     }
 
     private long estimateTailRowCount(TableEntry table) {
-        return Futures.getResult(tailRowCounts.get(table.definition().id(), (_, _) -> {
+        return tailRowCounts.getRowCount(table.definition().id(), () -> {
             List<LogRange> ranges = SplitPlanner.getTailRanges(
                     table.definition(),
                     archive.loadCoverage(table),
@@ -171,7 +192,7 @@ record CutFragmentRunner(
                             () -> workers.callShardOwner(WorkerProtocol.ESTIMATE_ROWS, table, range),
                             Thread::startVirtualThread))
                     .reduce(CompletableFuture.completedFuture(0L), (sum, count) -> sum.thenCombine(count, Long::sum));
-        }));
+        });
     }
 
     /** A write is planned at one cut and evaluated at a later one, so a table may have been altered in between. */

@@ -33,7 +33,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Answers repeated fragments from state that the log keeps current, so that a refresh costs what changed and not what it
- * covers. An answer is exactly that of a scan at the same positions. Thread-safe.
+ * covers. An answer is exactly that of a scan at the same positions. A query whose cut is older than that
+ * state fails with SQLSTATE 40001. Thread-safe.
  */
 public final class FragmentCache implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(FragmentCache.class);
@@ -83,17 +84,16 @@ public final class FragmentCache implements AutoCloseable {
             return null;
         }
         return runOnTable(source, state -> {
-            CubePlan plan = state.cubes.admitFragment(flat);
-            Batch states = plan == null
+            CubePlan plan = state.cubes.admitFragment(flat, source::isBusy);
+            return plan == null
                     ? null
-                    : state.cubes.runPlan(
+                    : List.of(state.cubes.runPlan(
                             plan,
                             fragment,
                             source,
                             positions,
                             () -> new TableFeed(source, positions, log, memory, budgetBytes),
-                            queryMemoryLimitBytes);
-            return states == null ? null : List.of(states);
+                            queryMemoryLimitBytes));
         });
     }
 
@@ -127,7 +127,9 @@ public final class FragmentCache implements AutoCloseable {
         try {
             return query.apply(state);
         } catch (SonmarException e) {
-            if (Thread.currentThread().isInterrupted() || e.getState() == SqlState.INTERNAL_ERROR) {
+            if (Thread.currentThread().isInterrupted()
+                    || e.getState() == SqlState.INTERNAL_ERROR
+                    || e.getState() == SqlState.SERIALIZATION_FAILURE) {
                 throw e;
             }
             LOGGER.debug(

@@ -7,7 +7,7 @@ import java.util.List;
 public final class IncrementalSettings {
     public static final Setting<Double> HEAP_FRACTION = Setting.ofFraction(
             "cache.heap-fraction",
-            0.3,
+            0.4,
             "Fraction of a worker's heap for shared partial aggregates and the rows at the edges of time windows.");
     public static final Setting<Integer> MAX_KEYED_ROWS = Setting.ofInteger(
             "cache.max-keyed-rows",

@@ -41,8 +41,7 @@ final class SmallTableCopy {
     List<Batch> runFragment(Fragment fragment, TableSource source, List<Long> positions, long memoryLimitBytes) {
         Copy current = copy;
         if (current == null) {
-            current = new Copy(readTable(source, positions), positions, positions);
-            copy = current;
+            current = loadCopy(source, positions);
         }
         if (!Version.isAtOrBefore(current.start(), positions) || !extendCopy(current, positions)) {
             return null;
@@ -62,6 +61,15 @@ final class SmallTableCopy {
         if (current != null) {
             extendCopy(current, log.getRecentPositions(current.end()));
         }
+    }
+
+    private synchronized Copy loadCopy(TableSource source, List<Long> positions) {
+        Copy current = copy;
+        if (current == null) {
+            current = new Copy(readTable(source, positions), positions, positions);
+            copy = current;
+        }
+        return current;
     }
 
     /** Extends the copy to {@code positions}, or drops it and returns false if the table has an entry before them. */

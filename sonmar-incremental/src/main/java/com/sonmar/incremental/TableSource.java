@@ -23,4 +23,7 @@ public interface TableSource {
 
     /** Passes every column of the rows of one shard of a keyed table to {@code consumer}, one batch at a time. */
     void readShard(int shard, List<Long> positions, Consumer<Batch> consumer);
+
+    /** Returns whether several scans are running, so that one more would wait. */
+    boolean isBusy();
 }

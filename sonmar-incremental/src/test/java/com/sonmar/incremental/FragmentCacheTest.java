@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BatchStream;
+import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.error.SqlState;
 import com.sonmar.common.memory.SpillableMemory;
 import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.common.schema.TableDefinition;
@@ -66,6 +68,8 @@ class FragmentCacheTest {
             "SELECT d, count(*) FROM generate_series(0, 3) d JOIN @ e ON e.t >= now() - d * interval '1 hour' - interval '90 seconds' AND e.t < now() - d * interval '1 hour' GROUP BY 1",
             "SELECT d, sum(amount) FROM generate_series(0, 3) d JOIN @ e ON date_trunc('hour', e.t) = date_trunc('hour', now()) - d * interval '1 hour' WHERE store = # GROUP BY 1",
             "WITH recent AS (SELECT channel FROM events WHERE t > now() - interval '15 seconds' UNION ALL SELECT channel FROM orders WHERE store = #) SELECT channel, count(*) FROM recent GROUP BY 1",
+            "SELECT channel, min(amount), max(t), bool_or(store = 3), max(amount) FILTER (WHERE store = #) FROM @ WHERE t > now() - interval '1 hour' GROUP BY 1",
+            "SELECT count(*) FROM @ WHERE extract(minute FROM t) = 59 AND store = # AND t > ? - interval '4 minutes'",
             "SELECT count(DISTINCT store) FROM @ WHERE t > now() - interval '3 seconds'");
 
     private static final List<String> APPEND_ONLY_PANELS = List.of(
@@ -260,9 +264,14 @@ class FragmentCacheTest {
     }
 
     private List<Batch> runOnCache(Fragment fragment, LoggedTable table, Cut cut) {
-        List<Batch> batches = fragment.output() instanceof FragmentOutput.PartialAggregate
-                ? cache.runAggregate(fragment, table, cut.positions())
-                : cache.runOnSmallTable(fragment, table, cut.positions());
+        List<Batch> batches = null;
+        try {
+            batches = fragment.output() instanceof FragmentOutput.PartialAggregate
+                    ? cache.runAggregate(fragment, table, cut.positions())
+                    : cache.runOnSmallTable(fragment, table, cut.positions());
+        } catch (SonmarException e) {
+            assertThat(e.getState()).as(e.getMessage()).isEqualTo(SqlState.SERIALIZATION_FAILURE);
+        }
         if (batches == null) {
             missCount.incrementAndGet();
         }

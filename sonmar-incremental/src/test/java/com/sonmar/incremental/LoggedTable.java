@@ -118,4 +118,9 @@ final class LoggedTable implements TableSource {
                 .getRuns(ScanBounds.ALL)
                 .forEach(run -> run.readRows(columns, consumer));
     }
+
+    @Override
+    public boolean isBusy() {
+        return false;
+    }
 }

@@ -19,11 +19,14 @@ import com.sonmar.union.SplitReader;
 import com.sonmar.union.SplitReceipt;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 
 /** Answers one request from the worker's cache, which reads the table through the request's snapshot. */
-record CacheScan(CacheRequest request, TableScanner scanner, SplitReader reader) implements TableSource {
+record CacheScan(CacheRequest request, TableScanner scanner, SplitReader reader, IntSupplier fragmentScanCount)
+        implements TableSource {
     private static final int MAX_CONCURRENT_SPLITS = 4;
+    private static final int BUSY_SCAN_COUNT = 4;
 
     /** The result has no receipt if the cache does not answer. */
     ScanResult run(FragmentCache cache) {
@@ -84,5 +87,10 @@ record CacheScan(CacheRequest request, TableScanner scanner, SplitReader reader)
             }
             tasks.awaitCompletion();
         }
+    }
+
+    @Override
+    public boolean isBusy() {
+        return fragmentScanCount.getAsInt() >= BUSY_SCAN_COUNT;
     }
 }

@@ -12,6 +12,7 @@ import com.sonmar.common.type.TypeKind;
 import com.sonmar.coordinator.protocol.WorkerProtocol.ScanPurpose;
 import com.sonmar.coordinator.protocol.WorkerProtocol.ScanRequest;
 import com.sonmar.execution.fragment.FragmentExecutor;
+import com.sonmar.execution.fragment.FragmentOutput;
 import com.sonmar.union.LogRange;
 import com.sonmar.union.RowRun;
 import com.sonmar.union.Split;
@@ -103,7 +104,8 @@ final class FragmentScan {
     }
 
     private void scanRuns(List<? extends RowRun> runs) {
-        if (request.purpose() == ScanPurpose.QUERY) {
+        // Dashboards wait for the rows at the edges of their windows, which take little memory.
+        if (request.purpose() == ScanPurpose.QUERY || !(request.fragment().output() instanceof FragmentOutput.Rows)) {
             ticket.awaitAdmission(account.getUsedNanos());
         }
         List<? extends RowRun> requiredRuns =

@@ -41,6 +41,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -52,6 +53,8 @@ public final class WorkerNode implements RoleService {
     private static final Logger LOGGER = LoggerFactory.getLogger(WorkerNode.class);
     private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(500);
     private static final Duration BLOCK_READ_TIMEOUT = Duration.ofSeconds(10);
+    private static final int MAX_LONG_FILL_COUNT = 2;
+    private static final Duration FILL_QUEUE_TIMEOUT = Duration.ofMinutes(10);
     private static final Duration IDLE_TAIL_TIMEOUT = Duration.ofSeconds(30);
 
     /** Parquet chunks serve only the key locator and the loads of the column cache. */
@@ -72,6 +75,8 @@ public final class WorkerNode implements RoleService {
     private final ScanRegistry scans = new ScanRegistry();
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
     private final Map<TableShard, Future<?>> followers = new HashMap<>();
+    private final AtomicInteger fragmentScanCount = new AtomicInteger();
+    private final ScanAdmission fillAdmission = new ScanAdmission(MAX_LONG_FILL_COUNT, FILL_QUEUE_TIMEOUT);
     private volatile boolean isReady;
 
     private record TableShard(long tableId, int shard) {}
@@ -119,12 +124,13 @@ public final class WorkerNode implements RoleService {
                 node.resources.memory(),
                 context.settings());
         server.register(
-                WorkerProtocol.START,
-                request -> node.scans.start(request.scanId(), () -> FragmentScan.runScan(request, node.resources)));
+                WorkerProtocol.START, request -> node.scans.start(request.scanId(), () -> node.scanFragment(request)));
         server.register(
                 WorkerProtocol.READ_CACHE,
                 request -> node.scans.start(
-                        request.scanId(), () -> new CacheScan(request, scanner, node.reader).run(node.cache)));
+                        request.scanId(),
+                        () -> new CacheScan(request, scanner, node.reader, node.fragmentScanCount::get)
+                                .run(node.cache)));
         server.register(
                 WorkerProtocol.START_EXCHANGE,
                 request -> node.scans.start(
@@ -166,6 +172,19 @@ public final class WorkerNode implements RoleService {
                 ? scans.readBlocks(request)
                 : context.rpcClient()
                         .call(producer.rpcAddress(), WorkerProtocol.READ_BLOCKS, request, BLOCK_READ_TIMEOUT);
+    }
+
+    private ScanResult scanFragment(WorkerProtocol.ScanRequest request) {
+        fragmentScanCount.incrementAndGet();
+        try {
+            return FragmentScan.runScan(
+                    request,
+                    request.purpose() == WorkerProtocol.ScanPurpose.QUERY
+                            ? resources
+                            : resources.withAdmission(fillAdmission));
+        } finally {
+            fragmentScanCount.decrementAndGet();
+        }
     }
 
     private <T> CompletableFuture<T> readTail(CountRequest request, Function<TailView, T> reader) {

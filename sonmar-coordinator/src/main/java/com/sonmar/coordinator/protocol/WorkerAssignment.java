@@ -7,9 +7,9 @@ import com.sonmar.metadata.Member;
 import com.sonmar.union.LogRange;
 import com.sonmar.union.Split;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /**
  * Says which worker scans what. The first 16 workers by name form the serving group, which divides the shards, with
@@ -54,8 +54,12 @@ public final class WorkerAssignment {
 
     /** Returns the worker whose cache serves a fragment. Fragments that can share a cube read the same columns. */
     public Member findCacheOwner(Fragment fragment, int ownerCount, Predicate<Member> isAvailable) {
-        List<Member> owners = servingGroup.subList(0, Math.min(ownerCount, servingGroup.size()));
-        return findByHash(Objects.hash(fragment.table().id(), Set.copyOf(fragment.columns())), owners, isAvailable);
+        int first = Math.floorMod(fragment.table().id(), servingGroup.size());
+        List<Member> owners = IntStream.range(0, Math.min(ownerCount, servingGroup.size()))
+                .mapToObj(index -> servingGroup.get((first + index) % servingGroup.size()))
+                .toList();
+        int key = Set.copyOf(fragment.columns()).hashCode();
+        return findByHash(key, owners.stream().anyMatch(isAvailable) ? owners : servingGroup, isAvailable);
     }
 
     private static Member findByHash(int key, List<Member> candidates, Predicate<Member> isAvailable) {

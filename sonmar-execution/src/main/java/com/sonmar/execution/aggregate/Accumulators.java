@@ -16,6 +16,8 @@ final class Accumulators {
         return switch (function) {
             case COUNT -> new CountAccumulator();
             case MIN, MAX -> createExtremum(call.type(), function);
+            case RETRACTABLE_MIN, RETRACTABLE_MAX ->
+                new GroupStateAccumulator(() -> new RetractableExtremum(function), nullResult);
             case BOOL_AND -> createExtremum(call.type(), AggregateFunction.MIN);
             case BOOL_OR -> createExtremum(call.type(), AggregateFunction.MAX);
             case SUM, AVG, VAR_SAMP, VAR_POP, STDDEV_SAMP, STDDEV_POP ->

@@ -76,7 +76,7 @@ public final class AggregateResolver {
         return switch (function) {
             case COUNT, APPROX_COUNT_DISTINCT, PERCENTILE_DISC -> kind == TypeKind.UNKNOWN ? DataType.TEXT : type;
             case SUM, AVG -> isNumber(type) || kind == TypeKind.INTERVAL ? type : null;
-            case MIN, MAX -> {
+            case MIN, MAX, RETRACTABLE_MIN, RETRACTABLE_MAX -> {
                 if (kind == TypeKind.UNKNOWN || kind == TypeKind.VARCHAR) {
                     yield DataType.TEXT;
                 }
@@ -91,7 +91,15 @@ public final class AggregateResolver {
     private static DataType getResultType(AggregateFunction function, DataType valueType) {
         return switch (function) {
             case COUNT, APPROX_COUNT_DISTINCT -> DataType.BIGINT;
-            case MIN, MAX, BOOL_AND, BOOL_OR, APPROX_PERCENTILE, PERCENTILE_CONT, PERCENTILE_DISC -> valueType;
+            case MIN,
+                    MAX,
+                    RETRACTABLE_MIN,
+                    RETRACTABLE_MAX,
+                    BOOL_AND,
+                    BOOL_OR,
+                    APPROX_PERCENTILE,
+                    PERCENTILE_CONT,
+                    PERCENTILE_DISC -> valueType;
             case SUM ->
                 switch (valueType.kind()) {
                     case SMALLINT, INTEGER -> DataType.BIGINT;
@@ -123,6 +131,7 @@ public final class AggregateResolver {
         for (AggregateFunction function : AggregateFunction.values()) {
             functions.put(function.getId(), function);
         }
+        functions.values().removeIf(AggregateFunction::isRetractable);
         functions.put("every", AggregateFunction.BOOL_AND);
         functions.put("variance", AggregateFunction.VAR_SAMP);
         functions.put("stddev", AggregateFunction.STDDEV_SAMP);

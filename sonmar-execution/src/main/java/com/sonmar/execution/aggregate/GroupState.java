@@ -14,6 +14,15 @@ interface GroupState {
     /** Adds a state that {@link #writeState} wrote. */
     void mergeState(ByteBuffer input);
 
+    default boolean isSubtractable() {
+        return false;
+    }
+
+    /** Undoes {@link #mergeState}, if {@link #isSubtractable}. */
+    default void subtractState(ByteBuffer input) {
+        throw new UnsupportedOperationException(getClass().getSimpleName() + " cannot subtract states");
+    }
+
     void writeState(ByteArrayDataOutput output);
 
     /** Returns the boxed result of a state that has at least one value. */

@@ -11,6 +11,7 @@ import com.sonmar.common.type.Value;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -48,13 +49,28 @@ final class GroupStateAccumulator implements Accumulator {
 
     @Override
     public void mergeStates(int[] groups, Batch batch, int firstColumn) {
+        combineStates(groups, batch, firstColumn, GroupState::mergeState);
+    }
+
+    @Override
+    public boolean isSubtractable() {
+        return stateFactory.get().isSubtractable();
+    }
+
+    @Override
+    public void subtractStates(int[] groups, Batch batch, int firstColumn) {
+        combineStates(groups, batch, firstColumn, GroupState::subtractState);
+    }
+
+    private void combineStates(
+            int[] groups, Batch batch, int firstColumn, BiConsumer<GroupState, ByteBuffer> operation) {
         BinaryVector encoded = (BinaryVector) batch.getColumn(firstColumn);
         ByteBuffer input = ByteBuffer.wrap(encoded.data());
         for (int row = 0; row < encoded.size(); row++) {
             if (!encoded.isNull(row)) {
                 GroupState state = getOrCreateState(groups[row]);
                 long previousBytes = state.getSizeInBytes();
-                state.mergeState(input.limit(encoded.getEnd(row)).position(encoded.getStart(row)));
+                operation.accept(state, input.limit(encoded.getEnd(row)).position(encoded.getStart(row)));
                 stateBytes += state.getSizeInBytes() - previousBytes;
             }
         }

@@ -81,6 +81,7 @@ public final class FragmentExecutor {
         }
         collector = switch (output) {
             case FragmentOutput.Rows rows -> new RowsCollector(rows, context, budget, earlyOutput);
+            case FragmentOutput.SlicedAggregates sliced -> new SlicedAggregateCollector(sliced, budget);
             case FragmentOutput.TopN topN -> new TopNCollector(topN, context, budget);
             case FragmentOutput.PartialAggregate aggregate ->
                 new AggregateCollector(aggregate, context, budget, earlyOutput);

@@ -2,6 +2,7 @@ package com.sonmar.execution.fragment;
 
 import com.sonmar.execution.plan.AggregateCall;
 import com.sonmar.execution.plan.SortKey;
+import com.sonmar.functions.expression.EvaluationContext;
 import com.sonmar.functions.expression.Expression;
 import java.util.List;
 
@@ -20,4 +21,26 @@ public sealed interface FragmentOutput {
 
     /** One row for each group: the keys, and then the state columns of each aggregate. No aggregate is DISTINCT. */
     record PartialAggregate(List<Expression> groupKeys, List<AggregateCall> aggregates) implements FragmentOutput {}
+
+    /**
+     * Several aggregations of one scan, each separately for some of the disjoint, ordered time slices from {@code starts} to
+     * {@code ends}, exclusive. A batch has the states of one aggregation in one slice, and then a column whose value is {@code
+     * aggregationIndex * starts.length + sliceIndex}.
+     *
+     * @param time never NULL
+     */
+    record SlicedAggregates(Expression time, long[] starts, long[] ends, List<SlicedAggregation> aggregations)
+            implements FragmentOutput {}
+
+    /**
+     * @param columns the input columns that the expressions index
+     * @param slices ascending indexes
+     */
+    record SlicedAggregation(
+            List<Integer> columns,
+            Expression filter,
+            List<Expression> groupKeys,
+            List<AggregateCall> aggregates,
+            EvaluationContext context,
+            int[] slices) {}
 }

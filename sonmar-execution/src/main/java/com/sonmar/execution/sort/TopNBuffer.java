@@ -22,6 +22,9 @@ public final class TopNBuffer implements AutoCloseable {
     /** Sorting holds the rows, their concatenation and the sorted result at once. */
     private static final int COPY_COUNT = 3;
 
+    /** Sorting this many rows first gives a threshold that excludes most of a large batch. */
+    private static final int SAMPLE_ROW_COUNT = 256;
+
     private static final double MAX_LIMIT_FRACTION = 0.7;
 
     /** A merge holds one batch of each run. */
@@ -46,6 +49,11 @@ public final class TopNBuffer implements AutoCloseable {
     }
 
     public void addRows(Batch batch) {
+        if (lastKeptRow == null && limit < SAMPLE_ROW_COUNT && batch.rowCount() > 2 * SAMPLE_ROW_COUNT) {
+            addRows(batch.slice(0, SAMPLE_ROW_COUNT));
+            addRows(batch.slice(SAMPLE_ROW_COUNT, batch.rowCount()));
+            return;
+        }
         Batch candidates = lastKeptRow == null ? batch : selectRowsBefore(batch, lastKeptRow);
         if (candidates.rowCount() == 0 || limit == 0) {
             return;

@@ -1,6 +1,7 @@
 package com.sonmar.gateway.session;
 
 import com.sonmar.common.batch.BatchStream;
+import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.DataType;
@@ -32,6 +33,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A statement that resolves its cut first, and is then planned against that cut's catalog, on every execution. */
 final class PlannedStatement implements SessionStatement {
+    private static final int MAX_RESTART_COUNT = 10;
+
     private final GatewaySession session;
     private final DataStatement statement;
     private final String sql;
@@ -124,8 +127,26 @@ final class PlannedStatement implements SessionStatement {
         return statement.kind() == Kind.QUERY || statement.kind() == Kind.COPY_TO;
     }
 
+    /** Any cut after a statement's arrival is fresh, so one that has waited for the cache may take a later cut. */
     private StatementResult executeRead(List<Value> parameters) {
         long startNanos = System.nanoTime();
+        boolean hasFreshCut =
+                findCutToken() == null && !session.getTransaction().isRepeatableRead();
+        for (int restartCount = 0;
+                hasFreshCut && statement.kind() == Kind.QUERY && restartCount < MAX_RESTART_COUNT;
+                restartCount++) {
+            try {
+                return readAtCut(parameters, startNanos, true);
+            } catch (SonmarException e) {
+                if (e.getState() != SqlState.SERIALIZATION_FAILURE) {
+                    throw e;
+                }
+            }
+        }
+        return readAtCut(parameters, startNanos, false);
+    }
+
+    private StatementResult readAtCut(List<Value> parameters, long startNanos, boolean isRestartable) {
         Lease lease = acquireCut(() -> new Lease(session.getCuts().takeFreshCut(), true));
         BoundStatement bound;
         BoundStatement.Query query;
@@ -133,7 +154,7 @@ final class PlannedStatement implements SessionStatement {
         try {
             bound = planStatement(lease.pinnedCut());
             query = bound instanceof BoundStatement.CopyTo copy ? copy.query() : (BoundStatement.Query) bound;
-            batches = startQuery(query, parameters, lease.pinnedCut());
+            batches = startQuery(query, parameters, lease.pinnedCut(), isRestartable);
         } catch (RuntimeException | Error e) {
             lease.close();
             throw e;
@@ -152,7 +173,8 @@ final class PlannedStatement implements SessionStatement {
                 rowCount -> query.plan() instanceof PlanNode.Explain ? "EXPLAIN" : "SELECT " + rowCount);
     }
 
-    private BatchStream startQuery(BoundStatement.Query query, List<Value> parameters, PinnedCut cut) {
+    private BatchStream startQuery(
+            BoundStatement.Query query, List<Value> parameters, PinnedCut cut, boolean isRestartable) {
         session.getTransaction().startQuery(query.plan());
         session.setLastQueryPlan(query.plan());
         List<Value> values = collectParameterValues(query.parameters(), parameters);
@@ -160,7 +182,7 @@ final class PlannedStatement implements SessionStatement {
         SessionVariables variables = session.getVariables();
         variables.overwriteValue(SessionVariable.LAST_CUT, cut.getCut().toToken());
         QueryOptions options = new QueryOptions(
-                session.getUser().name(), session.getTimeZone(), variables.isOn(SessionVariable.CACHE));
+                session.getUser().name(), session.getTimeZone(), variables.isOn(SessionVariable.CACHE), isRestartable);
         return new SessionCalls(session)
                 .runPlan(plan, runnable -> session.getServices().queryRunner().run(runnable, cut, options));
     }

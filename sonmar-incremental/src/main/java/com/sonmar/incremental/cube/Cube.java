@@ -1,51 +1,71 @@
 package com.sonmar.incremental.cube;
 
-import com.sonmar.common.batch.Batch;
-import com.sonmar.common.batch.LongVector;
+import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
-import com.sonmar.common.type.DataType;
-import com.sonmar.execution.fragment.Fragment;
-import com.sonmar.execution.sort.RowSorter;
-import com.sonmar.incremental.TableSource;
-import com.sonmar.incremental.plan.CubeDefinition;
-import com.sonmar.incremental.rows.TimeRows;
+import com.sonmar.incremental.feed.Version;
+import com.sonmar.incremental.plan.CubePlan;
 import com.sonmar.incremental.time.Slice;
 import com.sonmar.incremental.time.SliceLevels;
+import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The nodes of one cube definition, by time slice. A missing node is computed once, in the background. Thread-safe. */
 final class Cube {
-    private final CubeDefinition definition;
-    private final CubeAggregator aggregator;
-    private final List<DataType> stateTypes;
-    private final ConcurrentMap<Slice, SliceNode<StateRun>> nodes = new ConcurrentHashMap<>();
+    /** Larger nodes are not merged into a parent, because a lookup in each of them costs less than the merge. */
+    private static final int MAX_MERGED_GROUP_COUNT = 6_000_000;
 
-    Cube(TableDefinition table, CubeDefinition definition) {
-        this.definition = definition;
-        aggregator = new CubeAggregator(table, definition);
-        stateTypes = aggregator.getStateTypes();
+    /** The number of slices after the head whose nodes are created while they are still empty. */
+    static final int FUTURE_SLICE_COUNT = 3;
+
+    private static final long REPLACED_LIFETIME_NANOS = Duration.ofSeconds(15).toNanos();
+
+    private final CubeAggregator aggregator;
+    private final SliceLoader loader;
+    private final ConcurrentMap<Slice, SliceNode<StateRun>> nodes = new ConcurrentHashMap<>();
+    private volatile @Nullable Long replacementNanos;
+
+    Cube(TableDefinition table, CubePlan plan, SliceLoader loader) {
+        this.loader = loader;
+        aggregator = new CubeAggregator(table, plan.cube(), plan.lookup());
+    }
+
+    /** A cube evaluates rows that a query excludes, and keeps more groups, so it can fail where the query does not. */
+    static boolean isCausedByDefinition(SonmarException failure) {
+        return failure.getState().getCode().startsWith("2") || failure.getState() == SqlState.OUT_OF_MEMORY;
+    }
+
+    /** Records that a shape has moved to another cube. Other shapes may still use this one. */
+    void markReplaced() {
+        replacementNanos = System.nanoTime();
+    }
+
+    void recordUse() {
+        replacementNanos = null;
+    }
+
+    boolean isUnused() {
+        Long replaced = replacementNanos;
+        return nodes.isEmpty() || (replaced != null && System.nanoTime() - replaced > REPLACED_LIFETIME_NANOS);
     }
 
     CubeAggregator getAggregator() {
         return aggregator;
     }
 
-    List<DataType> getStateTypes() {
-        return stateTypes;
-    }
-
     Map<Slice, SliceNode<StateRun>> getNodes() {
         return nodes;
+    }
+
+    void removeNode(SliceNode<StateRun> node) {
+        nodes.remove(node.getSlice(), node);
     }
 
     @Nullable
@@ -54,121 +74,103 @@ final class Cube {
         return node == null || node.hasFailed() ? null : node;
     }
 
-    /** Creates the missing nodes of one query. Closing it starts their scans, together. */
-    final class NodeFactory implements AutoCloseable {
-        private final ReadContext context;
-        private final RowBlocks blocks;
-        /** The slices of one scan are disjoint: they have one level, or there is only one. */
-        private final Map<Object, TreeMap<Slice, CompletableFuture<StateRun>>> scans = new HashMap<>();
-
-        NodeFactory(ReadContext context, RowBlocks blocks) {
-            this.context = context;
-            this.blocks = blocks;
+    /** Returns a slice's node, which is scanned unless it exists or an empty node includes it. */
+    SliceNode<StateRun> loadNode(Slice slice, long windowStart, ReadContext context, SliceLoader.Urgency urgency) {
+        SliceNode<StateRun> node = obtainNode(slice, windowStart, () -> {
+            SliceNode.State<StateRun> empty = findEmptyFuture(slice, context);
+            return empty != null
+                    ? new SliceNode<>(slice, aggregator, empty.version(), empty.base())
+                    : loader.loadSlice(aggregator, slice, context, urgency);
+        });
+        if (urgency == SliceLoader.Urgency.NEEDED && node.findBase() == null) {
+            loader.expediteNode(node);
         }
+        return node;
+    }
 
-        /** Returns a slice's node, and keeps it until a window that now starts at {@code windowStart} has passed it. */
-        SliceNode<StateRun> obtainNode(Slice slice, long windowStart) {
-            SliceNode<StateRun> node = findNode(slice);
-            if (node == null) {
-                synchronized (Cube.this) {
-                    node = findNode(slice);
-                    if (node == null) {
-                        node = createNode(slice, windowStart);
-                        node.retainFor(Lifetimes.getNodeLifetime(slice, windowStart));
-                        nodes.put(slice, node);
-                    }
-                }
-            }
-            node.retainFor(Lifetimes.getNodeLifetime(slice, windowStart));
-            return node;
-        }
-
-        SliceNode<List<TimeRows>> obtainBlock(long time, long edgeTime) {
-            SliceNode<List<TimeRows>> block = blocks.obtainBlock(time, context);
-            block.retainFor(Lifetimes.getBlockLifetime(time, edgeTime));
-            return block;
-        }
-
-        /** Adds a slice from its rows or from its children, and returns false if one of those is too new for {@code content}. */
-        boolean addParts(Slice slice, long windowStart, NodeContent content) {
-            if (slice.getLength() <= SliceLevels.SECOND) {
-                return content.addBlockRange(obtainBlock(slice.start(), slice.start()), slice);
-            }
-            return slice.divide(SliceLevels.getChildLength(slice.getLength())).stream()
-                    .allMatch(child -> content.addCubeNode(obtainNode(child, windowStart)) != null);
-        }
-
-        /** Returns whether computing a slice from its parts costs less than a scan. */
-        boolean hasParts(Slice slice) {
-            long length = slice.getLength();
-            if (length <= SliceLevels.SECOND) {
-                return length < SliceLevels.SECOND || blocks.containsTime(slice.start());
-            }
-            long childLength = SliceLevels.getChildLength(length);
-            return childLength > 0
-                    && 2
-                                    * slice.divide(childLength).stream()
-                                            .filter(nodes::containsKey)
-                                            .count()
-                            >= length / childLength;
-        }
-
-        @Override
-        public void close() {
-            scans.values()
-                    .forEach(bases -> Thread.startVirtualThread(() -> {
-                        try {
-                            scanSlices(bases);
-                        } catch (RuntimeException | Error e) {
-                            bases.values().forEach(base -> base.completeExceptionally(e));
-                        }
-                    }));
-        }
-
-        private SliceNode<StateRun> createNode(Slice slice, long windowStart) {
-            NodeContent content = new NodeContent(context.version(), null);
-            if (hasParts(slice) && addParts(slice, windowStart, content)) {
-                return new SliceNode<>(
+    /** Returns a slice's node, which is computed from {@code content} unless it exists. */
+    SliceNode<StateRun> computeNode(Slice slice, long windowStart, NodeContent content) {
+        return obtainNode(
+                slice,
+                windowStart,
+                () -> new SliceNode<>(
                         slice,
                         aggregator,
-                        context.version(),
+                        content.getVersion(),
                         CompletableFuture.supplyAsync(
                                 () -> aggregator.mergeLayers(content.awaitRuns(), content.awaitRows()),
-                                Thread::startVirtualThread));
-            }
-            CompletableFuture<StateRun> base = new CompletableFuture<>();
-            SliceNode<StateRun> node = new SliceNode<>(slice, aggregator, context.getScanVersion(), base);
-            scans.computeIfAbsent(
-                            slice.isBounded() ? slice.getLength() : slice,
-                            _ -> new TreeMap<>(Comparator.comparingLong(Slice::start)))
-                    .put(slice, base);
-            return node;
-        }
+                                Thread::startVirtualThread)));
+    }
 
-        private void scanSlices(TreeMap<Slice, CompletableFuture<StateRun>> bases) {
-            TableSource source = context.source();
-            Fragment fragment =
-                    SliceScans.createCubeFragment(source.getDefinition(), definition, List.copyOf(bases.keySet()));
-            Map<Long, List<StateRun>> runsByStart = new HashMap<>();
-            for (Batch batch :
-                    source.runFragment(fragment, context.getScanVersion().getPositions())) {
-                long[] starts = ((LongVector) batch.getColumn(0)).values();
-                Batch states =
-                        new Batch(batch.columns().subList(1, batch.columns().size()), batch.rowCount());
-                int[] order = RowSorter.sortRows(batch, RowSorter.createAscendingKeys(1));
-                for (int first = 0; first < order.length; ) {
-                    int end = first + 1;
-                    while (end < order.length && starts[order[end]] == starts[order[first]]) {
-                        end++;
-                    }
-                    runsByStart
-                            .computeIfAbsent(starts[order[first]], _ -> new ArrayList<>())
-                            .add(new StateRun(states.select(Arrays.copyOfRange(order, first, end), end - first)));
-                    first = end;
+    /** Returns whether a slice costs less from its children, or theirs, than from a scan. */
+    boolean hasChildren(Slice slice) {
+        List<Slice> children = SliceLevels.listChildren(slice);
+        return !children.isEmpty()
+                && 2
+                                * children.stream()
+                                        .filter(child -> nodes.containsKey(child) || hasEnds(child))
+                                        .count()
+                        >= children.size();
+    }
+
+    /** Starts to merge a slice's node from its children, if all of them are ready and small enough. */
+    void mergeChildren(Slice slice, long windowStart, Version version) {
+        List<SliceNode<StateRun>> children = new ArrayList<>();
+        long groupCount = 0;
+        for (Slice child : SliceLevels.listChildren(slice)) {
+            SliceNode<StateRun> node = findNode(child);
+            StateRun base = node == null ? null : node.findBase();
+            if (base == null) {
+                return;
+            }
+            children.add(node);
+            groupCount += base.getRowCount();
+        }
+        NodeContent content = new NodeContent(version, null);
+        if (groupCount <= MAX_MERGED_GROUP_COUNT
+                && children.stream().allMatch(child -> content.addCubeNode(child) != null)) {
+            computeNode(slice, windowStart, content);
+        }
+    }
+
+    /** Returns whether the first and the last child of a slice have nodes. */
+    private boolean hasEnds(Slice slice) {
+        long length = SliceLevels.getChildLength(slice.getLength());
+        return length >= SliceLevels.HEAD_LENGTH
+                && nodes.containsKey(new Slice(slice.start(), slice.start() + length))
+                && nodes.containsKey(new Slice(slice.end() - length, slice.end()));
+    }
+
+    /** Keeps the node until a window that now starts at {@code windowStart} has passed it. */
+    private SliceNode<StateRun> obtainNode(Slice slice, long windowStart, Supplier<SliceNode<StateRun>> factory) {
+        long lifetime = Lifetimes.getNodeLifetime(slice, windowStart);
+        SliceNode<StateRun> node = findNode(slice);
+        if (node == null) {
+            synchronized (this) {
+                node = findNode(slice);
+                if (node == null) {
+                    node = factory.get();
+                    node.retainFor(lifetime);
+                    nodes.put(slice, node);
                 }
             }
-            bases.forEach((slice, base) -> base.complete(
-                    aggregator.mergeLayers(runsByStart.getOrDefault(slice.start(), List.of()), List.of())));
         }
+        node.retainFor(lifetime);
+        return node;
+    }
+
+    /** Returns an empty state of a node that starts at or before {@code slice} and has no end. */
+    private SliceNode.@Nullable State<StateRun> findEmptyFuture(Slice slice, ReadContext context) {
+        Slice head = context.getHeadSlice();
+        for (int step = FUTURE_SLICE_COUNT + 1; step >= 1; step--) {
+            long start = head.start() + step * SliceLevels.HEAD_LENGTH;
+            SliceNode<StateRun> future = start <= slice.start() ? findNode(new Slice(start, Slice.MAX_TIME)) : null;
+            SliceNode.State<StateRun> state =
+                    future == null ? null : future.findStateBefore(context.version(), Slice.MIN_TIME);
+            if (state != null) {
+                return state;
+            }
+        }
+        return null;
     }
 }

@@ -9,4 +9,6 @@ interface Layers<L> {
     L mergeLayers(List<L> layers, List<RowSelection> changes);
 
     long getSizeInBytes(L layer);
+
+    boolean isEmpty(L layer);
 }

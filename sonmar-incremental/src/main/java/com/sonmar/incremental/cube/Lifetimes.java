@@ -5,14 +5,14 @@ import com.sonmar.incremental.time.SliceLevels;
 
 /** How long an unused node is kept, in microseconds. A window's start moves as fast as the clock. */
 final class Lifetimes {
-    private static final long MIN_SLACK = 3 * SliceLevels.SECOND;
+    private static final long EDGE_NODE_LIFETIME = 6 * SliceLevels.SECOND;
     private static final long MAX_SLACK = 600 * SliceLevels.SECOND;
-    private static final long SLACK_PER_LENGTH = 20;
+    private static final long SLACK_PER_LENGTH = 4;
     /** A level is kept across a window only if that takes at most this many nodes; otherwise it is scanned again. */
-    private static final long MAX_NODES_PER_WINDOW = 750;
+    private static final long MAX_NODES_PER_WINDOW = 32;
 
     private static final long MAX_WAIT = 2 * 86_400 * SliceLevels.SECOND;
-    private static final long BLOCK_SLACK = 6 * SliceLevels.SECOND;
+    private static final long BLOCK_SLACK = 4 * SliceLevels.SECOND;
     private static final long OPEN_SLICE_LIFETIME = 30 * SliceLevels.SECOND;
 
     private Lifetimes() {}
@@ -23,14 +23,16 @@ final class Lifetimes {
             return slice.start() > Slice.MIN_TIME ? OPEN_SLICE_LIFETIME : MAX_SLACK;
         }
         long length = slice.getLength();
-        long slack = Math.clamp(SLACK_PER_LENGTH * length, MIN_SLACK, MAX_SLACK);
+        if (length < SliceLevels.HEAD_LENGTH) {
+            return EDGE_NODE_LIFETIME;
+        }
+        long slack = Math.min(SLACK_PER_LENGTH * length, MAX_SLACK);
         long wait = windowStart <= Slice.MIN_TIME ? Long.MAX_VALUE : slice.end() - windowStart;
-        return length >= SliceLevels.HEAD_LENGTH && wait <= Math.min(MAX_WAIT, MAX_NODES_PER_WINDOW * length)
-                ? wait + slack
-                : slack;
+        return wait <= Math.min(MAX_WAIT, MAX_NODES_PER_WINDOW * length) ? wait + slack : slack;
     }
 
-    static long getBlockLifetime(long time, long edgeTime) {
-        return Math.max(0, time - edgeTime) + BLOCK_SLACK;
+    /** Keeps a block until an edge that is now at {@code edgeTime} has passed it. */
+    static long getBlockLifetime(Slice block, long edgeTime) {
+        return block.end() - edgeTime + BLOCK_SLACK;
     }
 }

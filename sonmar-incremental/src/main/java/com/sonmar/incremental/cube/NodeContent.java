@@ -28,10 +28,19 @@ final class NodeContent {
     SliceNode.@Nullable State<StateRun> addCubeNode(SliceNode<StateRun> node) {
         SliceNode.State<StateRun> state = node.findState(version);
         if (state != null) {
-            cubeStates.add(state);
-            state.version().selectChangesUpTo(version, node.getSlice(), rowLookup, changes);
+            addCubeState(state, node.getSlice());
         }
         return state;
+    }
+
+    /** Adds a state, all of whose rows lie in {@code slice}, and the changes of that slice since. */
+    void addCubeState(SliceNode.State<StateRun> state, Slice slice) {
+        cubeStates.add(state);
+        state.version().selectChangesUpTo(version, slice, rowLookup, changes);
+    }
+
+    Version getVersion() {
+        return version;
     }
 
     /** Adds a part of a row block, and returns false if it has no state at this version. */

@@ -1,9 +1,11 @@
 package com.sonmar.incremental.cube;
 
-import com.sonmar.common.error.SqlState;
 import com.sonmar.incremental.TableSource;
+import com.sonmar.incremental.feed.OutdatedCuts;
 import com.sonmar.incremental.feed.TableFeed;
 import com.sonmar.incremental.feed.Version;
+import com.sonmar.incremental.time.Slice;
+import com.sonmar.incremental.time.SliceLevels;
 import java.time.Duration;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +18,11 @@ import org.jspecify.annotations.Nullable;
  * @param headTime about the time of the rows that are arriving now
  */
 record ReadContext(
-        TableSource source, Version version, @Nullable Version scanVersion, long headTime) {
+        TableSource source,
+        TableFeed feed,
+        Version version,
+        @Nullable Version scanVersion,
+        long headTime) {
     /** Queries in flight have slightly older cuts, and can use a node only if it starts at or before them. */
     private static final long SCAN_VERSION_AGE_NANOS = Duration.ofMillis(300).toNanos();
 
@@ -27,6 +33,7 @@ record ReadContext(
                 feed.findVersion(isScannable.and(candidate -> candidate.getAgeNanos() > SCAN_VERSION_AGE_NANOS));
         return new ReadContext(
                 source,
+                feed,
                 version,
                 older != null ? older : isScannable.test(version) ? version : null,
                 Math.max(nowMicros, feed.getHeadTime()));
@@ -34,9 +41,18 @@ record ReadContext(
 
     Version getScanVersion() {
         if (scanVersion == null) {
-            throw SqlState.SNAPSHOT_TOO_OLD.toException(
-                    "the snapshot covers more than version %d of the feed", version.getNumber());
+            throw OutdatedCuts.createError("the snapshot covers more than version " + version.getNumber());
         }
         return scanVersion;
+    }
+
+    Slice getHeadSlice() {
+        return Slice.enclose(headTime, SliceLevels.HEAD_LENGTH);
+    }
+
+    /** Returns whether {@code slice} includes the rows that are arriving now, or ends just before them. */
+    boolean isLive(Slice slice) {
+        Slice head = getHeadSlice();
+        return slice.start() < head.end() && slice.end() >= head.start() - SliceLevels.HEAD_LENGTH;
     }
 }

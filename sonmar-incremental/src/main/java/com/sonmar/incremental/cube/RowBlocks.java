@@ -5,92 +5,152 @@ import com.sonmar.common.batch.Vector;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.incremental.TableSource;
 import com.sonmar.incremental.feed.Version;
+import com.sonmar.incremental.rows.Lookup;
 import com.sonmar.incremental.rows.RowSelection;
 import com.sonmar.incremental.rows.TimeRows;
 import com.sonmar.incremental.rows.Vectors;
 import com.sonmar.incremental.time.Slice;
-import com.sonmar.incremental.time.SliceLevels;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** The rows of single seconds near the edges of windows, sorted by time and shared by a table's cubes. Thread-safe. */
-final class RowBlocks implements Layers<List<TimeRows>> {
-    private static final long ESTIMATED_VALUE_BYTES = 10;
-
+/**
+ * The rows of the slices in which the edges of windows lie, sorted by time and shared by a table's cubes. A block has the
+ * columns that were read from its predecessor; a cube that needs others adds a wider block. Thread-safe.
+ */
+final class RowBlocks {
     private final TableDefinition table;
-    private final List<Integer> columns;
-    private final ConcurrentMap<Slice, SliceNode<List<TimeRows>>> blocks = new ConcurrentHashMap<>();
+    private final ConcurrentMap<Slice, List<Block>> blocks = new ConcurrentHashMap<>();
 
-    /** @param columns those that the blocks hold, the time column among them */
-    RowBlocks(TableDefinition table, List<Integer> columns) {
+    RowBlocks(TableDefinition table) {
         this.table = table;
-        this.columns = columns;
     }
 
-    List<Integer> getColumns() {
-        return columns;
+    /** Returns a block of {@code slice} that has {@code columns}, and starts to load one if there is none. */
+    SliceNode<List<TimeRows>> obtainBlock(Slice slice, List<Integer> columns, ReadContext context) {
+        Block block = obtainVariant(slice, columns, context);
+        if (!block.usedColumns.containsAll(columns)) {
+            block.usedColumns.addAll(columns);
+        }
+        return block.node;
     }
 
-    Map<Slice, SliceNode<List<TimeRows>>> getNodes() {
-        return blocks;
+    /** Loads a block ahead of its use, with the index of {@code lookup}. */
+    SliceNode<List<TimeRows>> prepareBlock(
+            Slice slice, List<Integer> columns, @Nullable Lookup lookup, ReadContext context) {
+        Block block = obtainVariant(slice, columns, context);
+        if (lookup != null && block.indexedColumns.add(lookup.column())) {
+            block.node.whenLoaded(base -> base.forEach(rows -> rows.prepareIndex(lookup.column())));
+        }
+        return block.node;
     }
 
-    boolean containsTime(long time) {
-        return blocks.containsKey(Slice.enclose(time, SliceLevels.SECOND));
-    }
-
-    /** Returns the block that contains {@code time}, and starts to load it if it is missing. */
-    SliceNode<List<TimeRows>> obtainBlock(long time, ReadContext context) {
-        Slice second = Slice.enclose(time, SliceLevels.SECOND);
-        SliceNode<List<TimeRows>> block = blocks.get(second);
-        return block != null && !block.hasFailed()
-                ? block
-                : blocks.compute(second, (_, existing) -> {
-                    if (existing != null && !existing.hasFailed()) {
-                        return existing;
-                    }
-                    Version version = context.getScanVersion();
-                    return new SliceNode<>(
-                            second,
-                            this,
-                            version,
-                            CompletableFuture.supplyAsync(
-                                    () -> scanBlock(context.source(), second, version), Thread::startVirtualThread));
-                });
-    }
-
-    @Override
-    public List<TimeRows> mergeLayers(List<List<TimeRows>> layers, List<RowSelection> changes) {
-        List<RowSelection> selections = Stream.concat(
-                        layers.stream().flatMap(List::stream).map(TimeRows::selectAll), changes.stream())
-                .toList();
-        return TimeRows.combine(table, selections).stream()
-                .map(rows -> rows.detach(table, columns))
+    List<SliceNode<List<TimeRows>>> listNodes() {
+        return blocks.values().stream()
+                .flatMap(List::stream)
+                .map(block -> block.node)
                 .toList();
     }
 
-    @Override
-    public long getSizeInBytes(List<TimeRows> layer) {
-        return ESTIMATED_VALUE_BYTES
-                * (columns.size() + 1)
-                * layer.stream().mapToLong(TimeRows::getRowCount).sum();
+    void removeNode(SliceNode<List<TimeRows>> node) {
+        blocks.computeIfPresent(node.getSlice(), (_, variants) -> {
+            List<Block> remaining =
+                    variants.stream().filter(block -> block.node != node).toList();
+            return remaining.isEmpty() ? null : remaining;
+        });
     }
 
-    private List<TimeRows> scanBlock(TableSource source, Slice slice, Version version) {
-        List<Batch> batches =
-                source.runFragment(SliceScans.createRowFragment(table, columns, slice), version.getPositions());
-        IntFunction<Vector> loader = column -> Vectors.concatenate(
-                table.getColumnType(column),
-                batches.stream()
-                        .map(batch -> batch.getColumn(columns.indexOf(column)))
-                        .toList());
-        return List.of(TimeRows.sortRows(
-                        table, batches.stream().mapToInt(Batch::rowCount).sum(), loader, TimeRows.Sign.ADDED)
-                .detach(table, columns));
+    private Block obtainVariant(Slice slice, List<Integer> columns, ReadContext context) {
+        Block block = findVariant(blocks.getOrDefault(slice, List.of()), columns);
+        return block != null ? block : addVariant(slice, columns, context);
+    }
+
+    private synchronized Block addVariant(Slice slice, List<Integer> columns, ReadContext context) {
+        List<Block> variants = blocks.getOrDefault(slice, List.of());
+        Block block = findVariant(variants, columns);
+        if (block == null) {
+            Set<Integer> allColumns = new TreeSet<>(columns);
+            allColumns.add(Slice.findTimeColumn(table).orElseThrow());
+            variants.forEach(variant -> allColumns.addAll(variant.columns));
+            for (int step = 1; step <= 2; step++) {
+                blocks.getOrDefault(slice.shift(-step * slice.getLength()), List.of())
+                        .forEach(previous -> allColumns.addAll(previous.usedColumns));
+            }
+            block = new Block(slice, List.copyOf(allColumns), context);
+            blocks.merge(
+                    slice,
+                    List.of(block),
+                    (older, newer) ->
+                            Stream.concat(older.stream(), newer.stream()).toList());
+        }
+        return block;
+    }
+
+    private static @Nullable Block findVariant(List<Block> variants, List<Integer> columns) {
+        for (Block block : variants) {
+            if (block.columns.containsAll(columns) && !block.node.hasFailed()) {
+                return block;
+            }
+        }
+        return null;
+    }
+
+    private final class Block implements Layers<List<TimeRows>> {
+        private final List<Integer> columns;
+        private final Set<Integer> usedColumns = ConcurrentHashMap.newKeySet();
+        private final Set<Integer> indexedColumns = ConcurrentHashMap.newKeySet();
+        private final SliceNode<List<TimeRows>> node;
+
+        Block(Slice slice, List<Integer> columns, ReadContext context) {
+            this.columns = columns;
+            Version version = context.getScanVersion();
+            node = new SliceNode<>(
+                    slice,
+                    this,
+                    version,
+                    CompletableFuture.supplyAsync(
+                            () -> scanRows(context.source(), slice, version), Thread::startVirtualThread));
+        }
+
+        @Override
+        public List<TimeRows> mergeLayers(List<List<TimeRows>> layers, List<RowSelection> changes) {
+            List<RowSelection> selections = Stream.concat(
+                            layers.stream().flatMap(List::stream).map(TimeRows::selectAll), changes.stream())
+                    .toList();
+            return TimeRows.combine(table, selections).stream()
+                    .map(rows -> rows.detach(table, columns))
+                    .toList();
+        }
+
+        @Override
+        public long getSizeInBytes(List<TimeRows> layer) {
+            return layer.stream().mapToLong(TimeRows::getSizeInBytes).sum();
+        }
+
+        @Override
+        public boolean isEmpty(List<TimeRows> layer) {
+            return layer.isEmpty();
+        }
+
+        private List<TimeRows> scanRows(TableSource source, Slice slice, Version version) {
+            List<Batch> batches =
+                    source.runFragment(SliceScans.createRowFragment(table, columns, slice), version.getPositions());
+            IntFunction<Vector> loader = column -> Vectors.concatenate(
+                    table.getColumnType(column),
+                    batches.stream()
+                            .map(batch -> batch.getColumn(columns.indexOf(column)))
+                            .toList());
+            int rowCount = batches.stream().mapToInt(Batch::rowCount).sum();
+            return rowCount == 0
+                    ? List.of()
+                    : List.of(TimeRows.sortRows(table, rowCount, loader, TimeRows.Sign.ADDED)
+                            .detach(table, columns));
+        }
     }
 }

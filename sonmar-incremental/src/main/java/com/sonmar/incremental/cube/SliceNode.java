@@ -11,7 +11,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,19 +24,24 @@ final class SliceNode<L> {
     /** The recent layer is merged into the base once it has this fraction of its size. */
     private static final int BASE_TO_RECENT_RATIO = 4;
 
+    private static final long MAX_CHEAP_REFRESH_BYTES = 128 << 10;
     private static final long OLD_STATE_SPACING_NANOS = Duration.ofSeconds(1).toNanos();
 
     private final Slice slice;
     private final Layers<L> layers;
-    private final AtomicBoolean isRefreshing = new AtomicBoolean();
+    private final ReentrantLock refreshLock = new ReentrantLock();
     /** Oldest first. */
     private volatile List<State<L>> states;
 
+    private volatile boolean isFirstStateEmpty;
     private volatile long lastUseNanos = System.nanoTime();
     private volatile long expiryNanos = lastUseNanos;
 
-    /** @param recent empty, or one layer */
-    record State<L>(Version version, CompletableFuture<L> base, List<L> recent) {
+    /**
+     * @param recent empty, or one layer
+     * @param maxChangeTime the latest time of the rows that have changed since the node's first state
+     */
+    record State<L>(Version version, CompletableFuture<L> base, List<L> recent, long maxChangeTime) {
         /** Waits for the base. */
         List<L> getLayers() {
             L baseLayer = Futures.getResult(base);
@@ -46,7 +52,17 @@ final class SliceNode<L> {
     SliceNode(Slice slice, Layers<L> layers, Version version, CompletableFuture<L> base) {
         this.slice = slice;
         this.layers = layers;
-        states = List.of(new State<>(version, base, List.of()));
+        states = createFirstState(version, base);
+    }
+
+    /** Replaces a base that has not been computed with one at a later version. */
+    void restartAt(Version version, CompletableFuture<L> base) {
+        refreshLock.lock();
+        try {
+            states = createFirstState(version, base);
+        } finally {
+            refreshLock.unlock();
+        }
     }
 
     Slice getSlice() {
@@ -56,13 +72,28 @@ final class SliceNode<L> {
     /** Returns null if every state is after {@code version}. */
     @Nullable
     State<L> findState(Version version) {
-        List<State<L>> current = states;
-        for (int index = current.size() - 1; index >= 0; index--) {
-            if (current.get(index).version().getNumber() <= version.getNumber()) {
-                return current.get(index);
-            }
-        }
-        return null;
+        return findNewestState(version, Slice.MAX_TIME);
+    }
+
+    /** Returns the newest state at or before {@code version} that is known to have no row at or after {@code endTime}. */
+    @Nullable
+    State<L> findStateBefore(Version version, long endTime) {
+        return isFirstStateEmpty ? findNewestState(version, endTime) : null;
+    }
+
+    /** Returns the newest base, or null while it is being computed. */
+    @Nullable
+    L findBase() {
+        CompletableFuture<L> base = states.getLast().base();
+        return base.state() == Future.State.SUCCESS ? base.resultNow() : null;
+    }
+
+    void whenLoaded(Consumer<L> action) {
+        states.getLast().base().thenAcceptAsync(action, Thread::startVirtualThread);
+    }
+
+    long countChangesUpTo(Version version) {
+        return RowSelection.countRows(selectChanges(states.getLast(), version));
     }
 
     Version getNewestVersion() {
@@ -97,30 +128,53 @@ final class SliceNode<L> {
 
     /** Adds a state at {@code version}, unless another thread is adding one. A failure fails the node. */
     void refresh(Version version) {
-        if (isRefreshing.compareAndSet(false, true)) {
+        if (refreshLock.tryLock()) {
             try {
                 State<L> newest = states.getLast();
                 addState(newest.version().getNumber() < version.getNumber() ? advanceState(newest, version) : null);
             } catch (RuntimeException e) {
-                addState(new State<>(version, CompletableFuture.failedFuture(e), List.of()));
+                addState(new State<>(version, CompletableFuture.failedFuture(e), List.of(), Slice.NULL_TIME));
             } finally {
-                isRefreshing.set(false);
+                refreshLock.unlock();
             }
         }
     }
 
-    void startRefresh(Version version) {
-        if (!isRefreshing.get() && getNewestVersion().getNumber() < version.getNumber()) {
-            Thread.startVirtualThread(() -> refresh(version));
+    /** Refreshes the node unless it has so many groups that this takes longer than aggregating its changes. */
+    void refreshIfCheap(Version version) {
+        if (getSizeInBytes() < MAX_CHEAP_REFRESH_BYTES) {
+            refresh(version);
         }
     }
 
-    private State<L> advanceState(State<L> state, Version version) {
+    private List<State<L>> createFirstState(Version version, CompletableFuture<L> base) {
+        base.thenAccept(layer -> isFirstStateEmpty = layers.isEmpty(layer));
+        return List.of(new State<>(version, base, List.of(), Slice.NULL_TIME));
+    }
+
+    private @Nullable State<L> findNewestState(Version version, long endTime) {
+        List<State<L>> current = states;
+        for (int index = current.size() - 1; index >= 0; index--) {
+            State<L> state = current.get(index);
+            if (state.version().getNumber() <= version.getNumber() && state.maxChangeTime() < endTime) {
+                return state;
+            }
+        }
+        return null;
+    }
+
+    private List<RowSelection> selectChanges(State<L> state, Version version) {
         List<RowSelection> changes = new ArrayList<>();
         state.version().selectChangesUpTo(version, slice, null, changes);
+        return changes;
+    }
+
+    private State<L> advanceState(State<L> state, Version version) {
+        List<RowSelection> changes = selectChanges(state, version);
         if (changes.isEmpty()) {
-            return new State<>(version, state.base(), state.recent());
+            return new State<>(version, state.base(), state.recent(), state.maxChangeTime());
         }
+        long maxChangeTime = Math.max(state.maxChangeTime(), state.version().findMaxChangeTime(version, slice));
         L recent = layers.mergeLayers(state.recent(), changes);
         if (state.base().state() == Future.State.SUCCESS
                 && layers.getSizeInBytes(recent) * BASE_TO_RECENT_RATIO
@@ -129,9 +183,10 @@ final class SliceNode<L> {
                     version,
                     CompletableFuture.completedFuture(
                             layers.mergeLayers(List.of(state.base().resultNow(), recent), List.of())),
-                    List.of());
+                    List.of(),
+                    maxChangeTime);
         }
-        return new State<>(version, state.base(), List.of(recent));
+        return new State<>(version, state.base(), List.of(recent), maxChangeTime);
     }
 
     /** Keeps the last two states, and a few older ones for queries that were delayed. */

@@ -1,7 +1,5 @@
 package com.sonmar.incremental.cube;
 
-import com.sonmar.common.batch.Batch;
-import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.schema.ValueRange;
@@ -10,7 +8,6 @@ import com.sonmar.common.type.Value;
 import com.sonmar.execution.fragment.Fragment;
 import com.sonmar.execution.fragment.FragmentOutput;
 import com.sonmar.execution.fragment.Stage;
-import com.sonmar.execution.plan.JoinType;
 import com.sonmar.functions.expression.EvaluationContext;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expression.ColumnReference;
@@ -21,42 +18,55 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** Builds the fragments that compute the bases of nodes from both tiers. */
 final class SliceScans {
     private SliceScans() {}
 
-    /** Returns a fragment that outputs the start of a row's slice and then the cube's states. The slices are disjoint and in order. */
-    static Fragment createCubeFragment(TableDefinition table, CubeDefinition cube, List<Slice> slices) {
-        List<Integer> columns = new ArrayList<>(cube.columns());
-        Expression time = addTime(table, columns, slices.getFirst());
-        List<Stage> stages = new ArrayList<>();
-        if (!cube.filter().equals(Expressions.TRUE)) {
-            stages.add(new Stage.Filter(cube.filter(), listIndexes(columns.size())));
+    record CubeSlices(CubeDefinition cube, List<Slice> slices) {}
+
+    /** Returns a fragment that outputs the states of each cube in each of its slices. {@code slices} are all of those, disjoint and in order. */
+    static Fragment createCubeFragment(TableDefinition table, List<CubeSlices> cubes, List<Slice> slices) {
+        List<Integer> columns = cubes.stream()
+                .flatMap(each -> each.cube().columns().stream())
+                .distinct()
+                .collect(Collectors.toCollection(ArrayList::new));
+        Expression time = addTime(table, columns);
+        if (Slice.findTimeColumn(table).stream()
+                .anyMatch(column -> table.columns().get(column).nullable())) {
+            time = new Expression.Coalesce(
+                    List.of(time, new Expression.Constant(new Value(time.type(), Slice.NULL_TIME))));
         }
-        Expression start = new ColumnReference(columns.size(), time.type());
-        Expression end = new ColumnReference(columns.size() + 1, time.type());
-        Batch build = Batch.of(
-                LongVector.of(slices.stream().mapToLong(Slice::start).toArray()),
-                LongVector.of(slices.stream().mapToLong(Slice::end).toArray()));
-        stages.add(new Stage.Join(
-                JoinType.INNER, columns.size(), build, isWithin(time, start, end), listIndexes(columns.size() + 1)));
-        List<Expression> keys =
-                Stream.concat(Stream.of(start), cube.dimensions().stream()).toList();
+        List<FragmentOutput.SlicedAggregation> aggregations = cubes.stream()
+                .map(each -> new FragmentOutput.SlicedAggregation(
+                        each.cube().columns().stream().map(columns::indexOf).toList(),
+                        each.cube().filter(),
+                        each.cube().dimensions(),
+                        each.cube().aggregates(),
+                        each.cube().createContext(),
+                        each.slices().stream()
+                                .mapToInt(slices::indexOf)
+                                .sorted()
+                                .toArray()))
+                .toList();
         return new Fragment(
                 table,
                 columns,
                 createBounds(table, slices),
-                cube.createContext(),
-                stages,
-                new FragmentOutput.PartialAggregate(keys, cube.aggregates()));
+                new EvaluationContext(0, "UTC", ""),
+                List.of(),
+                new FragmentOutput.SlicedAggregates(
+                        time,
+                        slices.stream().mapToLong(Slice::start).toArray(),
+                        slices.stream().mapToLong(Slice::end).toArray(),
+                        aggregations));
     }
 
     /** Returns a fragment that outputs {@code columns}, which include the time, of the rows in a bounded slice. */
     static Fragment createRowFragment(TableDefinition table, List<Integer> columns, Slice slice) {
-        Expression time = addTime(table, new ArrayList<>(columns), slice);
+        Expression time = addTime(table, new ArrayList<>(columns));
         Expression predicate = isWithin(
                 time,
                 new Expression.Constant(new Value(time.type(), slice.start())),
@@ -76,8 +86,8 @@ final class SliceScans {
                 .toList());
     }
 
-    /** Returns a row's time as slices see it, and adds the time column to {@code columns} if it is missing. */
-    private static Expression addTime(TableDefinition table, List<Integer> columns, Slice firstSlice) {
+    /** Returns a row's time, and adds the time column to {@code columns} if it is missing. */
+    private static Expression addTime(TableDefinition table, List<Integer> columns) {
         OptionalInt timeColumn = Slice.findTimeColumn(table);
         if (timeColumn.isEmpty()) {
             return new Expression.Constant(Value.ofBigint(0));
@@ -85,12 +95,7 @@ final class SliceScans {
         if (!columns.contains(timeColumn.getAsInt())) {
             columns.add(timeColumn.getAsInt());
         }
-        Expression time =
-                new ColumnReference(columns.indexOf(timeColumn.getAsInt()), table.getColumnType(timeColumn.getAsInt()));
-        return firstSlice.start() != Slice.NULL_TIME
-                ? time
-                : new Expression.Coalesce(
-                        List.of(time, new Expression.Constant(new Value(time.type(), Slice.NULL_TIME))));
+        return new ColumnReference(columns.indexOf(timeColumn.getAsInt()), table.getColumnType(timeColumn.getAsInt()));
     }
 
     private static Expression isWithin(Expression time, Expression start, Expression end) {

@@ -1,33 +1,43 @@
 package com.sonmar.incremental.cube;
 
 import com.sonmar.common.batch.Batch;
+import com.sonmar.incremental.rows.HashIndex;
 import com.sonmar.incremental.rows.IndexedColumns;
 import com.sonmar.incremental.rows.Lookup;
+import com.sonmar.incremental.rows.PackedColumn;
+import com.sonmar.incremental.rows.RowSelection;
+import com.sonmar.incremental.rows.TimeRows;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** An immutable batch of a cube's states, with one row for each group. On a keyed table its counts may be negative. */
+/** An immutable set of a cube's states, with one row for each group. On a keyed table its counts may be negative. */
 final class StateRun {
-    /** A filter over this few rows is cheaper than building an index. */
-    private static final int MIN_INDEXED_ROW_COUNT = 8;
+    private static final long OVERHEAD_BYTES = 512;
 
-    private final Batch states;
+    private final int rowCount;
     private final IndexedColumns columns;
+    private final long sizeInBytes;
 
     StateRun(Batch states) {
-        this.states = states;
-        columns = new IndexedColumns(states.columns().size(), states::getColumn);
+        rowCount = states.rowCount();
+        List<PackedColumn> packed =
+                states.columns().stream().map(PackedColumn::new).toList();
+        columns = new IndexedColumns(packed.size(), packed::get);
+        IntStream.range(0, packed.size()).forEach(columns::getColumn);
+        sizeInBytes = OVERHEAD_BYTES + columns.getSizeInBytes() + HashIndex.estimateClusteredBytes(rowCount);
     }
 
-    Batch getStates() {
-        return states;
+    int getRowCount() {
+        return rowCount;
     }
 
-    /** Returns at least the groups that {@code lookup} admits. */
-    Batch selectStates(@Nullable Lookup lookup) {
-        if (lookup == null || states.rowCount() < MIN_INDEXED_ROW_COUNT) {
-            return states;
-        }
-        int[] rows = columns.getIndex(lookup.column()).findRows(lookup.hashes(), 0, states.rowCount());
-        return states.select(rows, rows.length);
+    long getSizeInBytes() {
+        return sizeInBytes;
+    }
+
+    /** Adds at least the groups that {@code lookup} admits. */
+    void selectStates(@Nullable Lookup lookup, List<RowSelection> selections) {
+        columns.selectRows(TimeRows.Sign.ADDED, 0, rowCount, lookup, selections);
     }
 }

@@ -2,6 +2,7 @@ package com.sonmar.incremental.cube;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.Expiry;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.concurrent.TaskGroup;
@@ -10,6 +11,7 @@ import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.execution.fragment.Fragment;
 import com.sonmar.incremental.TableSource;
+import com.sonmar.incremental.feed.OutdatedCuts;
 import com.sonmar.incremental.feed.TableFeed;
 import com.sonmar.incremental.feed.Version;
 import com.sonmar.incremental.plan.CubeDefinition;
@@ -20,15 +22,19 @@ import com.sonmar.incremental.plan.ShapeHistory;
 import com.sonmar.incremental.time.Slice;
 import com.sonmar.incremental.time.SliceLevels;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,6 +43,14 @@ import org.slf4j.LoggerFactory;
 public final class TableCubes {
     private static final Logger LOGGER = LoggerFactory.getLogger(TableCubes.class);
     private static final int MAX_DEFINITION_COUNT = 100_000;
+    /** Other queries may have held the memory that a scan lacked. */
+    private static final Duration MEMORY_RETRY_DELAY = Duration.ofSeconds(20);
+
+    private static final int BURST_DEFINITION_COUNT = 4;
+    private static final int BURST_QUERY_COUNT = 200;
+    private static final long BURST_NANOS = Duration.ofMillis(500).toNanos();
+    private static final long BURST_WAIT_NANOS = Duration.ofSeconds(6).toNanos();
+    private static final Duration BURST_POLL_INTERVAL = Duration.ofMillis(20);
     private static final Duration ADMISSION_PERIOD = Duration.ofMinutes(10);
     /** A node keeps every later version in memory, so none stays at an older one. */
     private static final long MAX_NODE_AGE_NANOS = Duration.ofSeconds(3).toNanos();
@@ -46,36 +60,74 @@ public final class TableCubes {
     private final TableDefinition table;
     private final ShapeHistory shapes = new ShapeHistory();
     private final ConcurrentMap<CubeDefinition, Cube> cubes = new ConcurrentHashMap<>();
-    private final Cache<CubeDefinition, Boolean> seenDefinitions = createDefinitionSet();
-    private final Cache<CubeDefinition, Boolean> rejectedDefinitions = createDefinitionSet();
-    private volatile RowBlocks blocks;
+    private final Cache<CubeDefinition, Duration> seenDefinitions = createDefinitionSet();
+    private final Cache<CubeDefinition, Duration> rejectedDefinitions = createDefinitionSet();
+    private final SliceLoader loader = new SliceLoader();
+    private final RowBlocks blocks;
+    private final AtomicInteger runningQueryCount = new AtomicInteger();
+
+    /** The times of the last few first sightings of a definition, oldest first. */
+    private final Deque<Long> sightingNanos = new ArrayDeque<>();
+
     private volatile @Nullable CompletableFuture<TableFeed> feed;
 
     public TableCubes(TableDefinition table) {
         this.table = table;
-        blocks = new RowBlocks(
-                table, Slice.findTimeColumn(table).stream().boxed().toList());
+        blocks = new RowBlocks(table);
     }
 
     /** An entry of the cache, for eviction. */
     public record Entry(long lastUseNanos, long sizeInBytes, Runnable evict) {}
 
-    /** Returns the plan of a fragment whose cube is worth keeping: its definition has been seen before, and has not failed. */
-    public @Nullable CubePlan admitFragment(FlatFragment flat) {
-        CubePlan plan = CubePlanner.planCube(flat, shapes.recordFragment(flat));
+    /**
+     * Returns the plan of a fragment whose cube is worth keeping: it has not failed, and its definition has been seen before.
+     * When many dashboards start at once, their first refresh is admitted too, because cubes share their scans. It first
+     * waits for the other panels of its shape, whose literals show what to lift.
+     *
+     * @param isBusy tells whether several scans are running
+     */
+    public @Nullable CubePlan admitFragment(FlatFragment flat, BooleanSupplier isBusy) {
+        CubePlan plan = planCube(flat);
+        if (plan == null
+                || cubes.containsKey(plan.cube())
+                || seenDefinitions.asMap().putIfAbsent(plan.cube(), ADMISSION_PERIOD) != null) {
+            return plan;
+        }
+        if (recordSighting() || runningQueryCount.get() > BURST_QUERY_COUNT) {
+            long startNanos = System.nanoTime();
+            while (isBusy.getAsBoolean()) {
+                if (System.nanoTime() - startNanos > BURST_WAIT_NANOS) {
+                    return planCube(flat);
+                }
+                Futures.sleep(BURST_POLL_INTERVAL);
+            }
+        }
+        return null;
+    }
+
+    private @Nullable CubePlan planCube(FlatFragment flat) {
+        ShapeHistory.Sighting sighting = shapes.recordFragment(flat);
+        CubePlan plan = CubePlanner.planCube(flat, sighting.liftedOperands());
         if (plan == null || isRejected(plan)) {
-            plan = CubePlanner.planCube(flat, Set.of());
+            plan = CubePlanner.planCube(flat, Map.of());
         }
         if (plan == null || isRejected(plan)) {
             return null;
         }
-        return cubes.containsKey(plan.cube()) || seenDefinitions.asMap().putIfAbsent(plan.cube(), true) != null
-                ? plan
-                : null;
+        CubeDefinition previous = sighting.lastDefinition().getAndSet(plan.cube());
+        Cube replaced = previous == null
+                        || previous.dimensions().size()
+                                >= plan.cube().dimensions().size()
+                ? null
+                : cubes.get(previous);
+        if (replaced != null) {
+            replaced.markReplaced();
+        }
+        return plan;
     }
 
-    /** Returns the fragment's partial states at {@code positions}, or null if they are before every version. */
-    public @Nullable Batch runPlan(
+    /** Returns the fragment's partial states at {@code positions}. */
+    public Batch runPlan(
             CubePlan plan,
             Fragment fragment,
             TableSource source,
@@ -86,25 +138,31 @@ public final class TableCubes {
         TableFeed currentFeed = Futures.getResult(obtainFeed(feedFactory));
         Version version = currentFeed.advanceTo(positions);
         if (version == null) {
-            return null;
+            throw OutdatedCuts.createError("every retained version is later");
         }
-        Cube cube = cubes.computeIfAbsent(plan.cube(), definition -> new Cube(table, definition));
+        Cube cube = cubes.computeIfAbsent(plan.cube(), _ -> new Cube(table, plan, loader));
+        cube.recordUse();
+        runningQueryCount.incrementAndGet();
         try {
-            return new CubeQuery(
-                            cube,
-                            plan,
-                            ReadContext.create(
-                                    source,
-                                    currentFeed,
-                                    version,
-                                    fragment.context().nowMicros()))
-                    .run(fragment, positions, obtainBlocks(plan.cube()), memoryLimitBytes);
+            ReadContext context = ReadContext.create(
+                    source, currentFeed, version, fragment.context().nowMicros());
+            List<NodeContent> contents = new SegmentReader(cube, blocks, context, plan.getRowLookup())
+                    .readSegments(plan.segments(), positions);
+            return new CubeQuery(cube, plan).run(fragment, contents, memoryLimitBytes);
         } catch (SonmarException e) {
-            // A cube evaluates rows that the query excludes, so only a run without it tells whether the query fails.
-            if (e.getState().getCode().startsWith("2") || e.getState() == SqlState.OUT_OF_MEMORY) {
-                rejectCube(plan.cube(), e.getMessage());
+            if (Cube.isCausedByDefinition(e)) {
+                rejectCube(
+                        plan.cube(),
+                        e.getMessage(),
+                        e.getState() == SqlState.OUT_OF_MEMORY ? MEMORY_RETRY_DELAY : ADMISSION_PERIOD);
+            } else if (e.getState() == SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE) {
+                // The extreme values that the cube kept have been removed from the table. A new cube finds the next
+                // ones.
+                cubes.remove(plan.cube(), cube);
             }
             throw e;
+        } finally {
+            runningQueryCount.decrementAndGet();
         }
     }
 
@@ -118,12 +176,15 @@ public final class TableCubes {
         Version version = currentFeed.followLog();
         Slice arrivals = new Slice(currentFeed.getHeadTime(), currentFeed.getHeadTime() + SliceLevels.SECOND);
         try (TaskGroup tasks = new TaskGroup(Runtime.getRuntime().availableProcessors() / 4 + 1)) {
-            tasks.submit(() -> maintainNodes(blocks.getNodes(), version, Slice.NULLS));
+            tasks.submit(() -> maintainNodes(blocks.listNodes(), blocks::removeNode, version, Slice.NULLS));
             cubes.forEach((definition, cube) -> tasks.submit(() -> {
-                long sizeInBytes = maintainNodes(cube.getNodes(), version, arrivals);
+                long sizeInBytes = maintainNodes(cube.getNodes().values(), cube::removeNode, version, arrivals);
                 if (sizeInBytes > maxCubeBytes) {
-                    rejectCube(definition, "its " + sizeInBytes + " bytes exceed the limit of " + maxCubeBytes);
-                } else if (cube.getNodes().isEmpty()) {
+                    rejectCube(
+                            definition,
+                            "its " + sizeInBytes + " bytes exceed the limit of " + maxCubeBytes,
+                            ADMISSION_PERIOD);
+                } else if (cube.isUnused()) {
                     cubes.remove(definition, cube);
                 }
             }));
@@ -133,23 +194,30 @@ public final class TableCubes {
 
     public List<Entry> listEntries() {
         List<Entry> entries = new ArrayList<>();
-        addEntries(blocks.getNodes(), entries);
-        cubes.values().forEach(cube -> addEntries(cube.getNodes(), entries));
+        addEntries(blocks.listNodes(), blocks::removeNode, entries);
+        cubes.values().forEach(cube -> addEntries(cube.getNodes().values(), cube::removeNode, entries));
         return entries;
     }
 
-    private static <L> void addEntries(Map<Slice, SliceNode<L>> nodes, List<Entry> entries) {
-        nodes.forEach((slice, node) ->
-                entries.add(new Entry(node.getLastUseNanos(), node.getSizeInBytes(), () -> nodes.remove(slice, node))));
+    private static <L> void addEntries(
+            Collection<SliceNode<L>> nodes, Consumer<SliceNode<L>> remover, List<Entry> entries) {
+        nodes.forEach(node ->
+                entries.add(new Entry(node.getLastUseNanos(), node.getSizeInBytes(), () -> remover.accept(node))));
     }
 
     /** Returns the size of the nodes that remain. */
-    private static <L> long maintainNodes(Map<Slice, SliceNode<L>> nodes, Version version, Slice arrivals) {
-        nodes.values().removeIf(SliceNode::isExpired);
+    private static <L> long maintainNodes(
+            Collection<SliceNode<L>> nodes, Consumer<SliceNode<L>> remover, Version version, Slice arrivals) {
         long sizeInBytes = 0;
-        for (SliceNode<L> node : nodes.values()) {
-            boolean isHead = node.getSlice().start() < arrivals.end()
-                    && node.getSlice().end() + SliceLevels.SECOND > arrivals.start();
+        for (SliceNode<L> node : nodes) {
+            Slice slice = node.getSlice();
+            boolean isFuture = slice.end() == Slice.MAX_TIME && slice.start() > Slice.MIN_TIME;
+            if (node.isExpired() || (isFuture && slice.start() + SliceLevels.SECOND < arrivals.start())) {
+                remover.accept(node);
+                continue;
+            }
+            boolean isHead =
+                    !isFuture && slice.start() < arrivals.end() && slice.end() + SliceLevels.SECOND > arrivals.start();
             if (node.getNewestVersion().getAgeNanos() > (isHead ? MAX_HEAD_NODE_AGE_NANOS : MAX_NODE_AGE_NANOS)) {
                 node.refresh(version);
             }
@@ -162,8 +230,8 @@ public final class TableCubes {
         return rejectedDefinitions.getIfPresent(plan.cube()) != null;
     }
 
-    private void rejectCube(CubeDefinition definition, String reason) {
-        rejectedDefinitions.put(definition, true);
+    private void rejectCube(CubeDefinition definition, String reason, Duration period) {
+        rejectedDefinitions.put(definition, period);
         if (cubes.remove(definition) != null) {
             LOGGER.info(
                     "Dropped a shared aggregate of table {} with dimensions {}: {}",
@@ -188,27 +256,17 @@ public final class TableCubes {
         }
     }
 
-    /** Replaces the blocks if they lack a column of {@code definition}. */
-    private RowBlocks obtainBlocks(CubeDefinition definition) {
-        RowBlocks current = blocks;
-        if (current.getColumns().containsAll(definition.columns())) {
-            return current;
-        }
-        synchronized (this) {
-            List<Integer> columns = Stream.concat(blocks.getColumns().stream(), definition.columns().stream())
-                    .distinct()
-                    .toList();
-            if (columns.size() > blocks.getColumns().size()) {
-                blocks = new RowBlocks(table, columns);
-            }
-            return blocks;
-        }
+    /** Records a first sighting, and returns whether there have been many just before it. */
+    private synchronized boolean recordSighting() {
+        long nowNanos = System.nanoTime();
+        sightingNanos.addLast(nowNanos);
+        return sightingNanos.size() > BURST_DEFINITION_COUNT && nowNanos - sightingNanos.removeFirst() < BURST_NANOS;
     }
 
-    private static Cache<CubeDefinition, Boolean> createDefinitionSet() {
+    private static Cache<CubeDefinition, Duration> createDefinitionSet() {
         return Caffeine.newBuilder()
                 .maximumSize(MAX_DEFINITION_COUNT)
-                .expireAfterWrite(ADMISSION_PERIOD)
+                .expireAfter(Expiry.<CubeDefinition, Duration>writing((_, lifetime) -> lifetime))
                 .build();
     }
 }

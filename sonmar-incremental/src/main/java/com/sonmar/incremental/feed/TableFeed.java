@@ -95,6 +95,10 @@ public final class TableFeed {
         return versions.getLast();
     }
 
+    public Version getNewestVersion() {
+        return versions.getLast();
+    }
+
     /** Returns the newest retained version that satisfies {@code predicate}. */
     public @Nullable Version findVersion(Predicate<Version> predicate) {
         for (Version version : versions.reversed()) {

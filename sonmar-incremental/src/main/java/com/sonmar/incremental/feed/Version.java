@@ -3,7 +3,6 @@ package com.sonmar.incremental.feed;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
-import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.incremental.rows.Lookup;
 import com.sonmar.incremental.rows.RowSelection;
@@ -99,6 +98,18 @@ public final class Version {
         }
     }
 
+    /** Returns a time before the end of {@code slice} that no row of {@link #selectChangesUpTo} exceeds. */
+    public long findMaxChangeTime(Version later, Slice slice) {
+        long maxTime = Slice.NULL_TIME;
+        for (Version version = this; version.number < later.number; ) {
+            version = requireNonNull(version.getLinks().next().get());
+            for (TimeRows rows : version.getDelta()) {
+                maxTime = Math.max(maxTime, rows.getMaxTime(slice.end()));
+            }
+        }
+        return maxTime < slice.start() ? Slice.NULL_TIME : maxTime;
+    }
+
     /** Returns the rows that changed between this version and {@code endPositions}, up to which the feed has read. */
     public List<TimeRows> getChangesUpTo(List<Long> endPositions) {
         List<EntryDelta> lastEntries = getLinks().lastEntries();
@@ -127,7 +138,7 @@ public final class Version {
     private Links getLinks() {
         Links current = links;
         if (current == null) {
-            throw SqlState.SNAPSHOT_TOO_OLD.toException("version %d of the table's feed has been released", number);
+            throw OutdatedCuts.createError("version " + number + " has been released");
         }
         return current;
     }

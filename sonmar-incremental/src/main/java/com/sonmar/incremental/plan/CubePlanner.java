@@ -10,6 +10,7 @@ import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Representation;
 import com.sonmar.common.type.Value;
+import com.sonmar.execution.aggregate.AggregateFunction;
 import com.sonmar.execution.aggregate.GroupTable;
 import com.sonmar.execution.fragment.Stage;
 import com.sonmar.execution.plan.AggregateCall;
@@ -29,7 +30,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.OptionalInt;
-import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -54,21 +54,25 @@ public final class CubePlanner {
 
     private final FlatFragment flat;
     private final TableDefinition table;
-    private final Set<Expression> liftedOperands;
+    private final Map<Expression, Integer> liftedOperands;
     private final List<Expression> dimensions = new ArrayList<>();
     private final Map<AggregateCall, List<Expression>> stateColumns = new LinkedHashMap<>();
     private final NavigableSet<Long> breakpoints = new TreeSet<>();
     private int stateCount;
     private boolean isSupported = true;
 
-    private CubePlanner(FlatFragment flat, Set<Expression> liftedOperands) {
+    private CubePlanner(FlatFragment flat, Map<Expression, Integer> liftedOperands) {
         this.flat = flat;
         this.liftedOperands = liftedOperands;
         table = flat.fragment().table();
     }
 
-    /** Returns null if no cube can answer the fragment exactly. */
-    public static @Nullable CubePlan planCube(FlatFragment flat, Set<Expression> liftedOperands) {
+    /**
+     * Returns null if no cube can answer the fragment exactly.
+     *
+     * @param liftedOperands the operands of the equalities that stay out of the cube, and how many literals each has had
+     */
+    public static @Nullable CubePlan planCube(FlatFragment flat, Map<Expression, Integer> liftedOperands) {
         return new CubePlanner(flat, liftedOperands).createPlan();
     }
 
@@ -83,6 +87,7 @@ public final class CubePlanner {
         List<Expression> outputs = new ArrayList<>(Plans.rewriteAll(flat.groupKeys(), this::lowerGroupKey));
         List<AggregateCall> aggregates = new ArrayList<>(flat.aggregates());
         if (table.isKeyed()) {
+            aggregates.replaceAll(CubePlanner::makeRetractable);
             aggregates.add(COUNT_ROWS);
         }
         aggregates.forEach(call -> outputs.addAll(lowerAggregate(call)));
@@ -107,6 +112,17 @@ public final class CubePlanner {
                 aggregates);
     }
 
+    private static AggregateCall makeRetractable(AggregateCall call) {
+        AggregateFunction function = switch (AggregateFunction.forCall(call)) {
+            case MIN, BOOL_AND -> AggregateFunction.RETRACTABLE_MIN;
+            case MAX, BOOL_OR -> AggregateFunction.RETRACTABLE_MAX;
+            default -> null;
+        };
+        return function == null || call.type().getRepresentation() != Representation.LONG
+                ? call
+                : new AggregateCall(function.getId(), call.arguments(), false, call.filter(), call.type());
+    }
+
     private boolean isPrecomputable(Expression expression) {
         return !flat.readsJoin(expression)
                 && !Expressions.anyMatch(
@@ -115,7 +131,9 @@ public final class CubePlanner {
 
     private FlatFragment.@Nullable Equality findLiftedEquality(Expression expression) {
         FlatFragment.Equality equality = liftedOperands.isEmpty() ? null : flat.findEquality(expression);
-        return equality != null && liftedOperands.contains(equality.operand()) && hasIdenticalEquals(equality.operand())
+        return equality != null
+                        && liftedOperands.containsKey(equality.operand())
+                        && hasIdenticalEquals(equality.operand())
                 ? equality
                 : null;
     }
@@ -257,19 +275,22 @@ public final class CubePlanner {
                 .toList();
     }
 
-    /** Prefers an integer dimension, which is usually the more selective. */
+    /** Prefers the dimension that has had the most literals, which is usually the most selective. */
     private @Nullable Lookup findLookup(List<Expression> conjuncts) {
         Lookup lookup = null;
+        int maxLiteralCount = 1;
         for (Expression conjunct : conjuncts) {
             FlatFragment.Equality equality = findLiftedEquality(conjunct);
             DataType type =
                     equality == null ? DataType.UNKNOWN : equality.operand().type();
             if (equality != null
                     && dimensions.contains(equality.operand())
-                    && (lookup == null || type.getRepresentation() == Representation.LONG)
+                    && liftedOperands.getOrDefault(equality.operand(), 0) > maxLiteralCount
+                    && !flat.readsOnlyTime(equality.operand())
                     && equality.values().stream()
                             .allMatch(value -> value.type().scale() == type.scale()
                                     && value.type().getRepresentation() == type.getRepresentation())) {
+                maxLiteralCount = liftedOperands.getOrDefault(equality.operand(), 0);
                 VectorBuilder values = new VectorBuilder(type, equality.values().size());
                 equality.values().forEach(value -> values.appendObject(value.object()));
                 lookup = new Lookup(

@@ -113,6 +113,10 @@ public record FlatFragment(
                         && column.index() >= fragment.table().columns().size());
     }
 
+    boolean readsOnlyTime(Expression expression) {
+        return !Expressions.anyMatch(expression, node -> node instanceof Expression.ColumnReference && !isTime(node));
+    }
+
     boolean isTime(Expression expression) {
         return expression instanceof Expression.ColumnReference column
                 && Slice.findTimeColumn(fragment.table()).equals(OptionalInt.of(column.index()));

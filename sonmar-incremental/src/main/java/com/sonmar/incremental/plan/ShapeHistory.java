@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Learns which literals of a query shape vary. An equality whose literal varies is lifted: its operand becomes a dimension,
@@ -21,19 +23,30 @@ import java.util.concurrent.ConcurrentHashMap;
  */
 public final class ShapeHistory {
     private static final int MAX_SHAPE_COUNT = 10_000;
+    private static final int MAX_LITERAL_COUNT = 32;
 
-    private final Cache<Shape, Literals> shapes = Caffeine.newBuilder()
+    private final Cache<Shape, History> shapes = Caffeine.newBuilder()
             .maximumSize(MAX_SHAPE_COUNT)
             .expireAfterAccess(Duration.ofHours(1))
             .build();
 
+    private record History(
+            Map<Expression, Set<List<Value>>> literals, AtomicReference<@Nullable CubeDefinition> lastDefinition) {}
+
+    /**
+     * What is known of a fragment's shape.
+     *
+     * @param liftedOperands the operands to lift, each with its number of distinct literals
+     * @param lastDefinition the cube of the shape's previous fragment, which the caller updates
+     */
+    public record Sighting(
+            Map<Expression, Integer> liftedOperands, AtomicReference<@Nullable CubeDefinition> lastDefinition) {}
+
     /** A fragment without its time bounds, the literals of its equalities, and its joined rows. */
     private record Shape(List<Expression> expressions, List<String> aggregates, String timeZone) {}
 
-    private record Literals(Map<Expression, List<Value>> firstValues, Set<Expression> varyingOperands) {}
-
-    /** Records a fragment's literals, and returns the operands whose literals have varied within its shape. */
-    public Set<Expression> recordFragment(FlatFragment flat) {
+    /** Records a fragment's literals. A function of the time, such as its hour, is always lifted: it has few values in a slice. */
+    public Sighting recordFragment(FlatFragment flat) {
         Map<Expression, List<Value>> values = new HashMap<>();
         List<Expression> blanked = Plans.rewriteAll(
                 flat.listExpressions(),
@@ -50,12 +63,17 @@ public final class ShapeHistory {
                 blanked,
                 flat.aggregates().stream().map(AggregateCall::function).toList(),
                 flat.fragment().context().timeZone());
-        Literals literals = shapes.get(shape, _ -> new Literals(values, ConcurrentHashMap.newKeySet()));
+        History history = shapes.get(shape, _ -> new History(new ConcurrentHashMap<>(), new AtomicReference<>()));
+        Map<Expression, Integer> lifted = new HashMap<>();
         values.forEach((operand, operandValues) -> {
-            if (!operandValues.equals(literals.firstValues().get(operand))) {
-                literals.varyingOperands().add(operand);
+            Set<List<Value>> seen = history.literals().computeIfAbsent(operand, _ -> ConcurrentHashMap.newKeySet());
+            if (seen.size() < MAX_LITERAL_COUNT) {
+                seen.add(operandValues);
+            }
+            if (seen.size() > 1 || flat.readsOnlyTime(operand)) {
+                lifted.put(operand, seen.size());
             }
         });
-        return Set.copyOf(literals.varyingOperands());
+        return new Sighting(lifted, history.lastDefinition());
     }
 }

@@ -1,16 +1,20 @@
 package com.sonmar.incremental.rows;
 
+import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.batch.VectorHashes;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The rows of a column grouped by the hash of their value, each group in row order. */
 public final class HashIndex {
     private static final int MAX_BUCKET_COUNT = 1 << 14;
 
     private final int[] bucketStarts;
-    private final int[] rows;
+
+    /** Null if the rows are in the order of their buckets. */
+    private final int @Nullable [] rows;
 
     public HashIndex(Vector column) {
         long[] hashes = VectorHashes.hashRows(List.of(column), column.size());
@@ -23,34 +27,59 @@ public final class HashIndex {
         for (int bucket = 2; bucket < bucketStarts.length; bucket++) {
             bucketStarts[bucket] += bucketStarts[bucket - 1];
         }
-        rows = new int[hashes.length];
+        int[] order = new int[hashes.length];
+        boolean isClustered = true;
         for (int row = 0; row < hashes.length; row++) {
-            rows[bucketStarts[getBucket(hashes[row]) + 1]++] = row;
+            int index = bucketStarts[getBucket(hashes[row]) + 1]++;
+            order[index] = row;
+            isClustered &= index == row;
         }
+        rows = isClustered ? null : order;
     }
 
-    /** Returns the rows from {@code start} to {@code end}, exclusive, that may have one of {@code hashes}, each once. */
-    public int[] findRows(long[] hashes, int start, int end) {
+    /** Reorders rows so that those with equal values of {@code column} are adjacent, and their index takes little memory. */
+    public static Batch clusterRows(Batch batch, int column) {
+        int[] order = new HashIndex(batch.getColumn(column)).rows;
+        return order == null ? batch : batch.select(order, order.length);
+    }
+
+    public static long estimateClusteredBytes(int rowCount) {
+        return (long) Integer.BYTES * Math.min(rowCount, MAX_BUCKET_COUNT);
+    }
+
+    /** Adds the rows of {@code range} that may have one of {@code hashes}, each once. */
+    void selectRows(long[] hashes, RowSelection range, List<RowSelection> selections) {
         if (hashes.length == 1) {
-            return findRows(getBucket(hashes[0]), start, end);
+            selectBucket(getBucket(hashes[0]), range, selections);
+        } else {
+            Arrays.stream(hashes)
+                    .mapToInt(this::getBucket)
+                    .distinct()
+                    .forEach(bucket -> selectBucket(bucket, range, selections));
         }
-        return Arrays.stream(hashes)
-                .mapToInt(this::getBucket)
-                .distinct()
-                .flatMap(bucket -> Arrays.stream(findRows(bucket, start, end)))
-                .toArray();
     }
 
-    private int[] findRows(int bucket, int start, int end) {
-        return Arrays.copyOfRange(rows, findFirstIndex(bucket, start), findFirstIndex(bucket, end));
+    private void selectBucket(int bucket, RowSelection range, List<RowSelection> selections) {
+        int start = findFirstIndex(bucket, range.start());
+        int end = findFirstIndex(bucket, range.end());
+        if (start < end) {
+            selections.add(new RowSelection(range.columns(), range.sign(), rows, start, end));
+        }
     }
 
     private int findFirstIndex(int bucket, int row) {
+        if (rows == null || row == 0 || row == rows.length) {
+            return Math.clamp(row, bucketStarts[bucket], bucketStarts[bucket + 1]);
+        }
         int index = Arrays.binarySearch(rows, bucketStarts[bucket], bucketStarts[bucket + 1], row);
         return index >= 0 ? index : -index - 1;
     }
 
     private int getBucket(long hash) {
         return (int) hash & (bucketStarts.length - 3);
+    }
+
+    long getSizeInBytes() {
+        return (long) Integer.BYTES * ((rows == null ? 0 : rows.length) + bucketStarts.length);
     }
 }

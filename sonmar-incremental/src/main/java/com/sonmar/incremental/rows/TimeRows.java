@@ -9,7 +9,6 @@ import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.execution.sort.RowSorter;
 import com.sonmar.incremental.time.Slice;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
@@ -19,7 +18,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Immutable rows of a table in order of time, which a change either adds or removes. Columns have the table's indexes. */
 public final class TimeRows {
-    private final long[] times;
+    private final int rowCount;
+    private final PackedIntegers times;
+    private final long minTime;
+    private final long maxTime;
     private final IndexedColumns columns;
     private final Sign sign;
 
@@ -28,26 +30,33 @@ public final class TimeRows {
         REMOVED
     }
 
-    private TimeRows(long[] times, IndexedColumns columns, Sign sign) {
+    private TimeRows(int rowCount, PackedIntegers times, IndexedColumns columns, Sign sign) {
+        this.rowCount = rowCount;
         this.times = times;
         this.columns = columns;
         this.sign = sign;
+        minTime = times.getValue(0);
+        maxTime = times.getValue(rowCount - 1);
     }
 
-    /** Sorts rows, whose other columns are read from {@code loader} when they are first used. */
+    /** Sorts at least one row. The other columns are read from {@code loader} when they are first used. */
     public static TimeRows sortRows(TableDefinition table, int rowCount, IntFunction<Vector> loader, Sign sign) {
         OptionalInt timeColumn = Slice.findTimeColumn(table);
         long[] times = new long[rowCount];
         if (timeColumn.isPresent()) {
             LongVector column = (LongVector) loader.apply(timeColumn.getAsInt());
-            Arrays.setAll(times, row -> column.isNull(row) ? Slice.NULL_TIME : column.values()[row]);
+            for (int row = 0; row < rowCount; row++) {
+                times[row] = column.isNull(row) ? Slice.NULL_TIME : column.values()[row];
+            }
         }
         LongVector unsorted = LongVector.of(times);
         int[] order = RowSorter.sortRows(Batch.of(unsorted), RowSorter.createAscendingKeys(1));
         return new TimeRows(
-                unsorted.select(order, rowCount).values(),
+                rowCount,
+                new PackedIntegers(unsorted.select(order, rowCount).values(), rowCount),
                 new IndexedColumns(
-                        table.columns().size(), column -> loader.apply(column).select(order, rowCount)),
+                        table.columns().size(),
+                        column -> new PackedColumn(loader.apply(column).select(order, rowCount))),
                 sign);
     }
 
@@ -56,7 +65,7 @@ public final class TimeRows {
         List<TimeRows> combined = new ArrayList<>();
         for (Sign sign : Sign.values()) {
             List<RowSelection> parts = selections.stream()
-                    .filter(selection -> selection.rows().sign == sign)
+                    .filter(selection -> selection.sign() == sign)
                     .toList();
             int rowCount = parts.stream().mapToInt(RowSelection::getRowCount).sum();
             if (rowCount > 0) {
@@ -76,55 +85,57 @@ public final class TimeRows {
 
     /** Returns a copy that has only {@code retainedColumns}, and no reference to where they came from. */
     public TimeRows detach(TableDefinition table, List<Integer> retainedColumns) {
-        Map<Integer, Vector> vectors =
+        Map<Integer, PackedColumn> packed =
                 retainedColumns.stream().collect(Collectors.toMap(column -> column, columns::getColumn));
-        return new TimeRows(
-                times, new IndexedColumns(table.columns().size(), column -> requireNonNull(vectors.get(column))), sign);
+        IndexedColumns detached =
+                new IndexedColumns(table.columns().size(), column -> requireNonNull(packed.get(column)));
+        retainedColumns.forEach(detached::getColumn);
+        return new TimeRows(rowCount, times, detached, sign);
+    }
+
+    /** Builds the index that a lookup on {@code column} would build. */
+    public void prepareIndex(int column) {
+        columns.getIndex(column);
     }
 
     public Sign getSign() {
         return sign;
     }
 
-    public int getRowCount() {
-        return times.length;
+    public long getMedianTime() {
+        return times.getValue(rowCount / 2);
     }
 
-    public long getMedianTime() {
-        return times[times.length / 2];
+    /** Returns the latest time of the rows before {@code end}. */
+    public long getMaxTime(long end) {
+        int count = findFirstRow(end);
+        return count == 0 ? Slice.NULL_TIME : times.getValue(count - 1);
+    }
+
+    public long getSizeInBytes() {
+        return times.getSizeInBytes() + columns.getSizeInBytes();
     }
 
     public RowSelection selectAll() {
-        return new RowSelection(this, null, 0, times.length);
+        return new RowSelection(columns, sign, null, 0, rowCount);
     }
 
     /** Adds the rows within {@code slice} to {@code selections}, if there are any. */
     public void selectRows(Slice slice, @Nullable Lookup lookup, List<RowSelection> selections) {
-        if (times.length == 0 || times[0] >= slice.end() || times[times.length - 1] < slice.start()) {
-            return;
+        if (minTime < slice.end() && maxTime >= slice.start()) {
+            int start = findFirstRow(slice.start());
+            if (times.getValue(start) < slice.end()) {
+                columns.selectRows(sign, start, findFirstRow(slice.end()), lookup, selections);
+            }
         }
-        int start = findFirstRow(slice.start());
-        int end = times[start] >= slice.end() ? start : findFirstRow(slice.end());
-        int[] rows = lookup == null || start == end
-                ? null
-                : columns.getIndex(lookup.column()).findRows(lookup.hashes(), start, end);
-        RowSelection selection =
-                rows == null ? new RowSelection(this, null, start, end) : new RowSelection(this, rows, 0, rows.length);
-        if (selection.getRowCount() > 0) {
-            selections.add(selection);
-        }
-    }
-
-    Vector getColumn(int column) {
-        return columns.getColumn(column);
     }
 
     private int findFirstRow(long time) {
-        int first = 0;
-        int end = times.length;
+        int first = time > maxTime ? rowCount : 0;
+        int end = time <= minTime ? 0 : rowCount;
         while (first < end) {
             int middle = (first + end) >>> 1;
-            if (times[middle] < time) {
+            if (times.getValue(middle) < time) {
                 first = middle + 1;
             } else {
                 end = middle;

@@ -27,6 +27,13 @@ public final class Vectors {
         return builder.build();
     }
 
+    /** Returns text as a dictionary vector, unless it has a NULL. */
+    public static Vector encodeDictionary(DataType type, Vector vector) {
+        return vector instanceof BytesVector && vector.nulls() == null
+                ? concatenateDictionaries(type, List.of(vector), vector.size())
+                : vector;
+    }
+
     private static Vector concatenateDictionaries(DataType type, List<Vector> parts, int rowCount) {
         GroupIndex entryIndex = new GroupIndex(List.of(type));
         VectorBuilder dictionary = new VectorBuilder(type, 0);

@@ -27,6 +27,12 @@ public final class SliceLevels {
         return level > 0 ? LENGTHS[level - 1] : 0;
     }
 
+    /** Returns the children of a slice that is longer than {@link #HEAD_LENGTH} and aligned to a level; other slices have none. */
+    public static List<Slice> listChildren(Slice slice) {
+        long childLength = getChildLength(slice.getLength());
+        return childLength >= HEAD_LENGTH ? slice.divide(childLength) : List.of();
+    }
+
     /** Returns the next longer length, or 0 if {@code length} is the longest or is not a level. */
     public static long getParentLength(long length) {
         int level = Arrays.binarySearch(LENGTHS, length);
@@ -59,6 +65,13 @@ public final class SliceLevels {
         if (segment.end() == Slice.MAX_TIME) {
             slices.add(new Slice(end, Slice.MAX_TIME));
         }
+        return slices;
+    }
+
+    /** Covers a bounded range as {@link #coverSegment} does, without regard to the head. */
+    public static List<Slice> coverRange(Slice range, long minLength) {
+        List<Slice> slices = new ArrayList<>();
+        coverRange(range.start(), range.end(), minLength, slices);
         return slices;
     }
 

@@ -1,0 +1,243 @@
+package com.sonmar.execution.fragment;
+
+import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.BatchStream;
+import com.sonmar.common.batch.LongVector;
+import com.sonmar.common.batch.Vector;
+import com.sonmar.common.batch.VectorBuilder;
+import com.sonmar.common.type.Value;
+import com.sonmar.execution.aggregate.GroupTable;
+import com.sonmar.execution.aggregate.PartialAggregator;
+import com.sonmar.execution.batch.Batches;
+import com.sonmar.execution.memory.MemoryBudget;
+import com.sonmar.functions.evaluate.Evaluator;
+import com.sonmar.functions.evaluate.ExpressionCompiler;
+import com.sonmar.functions.evaluate.RowFilter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/**
+ * Divides each batch by time slice once, and adds the parts to every aggregation that includes the slice. Each aggregation
+ * receives several batches at a time, so that its table stays in the processor's cache.
+ */
+final class SlicedAggregateCollector implements OutputCollector {
+    private static final int BUFFERED_ROW_COUNT = 16_384;
+
+    /** Larger tables have few groups in common, so only the receiver merges them. */
+    private static final int MAX_MERGED_GROUP_COUNT = 32_768;
+
+    private final FragmentOutput.SlicedAggregates output;
+    private final MemoryBudget budget;
+    private final List<SliceInput> inputs;
+    private final List<Member> members = new ArrayList<>();
+    private final Queue<Batch> batches = new ConcurrentLinkedQueue<>();
+    private int mergeRound;
+
+    private record Member(
+            FragmentOutput.SlicedAggregation definition,
+            RowFilter filter,
+            PartialAggregator aggregator,
+            List<Cell> cells) {}
+
+    private record Table(GroupTable groups, MemoryBudget.Reservation memory) {}
+
+    SlicedAggregateCollector(FragmentOutput.SlicedAggregates output, MemoryBudget budget) {
+        this.output = output;
+        this.budget = budget;
+        inputs = Stream.generate(SliceInput::new).limit(output.starts().length).toList();
+        for (FragmentOutput.SlicedAggregation each : output.aggregations()) {
+            Member member = new Member(
+                    each,
+                    ExpressionCompiler.compileFilter(each.filter(), each.context()),
+                    new PartialAggregator(each.groupKeys(), each.aggregates(), each.context()),
+                    new ArrayList<>());
+            for (int slice : each.slices()) {
+                Cell cell = new Cell(member, (long) members.size() * inputs.size() + slice);
+                member.cells().add(cell);
+                inputs.get(slice).cells.add(cell);
+            }
+            members.add(member);
+        }
+    }
+
+    @Override
+    public Consumer<Batch> createSink() {
+        Evaluator time = ExpressionCompiler.compile(
+                output.time(), members.getFirst().definition().context());
+        return batch -> divideRows(batch, ((LongVector) time.evaluate(batch)).values());
+    }
+
+    @Override
+    public List<Runnable> planMergeSteps() {
+        return switch (mergeRound++) {
+            case 0 ->
+                inputs.stream()
+                        .<Runnable>map(input -> () -> input.aggregateRows(input.takeRows()))
+                        .toList();
+            case 1 ->
+                members.stream()
+                        .<Runnable>map(member -> () -> member.cells().forEach(Cell::emitStates))
+                        .toList();
+            default -> List.of();
+        };
+    }
+
+    @Override
+    public BatchStream finish() {
+        MemoryBudget.Reservation memory = budget.createReservation();
+        memory.grow(batches.stream().mapToLong(Batch::getSizeInBytes).sum());
+        return BatchStream.of(List.copyOf(batches)).onClose(memory::close);
+    }
+
+    private void divideRows(Batch batch, long[] times) {
+        long min = Long.MAX_VALUE;
+        long max = Long.MIN_VALUE;
+        for (int row = 0; row < batch.rowCount(); row++) {
+            min = Math.min(min, times[row]);
+            max = Math.max(max, times[row]);
+        }
+        int first = findPrecedingSlice(min);
+        if (first >= 0 && max < output.ends()[first]) {
+            inputs.get(first).addRows(batch);
+            return;
+        }
+        // A counting sort by slice; the counts are two elements ahead, so that placing the rows leaves the starts.
+        int[] slices = new int[batch.rowCount()];
+        int[] starts = new int[inputs.size() + 2];
+        long rangeStart = Long.MAX_VALUE;
+        long rangeEnd = Long.MAX_VALUE;
+        int slice = -1;
+        for (int row = 0; row < slices.length; row++) {
+            long time = times[row];
+            if (time < rangeStart || time >= rangeEnd) {
+                slice = findPrecedingSlice(time);
+                rangeStart = slice < 0 ? Long.MIN_VALUE : output.starts()[slice];
+                rangeEnd = slice + 1 < inputs.size() ? output.starts()[slice + 1] : Long.MAX_VALUE;
+            }
+            slices[row] = slice >= 0 && time < output.ends()[slice] ? slice : -1;
+            if (slices[row] >= 0) {
+                starts[slice + 2]++;
+            }
+        }
+        Arrays.parallelPrefix(starts, Integer::sum);
+        int[] rows = new int[starts[starts.length - 1]];
+        for (int row = 0; rows.length > 0 && row < slices.length; row++) {
+            if (slices[row] >= 0) {
+                rows[starts[slices[row] + 1]++] = row;
+            }
+        }
+        for (int index = 0; index < inputs.size(); index++) {
+            if (starts[index] < starts[index + 1]) {
+                int[] part = Arrays.copyOfRange(rows, starts[index], starts[index + 1]);
+                inputs.get(index).addRows(batch.select(part, part.length));
+            }
+        }
+    }
+
+    /** Returns the last slice that starts at or before {@code time}, or -1. */
+    private int findPrecedingSlice(long time) {
+        int index = Arrays.binarySearch(output.starts(), time);
+        return index >= 0 ? index : -index - 2;
+    }
+
+    /** The rows of one slice that have not been aggregated yet. */
+    private static final class SliceInput {
+        private final List<Cell> cells = new ArrayList<>();
+        private List<Batch> pending = new ArrayList<>();
+        private int pendingRowCount;
+
+        void addRows(Batch batch) {
+            List<Batch> rows;
+            synchronized (this) {
+                pending.add(batch);
+                pendingRowCount += batch.rowCount();
+                rows = pendingRowCount < BUFFERED_ROW_COUNT ? List.of() : takeRows();
+            }
+            aggregateRows(rows);
+        }
+
+        synchronized List<Batch> takeRows() {
+            List<Batch> rows = pending;
+            pending = new ArrayList<>();
+            pendingRowCount = 0;
+            return rows;
+        }
+
+        /** A cell whose tables are all in use comes last, so that it rarely needs another one. */
+        void aggregateRows(List<Batch> rows) {
+            if (rows.isEmpty()) {
+                return;
+            }
+            List<Cell> busyCells = new ArrayList<>();
+            for (Cell cell : cells) {
+                if (cell.isBusy()) {
+                    busyCells.add(cell);
+                } else {
+                    cell.addRows(rows);
+                }
+            }
+            busyCells.forEach(cell -> cell.addRows(rows));
+        }
+    }
+
+    /** The states of one aggregation in one slice. */
+    private final class Cell {
+        private final Member member;
+        private final long tag;
+        private final Deque<Table> idleTables = new ConcurrentLinkedDeque<>();
+        private volatile boolean hasTable;
+        private volatile boolean hasRows;
+
+        Cell(Member member, long tag) {
+            this.member = member;
+            this.tag = tag;
+        }
+
+        boolean isBusy() {
+            return hasTable && idleTables.isEmpty();
+        }
+
+        void addRows(List<Batch> input) {
+            hasTable = true;
+            Table table = Objects.requireNonNullElseGet(
+                    idleTables.pollFirst(),
+                    () -> new Table(member.aggregator().createTable(), budget.createReservation()));
+            for (Batch batch : input) {
+                Batch rows = member.filter()
+                        .apply(batch.selectColumns(member.definition().columns()));
+                if (rows.rowCount() > 0) {
+                    member.aggregator().addRows(table.groups(), rows);
+                    hasRows = true;
+                }
+            }
+            table.memory().resize(table.groups().getSizeInBytes());
+            idleTables.addFirst(table);
+        }
+
+        void emitStates() {
+            for (Table table = idleTables.pollLast(); table != null; table = idleTables.pollLast()) {
+                Batch states = table.groups().getStates();
+                if (states.rowCount() <= MAX_MERGED_GROUP_COUNT && !idleTables.isEmpty()) {
+                    idleTables.getFirst().groups().mergeStates(states);
+                } else if (hasRows) {
+                    Batches.splitRows(states).forEach(this::emitBatch);
+                }
+                table.memory().close();
+            }
+        }
+
+        private void emitBatch(Batch states) {
+            List<Vector> columns = new ArrayList<>(states.columns());
+            columns.add(VectorBuilder.repeat(Value.ofBigint(tag), states.rowCount()));
+            batches.add(new Batch(columns, states.rowCount()));
+        }
+    }
+}
