@@ -1,4 +1,5 @@
 package com.sonmar.ingest;
+import com.sonmar.common.concurrent.HandoffBatch;
 
 import static java.util.Objects.requireNonNull;
 
@@ -96,7 +97,7 @@ final class PartAppender {
                     .computeIfAbsent(append.part().shard(), _ -> new ArrayDeque<>())
                     .add(append);
         }
-        waitingByShard.keySet().forEach(this::sendNextPart);
+        HandoffBatch.runBurst(() -> waitingByShard.keySet().forEach(this::sendNextPart));
         while (inFlightCount > 0) {
             Completion completion = takeCompletion();
             Append append = completion.append();

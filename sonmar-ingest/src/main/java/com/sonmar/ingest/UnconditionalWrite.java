@@ -48,10 +48,11 @@ final class UnconditionalWrite implements BufferedWrite {
 
     @Override
     public List<Long> append(CountChange countChange) {
-        if (request != null) {
-            request.registerParts(getParts());
-        }
-        PartAppender.appendAll(context, table, PartAppender.Append.createAll(getParts(), request, null), outcome);
+        List<Part> sentParts = getParts();
+if (request != null) {
+ sentParts = sentParts.stream().map(part -> part instanceof Part.Unencoded small ? small.encode() : part).toList();
+ request.registerParts(sentParts); }
+        PartAppender.appendAll(context, table, PartAppender.Append.createAll(sentParts, request, null), outcome);
         return rowCounts;
     }
 }

@@ -1,4 +1,6 @@
 package com.sonmar.rpc;
+import java.util.concurrent.Executor;
+import com.sonmar.common.concurrent.HandoffBatch;
 
 import com.sonmar.common.codec.MessageCodec;
 import com.sonmar.common.error.SonmarException;
@@ -33,7 +35,8 @@ final class ClientConnection extends SimpleChannelInboundHandler<Frame> {
 
     private final NodeAddress address;
     private final EventLoop eventLoop;
-    private final long maxUnsentBytes;
+    private final Executor callStarter = this::submitCalls;
+private final long maxUnsentBytes;
     private final AtomicLong unsentBytes = new AtomicLong();
     private final AtomicLong lastCallId = new AtomicLong();
     private final Map<Long, Call<?>> calls = new LinkedHashMap<>();
@@ -93,13 +96,17 @@ final class ClientConnection extends SimpleChannelInboundHandler<Frame> {
             failCall(call, queuedBytes + " unsent bytes exceed " + RpcSettings.MAX_IN_FLIGHT_BYTES.key());
             return call.result;
         }
-        try {
-            eventLoop.execute(() -> startCall(call, timeout));
-        } catch (RejectedExecutionException e) {
-            failCall(call, "the transport is closed");
-        }
-        return call.result;
-    }
+        HandoffBatch.submitTask(callStarter, () -> startCall(call, timeout));
+return call.result; }
+
+private void submitCalls(Runnable startCalls) {
+ try {
+  eventLoop.execute(startCalls);
+ } catch (RejectedExecutionException e) {
+  closeReason = "the transport is closed";
+  startCalls.run();
+ }
+}
 
     void finishConnect(ChannelFuture connect) {
         if (!connect.isSuccess()) {

@@ -1,4 +1,5 @@
 package com.sonmar.rpc;
+import com.sonmar.common.concurrent.HandoffBatch;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
@@ -24,7 +25,9 @@ final class FrameDecoder extends SimpleChannelInboundHandler<ByteBuf> {
     private boolean corrupt;
 
     @Override
-    protected void channelRead0(ChannelHandlerContext context, ByteBuf input) {
+    protected void channelRead0(ChannelHandlerContext context, ByteBuf input) { HandoffBatch.runBurst(() -> decodeFrames(context, input)); }
+
+private void decodeFrames(ChannelHandlerContext context, ByteBuf input) {
         while (input.isReadable() && !corrupt) {
             if (header.hasRemaining()) {
                 if (!fillBuffer(header, input)) {

@@ -1,4 +1,7 @@
 package com.sonmar.rpc;
+import java.util.concurrent.Executor;
+import com.sonmar.common.concurrent.HandoffBatch;
+import java.util.concurrent.RejectedExecutionException;
 
 import com.sonmar.common.codec.MessageCodec;
 import com.sonmar.common.error.SonmarException;
@@ -22,7 +25,8 @@ final class ServerConnection extends SimpleChannelInboundHandler<Frame> {
 
     private final Channel channel;
     private final Map<String, Handler<?, ?>> handlers;
-    private final long maxInFlightBytes;
+    private final Executor replyWriter = this::submitWrites;
+private final long maxInFlightBytes;
     private long inFlightBytes;
 
     record Handler<Q, R>(RpcMethod<Q, R> method, Function<Q, CompletableFuture<R>> function) {
@@ -89,9 +93,15 @@ final class ServerConnection extends SimpleChannelInboundHandler<Frame> {
         if (channel.eventLoop().inEventLoop()) {
             write.run();
         } else {
-            channel.eventLoop().execute(write);
-        }
-    }
+            HandoffBatch.submitTask(replyWriter, write); } }
+
+private void submitWrites(Runnable writes) {
+ try {
+  channel.eventLoop().execute(writes);
+ } catch (RejectedExecutionException e) {
+  LOG.debug("Dropping replies to {}: the transport is closed", channel.remoteAddress());
+ }
+}
 
     private void addInFlightBytes(int byteCount) {
         inFlightBytes += byteCount;

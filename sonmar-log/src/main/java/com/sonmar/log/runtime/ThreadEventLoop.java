@@ -1,4 +1,10 @@
 package com.sonmar.log.runtime;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Queue;
+import com.sonmar.common.concurrent.HandoffBatch;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 import java.time.Duration;
 import java.util.concurrent.Future;
@@ -9,7 +15,14 @@ import java.util.function.Consumer;
 
 /** An event loop on a thread of its own. Tasks submitted after {@link #close} are discarded. */
 public final class ThreadEventLoop implements EventLoop, AutoCloseable {
-    private final ScheduledThreadPoolExecutor executor;
+    /** A burst of tasks ends after this time, so that its messages are sent and timers run. */
+private static final long MAX_BURST_NANOS = 500_000;
+
+private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+private final AtomicBoolean isBurstScheduled = new AtomicBoolean();
+private final Executor taskQueue = this::enqueueTask;
+private volatile @Nullable Thread loopThread;
+private final ScheduledThreadPoolExecutor executor;
     private final Consumer<Throwable> failureHandler;
 
     /** Starts the thread. {@code failureHandler} gets, on that thread, whatever a task throws. */
@@ -28,7 +41,7 @@ public final class ThreadEventLoop implements EventLoop, AutoCloseable {
 
     @Override
     public void execute(Runnable task) {
-        executor.execute(() -> runTask(task));
+        if (Thread.currentThread() == loopThread) { enqueueTask(() -> runTask(task)); } else { HandoffBatch.submitTask(taskQueue, () -> runTask(task)); }
     }
 
     @Override
@@ -37,7 +50,33 @@ public final class ThreadEventLoop implements EventLoop, AutoCloseable {
         return () -> future.cancel(false);
     }
 
-    private void runTask(Runnable task) {
+    private void enqueueTask(Runnable task) {
+ if (!executor.isShutdown()) {
+  tasks.add(task);
+  scheduleBurst();
+ }
+}
+
+private void scheduleBurst() {
+ if (!tasks.isEmpty() && isBurstScheduled.compareAndSet(false, true)) {
+  executor.execute(() -> runTask(() -> HandoffBatch.runBurst(this::runQueuedTasks)));
+ }
+}
+
+private void runQueuedTasks() {
+ loopThread = Thread.currentThread();
+ long startNanos = System.nanoTime();
+ try {
+  while (!tasks.isEmpty() && System.nanoTime() - startNanos < MAX_BURST_NANOS) {
+   tasks.remove().run();
+  }
+ } finally {
+  isBurstScheduled.set(false);
+  scheduleBurst();
+ }
+}
+
+private void runTask(Runnable task) {
         try {
             task.run();
         } catch (RuntimeException | Error e) {
@@ -48,6 +87,9 @@ public final class ThreadEventLoop implements EventLoop, AutoCloseable {
     /** Runs the tasks that are due, cancels the timers and waits for the thread to end. */
     @Override
     public void close() {
-        executor.close();
+        executor.execute(() -> {
+ for (int count = tasks.size(); count > 0; count--) { tasks.remove().run(); }
+});
+executor.close();
     }
 }
