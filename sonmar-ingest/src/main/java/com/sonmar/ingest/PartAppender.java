@@ -1,9 +1,9 @@
 package com.sonmar.ingest;
-import com.sonmar.common.concurrent.HandoffBatch;
 
 import static java.util.Objects.requireNonNull;
 
 import com.sonmar.common.concurrent.Futures;
+import com.sonmar.common.concurrent.HandoffBatch;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.log.AppendRequest;

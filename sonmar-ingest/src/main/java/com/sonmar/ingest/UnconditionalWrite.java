@@ -49,9 +49,12 @@ final class UnconditionalWrite implements BufferedWrite {
     @Override
     public List<Long> append(CountChange countChange) {
         List<Part> sentParts = getParts();
-if (request != null) {
- sentParts = sentParts.stream().map(part -> part instanceof Part.Unencoded small ? small.encode() : part).toList();
- request.registerParts(sentParts); }
+        if (request != null) {
+            sentParts = sentParts.stream()
+                    .map(part -> part instanceof Part.Unencoded small ? small.encode() : part)
+                    .toList();
+            request.registerParts(sentParts);
+        }
         PartAppender.appendAll(context, table, PartAppender.Append.createAll(sentParts, request, null), outcome);
         return rowCounts;
     }

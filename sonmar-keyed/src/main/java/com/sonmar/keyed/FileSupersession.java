@@ -6,6 +6,7 @@ import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import com.sonmar.common.memory.SpillableMemory;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * The rows of one archive file that later changes supersede. Every log range that starts at a snapshot holding the file
@@ -13,6 +14,10 @@ import com.sonmar.common.memory.SpillableMemory;
  */
 final class FileSupersession {
     private final KeyIndex rowsByKey;
+
+    /** Keeps absent keys away from {@code rowsByKey}, which is twelve times larger and may have spilled. */
+    private final KeyFilter filter;
+
     private final SupersessionMarks marks;
     private final long rowCount;
     private final RangeSet<Long> appliedPositions = TreeRangeSet.create();
@@ -21,12 +26,14 @@ final class FileSupersession {
 
     FileSupersession(long rowCount, SpillableMemory memory) {
         this.rowCount = rowCount;
+        filter = new KeyFilter(rowCount, memory);
         rowsByKey = new KeyIndex(memory);
         marks = new SupersessionMarks(rowCount, memory);
     }
 
     /** Adds the keys of consecutive rows, from row 0 on. A file holds each key once. */
     void addKeys(KeyDigests keys, long firstRow) {
+        filter.addKeys(keys);
         rowsByKey.reserve(keys, rowCount - firstRow);
         for (int i = 0; i < keys.size(); i++) {
             long previousRow = rowsByKey.put(keys, i, firstRow + i);
@@ -38,6 +45,17 @@ final class FileSupersession {
             minDigest = Math.min(minDigest, keys.first()[i]);
             maxDigest = Math.max(maxDigest, keys.first()[i]);
         }
+    }
+
+    RoaringBitmap findRows(KeyDigests keys) {
+        RoaringBitmap rows = new RoaringBitmap();
+        for (int i = 0; i < keys.size(); i++) {
+            long row = filter.mayContain(keys, i) ? rowsByKey.get(keys, i) : KeyIndex.ABSENT;
+            if (row != KeyIndex.ABSENT) {
+                rows.add((int) row);
+            }
+        }
+        return rows;
     }
 
     synchronized SupersessionMarks applyChanges(KeyChangeLog log) {
@@ -61,6 +79,7 @@ final class FileSupersession {
         for (int i = 0; i < keys.size(); i++) {
             if (digests[i] >= minDigest
                     && digests[i] <= maxDigest
+                    && filter.mayContain(keys, i)
                     && positions[i] >= startPosition
                     && positions[i] < endPosition) {
                 long row = rowsByKey.get(keys, i);

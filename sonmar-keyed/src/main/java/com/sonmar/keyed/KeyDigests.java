@@ -6,6 +6,10 @@ import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BinaryVector;
 import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.batch.Vector;
+import com.sonmar.common.batch.VectorHashes;
+import com.sonmar.common.schema.ScanBounds;
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.common.type.Representation;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.security.DigestException;
@@ -21,6 +25,22 @@ import org.jspecify.annotations.Nullable;
  * @param second null for a key of one integer column
  */
 public record KeyDigests(long[] first, long @Nullable [] second, int size) {
+    /** Hashes must not follow the bucket hash, which is nearly constant in its high bits within a small table's shard. */
+    private static final long SEED = 0x2545f4914f6cdd1dL;
+
+    /** Returns whether the key columns of {@code table} are their own digests. */
+    public static boolean isIdentity(TableDefinition table) {
+        return table.primaryKey().size() <= 2
+                && table.primaryKey().stream()
+                        .allMatch(column -> table.getColumnType(column).getRepresentation() == Representation.LONG);
+    }
+
+    /** Returns the primary keys within {@code bounds}, or null unless they are a short list. */
+    public static @Nullable KeyDigests listPoints(TableDefinition table, ScanBounds bounds) {
+        Batch keys = KeyRanges.listPoints(table, table.primaryKey(), bounds);
+        return keys == null ? null : of(keys);
+    }
+
     /** Returns the digests of {@code keys}, which has the key's columns and no nulls. */
     public static KeyDigests of(Batch keys) {
         List<Vector> columns = keys.columns();
@@ -34,6 +54,20 @@ public record KeyDigests(long[] first, long @Nullable [] second, int size) {
         } catch (NoSuchAlgorithmException | DigestException e) {
             throw new IllegalStateException("SHA-256 is not usable", e);
         }
+    }
+
+    public long computeHash(int row) {
+        return computeHash(first[row], getSecond(row));
+    }
+
+    /** Returns the digests as one or two columns, which {@link #of} accepts. */
+    public List<Vector> toColumns() {
+        Vector firstColumn = new LongVector(first, null, size);
+        return second == null ? List.of(firstColumn) : List.of(firstColumn, new LongVector(second, null, size));
+    }
+
+    static long computeHash(long first, long second) {
+        return VectorHashes.hashLong(first * SEED + Long.rotateLeft(second, Integer.SIZE) + SEED);
     }
 
     long getSecond(int row) {
@@ -53,10 +87,10 @@ public record KeyDigests(long[] first, long @Nullable [] second, int size) {
                     case BinaryVector binary ->
                         addBytes(digest, buffer, binary.data(), binary.getStart(row), binary.getEnd(row));
                     default -> {
-                        // The remaining key type is wide numeric, whose values all have the column's scale.
-                        byte[] digits = ((BigDecimal) requireNonNull(column.getObject(row)))
-                                .unscaledValue()
-                                .toByteArray();
+                        // The remaining key type is wide numeric.
+                        BigDecimal number = ((BigDecimal) requireNonNull(column.getObject(row))).stripTrailingZeros();
+                        byte[] digits = number.unscaledValue().toByteArray();
+                        digest.update(buffer.putInt(0, number.scale()).array(), 0, Integer.BYTES);
                         addBytes(digest, buffer, digits, 0, digits.length);
                     }
                 }

@@ -1,6 +1,5 @@
 package com.sonmar.keyed;
 
-import com.sonmar.common.batch.VectorHashes;
 import com.sonmar.common.memory.SpillableMemory;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
@@ -9,10 +8,7 @@ import java.lang.foreign.ValueLayout;
 public final class KeyIndex {
     public static final long ABSENT = -1;
 
-    private static final long MIN_CAPACITY = 64;
-    /** Slots must not follow the bucket hash, which is nearly constant in its high bits within a small table's shard. */
-    private static final long SEED = 0x2545f4914f6cdd1dL;
-
+    private final long minCapacity;
     private final SpillableMemory memory;
     /** The longs of a slot: the row number plus one (0 if empty), then the digest. */
     private int slotWidth;
@@ -23,6 +19,11 @@ public final class KeyIndex {
     private long firstRetainedRow;
 
     public KeyIndex(SpillableMemory memory) {
+        this(0, memory);
+    }
+
+    KeyIndex(long minCapacity, SpillableMemory memory) {
+        this.minCapacity = minCapacity;
         this.memory = memory;
     }
 
@@ -67,7 +68,7 @@ public final class KeyIndex {
 
     /** Returns the index of the first long of the key's slot, or of the empty slot where it belongs. */
     private long findSlot(long first, long second) {
-        long hash = VectorHashes.hashLong(first * SEED + Long.rotateLeft(second, Integer.SIZE) + SEED);
+        long hash = KeyDigests.computeHash(first, second);
         for (long index = Math.unsignedMultiplyHigh(hash, capacity); ; index = index + 1 == capacity ? 0 : index + 1) {
             long slot = index * slotWidth;
             if (slots.getAtIndex(ValueLayout.JAVA_LONG, slot) == 0
@@ -87,7 +88,7 @@ public final class KeyIndex {
                 retainedCount++;
             }
         }
-        long newCapacity = Math.max(MIN_CAPACITY, retainedCount * 3 + additionalCount * 3 / 2 + 1);
+        long newCapacity = Math.max(minCapacity, retainedCount * 5 / 2 + additionalCount * 3 / 2 + 1);
         slots = memory.allocate(newCapacity * slotWidth * Long.BYTES);
         capacity = newCapacity;
         entryCount = 0;

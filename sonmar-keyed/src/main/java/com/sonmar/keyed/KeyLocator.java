@@ -40,13 +40,21 @@ public final class KeyLocator {
      * @param changes the file's shard, from the coverage of a snapshot that holds the file
      */
     public SupersessionMarks getMarks(TableDefinition table, ArchiveFile file, KeyChangeLog changes) {
-        return Futures.getResult(files.get(file.path(), _ -> indexFile(table, file)))
-                .applyChanges(changes);
+        return getIndex(table, file).applyChanges(changes);
+    }
+
+    /** Returns the rows of a file that have one of {@code keys}, deleted and superseded ones too. */
+    public RoaringBitmap findRows(TableDefinition table, ArchiveFile file, KeyDigests keys) {
+        return getIndex(table, file).findRows(keys);
     }
 
     /** Returns the file's rows that {@code changes} supersede. It may include rows that the snapshot already deletes. */
     public RoaringBitmap findSupersededRows(TableDefinition table, ArchiveFile file, KeyChangeLog changes) {
         return getMarks(table, file, changes).findRows(changes.getStartPosition(), changes.getEndPosition());
+    }
+
+    private FileSupersession getIndex(TableDefinition table, ArchiveFile file) {
+        return Futures.getResult(files.get(file.path(), _ -> indexFile(table, file)));
     }
 
     private FileSupersession indexFile(TableDefinition table, ArchiveFile file) {

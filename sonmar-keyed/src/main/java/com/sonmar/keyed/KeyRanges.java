@@ -2,8 +2,13 @@ package com.sonmar.keyed;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
+import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.batch.Vector;
+import com.sonmar.common.batch.VectorBuilder;
+import com.sonmar.common.schema.ScanBounds;
+import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.schema.ValueRange;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Representation;
@@ -11,12 +16,48 @@ import com.sonmar.common.type.Value;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** Summarizes key values as a few ranges, for pruning files by their statistics. */
+/** Converts between key values and the ranges that prune a scan. */
 public final class KeyRanges {
     private static final int MAX_RANGE_COUNT = 1024;
 
+    private static final int MAX_POINT_COUNT = 256;
+
     private KeyRanges() {}
+
+    /** Returns every value of {@code keyColumns} within {@code bounds}, or null if they are not a short list of points. */
+    public static @Nullable Batch listPoints(TableDefinition table, List<Integer> keyColumns, ScanBounds bounds) {
+        List<List<ValueRange>> pointsByColumn = new ArrayList<>();
+        long keyCount = 1;
+        for (int column : keyColumns) {
+            List<ValueRange> ranges = bounds.ranges().get(column);
+            if (ranges == null
+                    || !ranges.stream()
+                            .allMatch(range ->
+                                    range.low().object() != null && range.low().equals(range.high()))) {
+                return null;
+            }
+            keyCount *= ranges.size();
+            if (keyCount > MAX_POINT_COUNT) {
+                return null;
+            }
+            pointsByColumn.add(ranges);
+        }
+        if (pointsByColumn.isEmpty()) {
+            return null;
+        }
+        List<List<ValueRange>> keys = Lists.cartesianProduct(pointsByColumn);
+        List<Vector> columns = new ArrayList<>();
+        for (int index = 0; index < pointsByColumn.size(); index++) {
+            VectorBuilder builder = new VectorBuilder(table.getColumnType(keyColumns.get(index)), keys.size());
+            for (List<ValueRange> key : keys) {
+                builder.appendObject(key.get(index).low().object());
+            }
+            columns.add(builder.build());
+        }
+        return new Batch(columns, keys.size());
+    }
 
     /** Returns sorted, disjoint ranges that contain every value of {@code keys}, which have no nulls. */
     public static List<ValueRange> findCoveringRanges(DataType type, List<Vector> keys) {

@@ -1,8 +1,7 @@
 package com.sonmar.rpc;
-import java.util.concurrent.Executor;
-import com.sonmar.common.concurrent.HandoffBatch;
 
 import com.sonmar.common.codec.MessageCodec;
+import com.sonmar.common.concurrent.HandoffBatch;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.rpc.RpcException.Delivery;
 import io.netty.buffer.ByteBuf;
@@ -16,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -36,7 +36,7 @@ final class ClientConnection extends SimpleChannelInboundHandler<Frame> {
     private final NodeAddress address;
     private final EventLoop eventLoop;
     private final Executor callStarter = this::submitCalls;
-private final long maxUnsentBytes;
+    private final long maxUnsentBytes;
     private final AtomicLong unsentBytes = new AtomicLong();
     private final AtomicLong lastCallId = new AtomicLong();
     private final Map<Long, Call<?>> calls = new LinkedHashMap<>();
@@ -97,16 +97,17 @@ private final long maxUnsentBytes;
             return call.result;
         }
         HandoffBatch.submitTask(callStarter, () -> startCall(call, timeout));
-return call.result; }
+        return call.result;
+    }
 
-private void submitCalls(Runnable startCalls) {
- try {
-  eventLoop.execute(startCalls);
- } catch (RejectedExecutionException e) {
-  closeReason = "the transport is closed";
-  startCalls.run();
- }
-}
+    private void submitCalls(Runnable startCalls) {
+        try {
+            eventLoop.execute(startCalls);
+        } catch (RejectedExecutionException e) {
+            closeReason = "the transport is closed";
+            startCalls.run();
+        }
+    }
 
     void finishConnect(ChannelFuture connect) {
         if (!connect.isSuccess()) {

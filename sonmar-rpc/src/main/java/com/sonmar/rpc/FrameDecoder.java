@@ -1,6 +1,6 @@
 package com.sonmar.rpc;
-import com.sonmar.common.concurrent.HandoffBatch;
 
+import com.sonmar.common.concurrent.HandoffBatch;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -25,9 +25,11 @@ final class FrameDecoder extends SimpleChannelInboundHandler<ByteBuf> {
     private boolean corrupt;
 
     @Override
-    protected void channelRead0(ChannelHandlerContext context, ByteBuf input) { HandoffBatch.runBurst(() -> decodeFrames(context, input)); }
+    protected void channelRead0(ChannelHandlerContext context, ByteBuf input) {
+        HandoffBatch.runBurst(() -> decodeFrames(context, input));
+    }
 
-private void decodeFrames(ChannelHandlerContext context, ByteBuf input) {
+    private void decodeFrames(ChannelHandlerContext context, ByteBuf input) {
         while (input.isReadable() && !corrupt) {
             if (header.hasRemaining()) {
                 if (!fillBuffer(header, input)) {

@@ -1,9 +1,7 @@
 package com.sonmar.rpc;
-import java.util.concurrent.Executor;
-import com.sonmar.common.concurrent.HandoffBatch;
-import java.util.concurrent.RejectedExecutionException;
 
 import com.sonmar.common.codec.MessageCodec;
+import com.sonmar.common.concurrent.HandoffBatch;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import io.netty.channel.Channel;
@@ -12,6 +10,8 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,7 +26,7 @@ final class ServerConnection extends SimpleChannelInboundHandler<Frame> {
     private final Channel channel;
     private final Map<String, Handler<?, ?>> handlers;
     private final Executor replyWriter = this::submitWrites;
-private final long maxInFlightBytes;
+    private final long maxInFlightBytes;
     private long inFlightBytes;
 
     record Handler<Q, R>(RpcMethod<Q, R> method, Function<Q, CompletableFuture<R>> function) {
@@ -93,15 +93,17 @@ private final long maxInFlightBytes;
         if (channel.eventLoop().inEventLoop()) {
             write.run();
         } else {
-            HandoffBatch.submitTask(replyWriter, write); } }
+            HandoffBatch.submitTask(replyWriter, write);
+        }
+    }
 
-private void submitWrites(Runnable writes) {
- try {
-  channel.eventLoop().execute(writes);
- } catch (RejectedExecutionException e) {
-  LOG.debug("Dropping replies to {}: the transport is closed", channel.remoteAddress());
- }
-}
+    private void submitWrites(Runnable writes) {
+        try {
+            channel.eventLoop().execute(writes);
+        } catch (RejectedExecutionException e) {
+            LOG.debug("Dropping replies to {}: the transport is closed", channel.remoteAddress());
+        }
+    }
 
     private void addInFlightBytes(int byteCount) {
         inFlightBytes += byteCount;

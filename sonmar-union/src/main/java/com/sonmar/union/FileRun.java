@@ -22,6 +22,7 @@ import org.roaringbitmap.RoaringBitmap;
  * A row group at a cut.
  *
  * @param bounds a block of rows that is outside one of them is skipped
+ * @param keyRows if not null, the only rows that the scan needs; none of them is deleted
  * @param deletedRows the snapshot's deletion vector
  * @param marks the changes beyond the snapshot; those before {@code endPosition} apply
  */
@@ -31,6 +32,7 @@ record FileRun(
         ArchiveFile file,
         RowGroup rowGroup,
         List<LongBounds> bounds,
+        @Nullable RoaringBitmap keyRows,
         RoaringBitmap deletedRows,
         @Nullable SupersessionMarks marks,
         long endPosition)
@@ -53,10 +55,13 @@ record FileRun(
             for (int start = 0; start < rowGroup.rowCount(); start += Batch.TARGET_ROW_COUNT) {
                 int block = start / Batch.TARGET_ROW_COUNT;
                 int rowCount = Math.min(Batch.TARGET_ROW_COUNT, rowGroup.rowCount() - start);
-                if (overlapsBounds(columns, blocks, block)) {
+                int firstRow = rowGroup.firstRow() + start;
+                if (keyRows == null
+                        ? overlapsBounds(columns, blocks, block)
+                        : keyRows.intersects(firstRow, (long) firstRow + rowCount)) {
                     List<EncodedColumn> encodedColumns = new ArrayList<>(blocks.size());
                     blocks.forEach(column -> encodedColumns.add(column.getBlock(block, rowCount)));
-                    consumer.accept(selectVisibleRows(encodedColumns, rowGroup.firstRow() + start, rowCount));
+                    consumer.accept(selectVisibleRows(encodedColumns, firstRow, rowCount));
                 }
             }
         };
@@ -75,6 +80,13 @@ record FileRun(
     }
 
     private EncodedBatch selectVisibleRows(List<EncodedColumn> columns, int firstRow, int rowCount) {
+        if (keyRows != null) {
+            int[] rows = keyRows.stream()
+                    .map(row -> row - firstRow)
+                    .filter(row -> row >= 0 && row < rowCount)
+                    .toArray();
+            return new EncodedBatch(columns, rows, retainUnmarked(firstRow, rows, rows.length));
+        }
         if (marks == null && !deletedRows.intersects(firstRow, (long) firstRow + rowCount)) {
             return new EncodedBatch(columns, null, rowCount);
         }
@@ -88,7 +100,10 @@ record FileRun(
                 rows[count++] = row++;
             }
         }
-        return new EncodedBatch(
-                columns, rows, marks == null ? count : marks.retainVisible(firstRow, rows, count, endPosition));
+        return new EncodedBatch(columns, rows, retainUnmarked(firstRow, rows, count));
+    }
+
+    private int retainUnmarked(int firstRow, int[] rows, int count) {
+        return marks == null ? count : marks.retainVisible(firstRow, rows, count, endPosition);
     }
 }

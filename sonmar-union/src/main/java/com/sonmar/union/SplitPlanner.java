@@ -1,25 +1,20 @@
 package com.sonmar.union;
 
-import com.google.common.collect.Lists;
 import com.sonmar.archive.ArchiveFile;
 import com.sonmar.archive.ArchiveSnapshot;
 import com.sonmar.archive.LogCoverage;
 import com.sonmar.common.batch.Batch;
-import com.sonmar.common.batch.Vector;
-import com.sonmar.common.batch.VectorBuilder;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.common.schema.TableDefinition;
-import com.sonmar.common.schema.ValueRange;
+import com.sonmar.keyed.KeyRanges;
 import com.sonmar.log.entry.BucketRouter;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** The union read: a table at a cut is its snapshot's files plus, in each shard, the log from that snapshot's coverage to the cut. */
 public final class SplitPlanner {
-    private static final int MAX_ROUTED_KEY_COUNT = 256;
 
     private SplitPlanner() {}
 
@@ -67,7 +62,7 @@ public final class SplitPlanner {
     /** Returns the shards that can hold the bucket keys within {@code bounds}. */
     private static BitSet findShards(TableDefinition table, ScanBounds bounds, int shardCount) {
         BitSet shards = new BitSet();
-        Batch keys = listBucketKeys(table, bounds);
+        Batch keys = KeyRanges.listPoints(table, table.bucketKey(), bounds);
         if (keys == null) {
             shards.set(0, shardCount);
         } else {
@@ -76,39 +71,5 @@ public final class SplitPlanner {
             }
         }
         return shards;
-    }
-
-    /** Returns every bucket key within {@code bounds}, or null if they are not a short list of points. */
-    private static @Nullable Batch listBucketKeys(TableDefinition table, ScanBounds bounds) {
-        List<List<ValueRange>> pointsByColumn = new ArrayList<>();
-        long keyCount = 1;
-        for (int column : table.bucketKey()) {
-            List<ValueRange> ranges = bounds.ranges().get(column);
-            if (ranges == null
-                    || !ranges.stream()
-                            .allMatch(range ->
-                                    range.low().object() != null && range.low().equals(range.high()))) {
-                return null;
-            }
-            keyCount *= ranges.size();
-            if (keyCount > MAX_ROUTED_KEY_COUNT) {
-                return null;
-            }
-            pointsByColumn.add(ranges);
-        }
-        if (pointsByColumn.isEmpty()) {
-            return null;
-        }
-        List<List<ValueRange>> keys = Lists.cartesianProduct(pointsByColumn);
-        List<Vector> columns = new ArrayList<>();
-        for (int index = 0; index < pointsByColumn.size(); index++) {
-            VectorBuilder builder =
-                    new VectorBuilder(table.getColumnType(table.bucketKey().get(index)), keys.size());
-            for (List<ValueRange> key : keys) {
-                builder.appendObject(key.get(index).low().object());
-            }
-            columns.add(builder.build());
-        }
-        return new Batch(columns, keys.size());
     }
 }

@@ -7,6 +7,7 @@ import com.sonmar.archive.cache.ColumnCache;
 import com.sonmar.common.schema.LongBounds;
 import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.keyed.KeyDigests;
 import com.sonmar.keyed.KeyLocator;
 import com.sonmar.keyed.SupersessionMarks;
 import com.sonmar.metadata.TableEntry;
@@ -54,9 +55,14 @@ public final class SplitReader {
                 : locator.getMarks(definition, file, changes);
         long endPosition = changes == null ? 0 : changes.getEndPosition();
         List<LongBounds> blockBounds = LongBounds.listColumns(definition, bounds);
+        KeyDigests keys = rowGroups.isEmpty() ? null : KeyDigests.listPoints(definition, bounds);
+        RoaringBitmap keyRows =
+                keys == null ? null : RoaringBitmap.andNot(locator.findRows(definition, file, keys), deletedRows);
         List<RowRun> runs = rowGroups.stream()
-                .<RowRun>map(rowGroup ->
-                        new FileRun(cache, definition, file, rowGroup, blockBounds, deletedRows, marks, endPosition))
+                .filter(rowGroup -> keyRows == null
+                        || keyRows.intersects(rowGroup.firstRow(), (long) rowGroup.firstRow() + rowGroup.rowCount()))
+                .<RowRun>map(rowGroup -> new FileRun(
+                        cache, definition, file, rowGroup, blockBounds, keyRows, deletedRows, marks, endPosition))
                 .toList();
         return new OpenSplit(
                 runs,

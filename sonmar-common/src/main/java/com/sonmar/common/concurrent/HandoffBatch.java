@@ -1,9 +1,10 @@
 package com.sonmar.common.concurrent;
+
 import java.util.ArrayList;
-import java.util.Map;
-import java.util.concurrent.Executor;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executor;
 
 /**
  * Collects the tasks that one burst of work submits to other threads, and submits one task to each executor at its end.
@@ -27,7 +28,10 @@ public final class HandoffBatch {
     /** Submits {@code task} at the end of this thread's burst, or now. Neither it nor {@code executor} may throw. */
     public static void submitTask(Executor executor, Runnable task) {
         if (DEFERRED_TASKS.isBound()) {
-            DEFERRED_TASKS.get().computeIfAbsent(executor, _ -> new ArrayList<>()).add(task);
+            DEFERRED_TASKS
+                    .get()
+                    .computeIfAbsent(executor, _ -> new ArrayList<>())
+                    .add(task);
         } else {
             executor.execute(task);
         }

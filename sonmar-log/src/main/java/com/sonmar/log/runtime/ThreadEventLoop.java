@@ -1,28 +1,28 @@
 package com.sonmar.log.runtime;
-import java.util.concurrent.Executor;
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.Queue;
-import com.sonmar.common.concurrent.HandoffBatch;
-import java.util.concurrent.atomic.AtomicBoolean;
 
+import com.sonmar.common.concurrent.HandoffBatch;
 import java.time.Duration;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** An event loop on a thread of its own. Tasks submitted after {@link #close} are discarded. */
 public final class ThreadEventLoop implements EventLoop, AutoCloseable {
     /** A burst of tasks ends after this time, so that its messages are sent and timers run. */
-private static final long MAX_BURST_NANOS = 500_000;
+    private static final long MAX_BURST_NANOS = 500_000;
 
-private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
-private final AtomicBoolean isBurstScheduled = new AtomicBoolean();
-private final Executor taskQueue = this::enqueueTask;
-private volatile @Nullable Thread loopThread;
-private final ScheduledThreadPoolExecutor executor;
+    private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+    private final AtomicBoolean isBurstScheduled = new AtomicBoolean();
+    private final Executor taskQueue = this::enqueueTask;
+    private volatile @Nullable Thread loopThread;
+    private final ScheduledThreadPoolExecutor executor;
     private final Consumer<Throwable> failureHandler;
 
     /** Starts the thread. {@code failureHandler} gets, on that thread, whatever a task throws. */
@@ -41,7 +41,11 @@ private final ScheduledThreadPoolExecutor executor;
 
     @Override
     public void execute(Runnable task) {
-        if (Thread.currentThread() == loopThread) { enqueueTask(() -> runTask(task)); } else { HandoffBatch.submitTask(taskQueue, () -> runTask(task)); }
+        if (Thread.currentThread() == loopThread) {
+            enqueueTask(() -> runTask(task));
+        } else {
+            HandoffBatch.submitTask(taskQueue, () -> runTask(task));
+        }
     }
 
     @Override
@@ -51,32 +55,32 @@ private final ScheduledThreadPoolExecutor executor;
     }
 
     private void enqueueTask(Runnable task) {
- if (!executor.isShutdown()) {
-  tasks.add(task);
-  scheduleBurst();
- }
-}
+        if (!executor.isShutdown()) {
+            tasks.add(task);
+            scheduleBurst();
+        }
+    }
 
-private void scheduleBurst() {
- if (!tasks.isEmpty() && isBurstScheduled.compareAndSet(false, true)) {
-  executor.execute(() -> runTask(() -> HandoffBatch.runBurst(this::runQueuedTasks)));
- }
-}
+    private void scheduleBurst() {
+        if (!tasks.isEmpty() && isBurstScheduled.compareAndSet(false, true)) {
+            executor.execute(() -> runTask(() -> HandoffBatch.runBurst(this::runQueuedTasks)));
+        }
+    }
 
-private void runQueuedTasks() {
- loopThread = Thread.currentThread();
- long startNanos = System.nanoTime();
- try {
-  while (!tasks.isEmpty() && System.nanoTime() - startNanos < MAX_BURST_NANOS) {
-   tasks.remove().run();
-  }
- } finally {
-  isBurstScheduled.set(false);
-  scheduleBurst();
- }
-}
+    private void runQueuedTasks() {
+        loopThread = Thread.currentThread();
+        long startNanos = System.nanoTime();
+        try {
+            while (!tasks.isEmpty() && System.nanoTime() - startNanos < MAX_BURST_NANOS) {
+                tasks.remove().run();
+            }
+        } finally {
+            isBurstScheduled.set(false);
+            scheduleBurst();
+        }
+    }
 
-private void runTask(Runnable task) {
+    private void runTask(Runnable task) {
         try {
             task.run();
         } catch (RuntimeException | Error e) {
@@ -88,8 +92,10 @@ private void runTask(Runnable task) {
     @Override
     public void close() {
         executor.execute(() -> {
- for (int count = tasks.size(); count > 0; count--) { tasks.remove().run(); }
-});
-executor.close();
+            for (int count = tasks.size(); count > 0; count--) {
+                tasks.remove().run();
+            }
+        });
+        executor.close();
     }
 }

@@ -3,6 +3,7 @@ package com.sonmar.union.tail;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.EncodedColumn;
 import com.sonmar.common.schema.LongBounds;
+import com.sonmar.keyed.KeyDigests;
 import com.sonmar.keyed.SupersessionMarks;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -37,5 +38,10 @@ record OpenChunk(Batch storedColumns, @Nullable SupersessionMarks marks) impleme
     @Override
     public int @Nullable [] findCandidateRows(List<LongBounds> bounds) {
         return null;
+    }
+
+    @Override
+    public boolean mayContainAny(KeyDigests keys) {
+        return true;
     }
 }

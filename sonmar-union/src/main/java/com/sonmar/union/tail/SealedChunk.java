@@ -9,6 +9,9 @@ import com.sonmar.common.codec.StoredColumn;
 import com.sonmar.common.codec.VectorCodec;
 import com.sonmar.common.memory.SpillableMemory;
 import com.sonmar.common.schema.LongBounds;
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.keyed.KeyDigests;
+import com.sonmar.keyed.KeyFilter;
 import com.sonmar.keyed.SupersessionMarks;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -24,13 +27,19 @@ final class SealedChunk implements TailChunk {
     private final LongSummary[] summaries;
     private final int rowCount;
     private final @Nullable SupersessionMarks marks;
+    private final @Nullable KeyFilter keyFilter;
     private final int timeColumn;
     private final @Nullable TimeSummary times;
 
-    SealedChunk(OpenChunk chunk, @Nullable Integer timeColumn, SpillableMemory memory) {
+    SealedChunk(OpenChunk chunk, TableDefinition table, SpillableMemory memory) {
+        Integer timeColumn = table.timeColumn();
         List<Vector> columns = chunk.storedColumns().columns();
         rowCount = chunk.getRowCount();
         marks = chunk.marks();
+        keyFilter = table.isKeyed() ? new KeyFilter(rowCount, memory) : null;
+        if (keyFilter != null) {
+            keyFilter.addKeys(KeyDigests.of(chunk.storedColumns().selectColumns(TailChunk.getDigestColumns(table))));
+        }
         columnOffsets = new int[columns.size()];
         summaries = columns.stream().map(LongSummary::of).toArray(LongSummary[]::new);
         this.timeColumn = Objects.requireNonNullElse(timeColumn, -1);
@@ -88,5 +97,10 @@ final class SealedChunk implements TailChunk {
             }
         }
         return rows;
+    }
+
+    @Override
+    public boolean mayContainAny(KeyDigests keys) {
+        return keyFilter == null || keyFilter.mayContainAny(keys);
     }
 }

@@ -6,6 +6,8 @@ import com.sonmar.common.batch.EncodedColumn;
 import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.schema.LongBounds;
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.keyed.KeyDigests;
 import com.sonmar.keyed.SupersessionMarks;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 sealed interface TailChunk permits OpenChunk, SealedChunk {
     int CAPACITY = Batch.TARGET_ROW_COUNT;
 
-    /** The stored columns are these three, followed by the table's. */
+    /** The stored columns are these three, followed by the table's and by the key's digests, unless it is its own. */
     int POSITION_COLUMN = 0;
 
     int BUCKET_COLUMN = 1;
@@ -38,6 +40,19 @@ sealed interface TailChunk permits OpenChunk, SealedChunk {
 
     /** Returns a new array of the ascending rows that may be within all {@code bounds}, or null if any row may be. */
     int @Nullable [] findCandidateRows(List<LongBounds> bounds);
+
+    /** Returns false only if no change has one of {@code keys}. */
+    boolean mayContainAny(KeyDigests keys);
+
+    /** Returns the stored columns that hold the digests of a keyed table's primary key. */
+    static List<Integer> getDigestColumns(TableDefinition table) {
+        int end = FIRST_TABLE_COLUMN + table.columns().size();
+        return KeyDigests.isIdentity(table)
+                ? table.primaryKey().stream()
+                        .map(column -> FIRST_TABLE_COLUMN + column)
+                        .toList()
+                : List.of(end, end + 1);
+    }
 
     default Vector readColumn(int storedColumn) {
         return getColumn(storedColumn).decodeRows(null, getRowCount(), ArrayPool.createAllocating());

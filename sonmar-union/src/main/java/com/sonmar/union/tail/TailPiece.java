@@ -1,5 +1,6 @@
 package com.sonmar.union.tail;
 
+import com.sonmar.common.batch.ArrayPool;
 import com.sonmar.common.batch.EncodedBatch;
 import com.sonmar.common.batch.EncodedColumn;
 import com.sonmar.common.batch.Vector;
@@ -69,12 +70,11 @@ final class TailPiece implements RowRun {
 
     /** Returns one column of every change in the range, deletes and superseded rows too. */
     Vector readChanges(int storedColumn) {
-        Vector column = chunk.readColumn(storedColumn);
         if (isWholeChunk()) {
-            return column;
+            return chunk.readColumn(storedColumn);
         }
         int[] rows = findRowsInRange();
-        return column.select(rows, rows.length);
+        return chunk.getColumn(storedColumn).decodeRows(rows, rows.length, ArrayPool.createAllocating());
     }
 
     private boolean isWholeChunk() {
@@ -86,12 +86,8 @@ final class TailPiece implements RowRun {
         int end = chunk.getRowCount();
         if (!isWholeChunk()) {
             long[] positions = chunk.readLongs(TailChunk.POSITION_COLUMN);
-            while (start < end && positions[start] < startPosition) {
-                start++;
-            }
-            while (start < end && positions[end - 1] >= endPosition) {
-                end--;
-            }
+            start = countPositionsBelow(positions, end, startPosition);
+            end = countPositionsBelow(positions, end, endPosition);
         }
         if (candidateRows != null) {
             return Arrays.copyOfRange(
@@ -102,6 +98,20 @@ final class TailPiece implements RowRun {
             rows[i] = start + i;
         }
         return rows;
+    }
+
+    private static int countPositionsBelow(long[] positions, int count, long position) {
+        int first = 0;
+        int end = count;
+        while (first < end) {
+            int middle = (first + end) >>> 1;
+            if (positions[middle] < position) {
+                first = middle + 1;
+            } else {
+                end = middle;
+            }
+        }
+        return first;
     }
 
     private static int countRowsBelow(int[] rows, int row) {

@@ -102,8 +102,8 @@ public final class TailView implements KeyChangeLog {
     public void forEachKeyChange(long startPosition, long endPosition, Consumer<KeyChanges> consumer) {
         for (TailPiece piece : getPieces(startPosition, endPosition, ScanBounds.ALL)) {
             LongVector positions = (LongVector) piece.readChanges(TailChunk.POSITION_COLUMN);
-            List<Vector> keys = table.primaryKey().stream()
-                    .map(column -> piece.readChanges(TailChunk.FIRST_TABLE_COLUMN + column))
+            List<Vector> keys = TailChunk.getDigestColumns(table).stream()
+                    .map(piece::readChanges)
                     .toList();
             consumer.accept(new KeyChanges(KeyDigests.of(new Batch(keys, positions.size())), positions.values()));
         }
@@ -112,13 +112,16 @@ public final class TailView implements KeyChangeLog {
     private List<TailPiece> getPieces(long start, long end, ScanBounds bounds) {
         List<TailPiece> pieces = new ArrayList<>();
         List<LongBounds> columnBounds = LongBounds.listColumns(table, bounds);
+        KeyDigests keys = KeyDigests.listPoints(table, bounds);
         for (int index = findFirstChunk(start); index <= sealedChunks.size(); index++) {
             TailChunk chunk = index < sealedChunks.size() ? sealedChunks.get(index) : openChunk;
             if (chunk == null || chunk.getFirstPosition() >= end) {
                 break;
             }
             int[] rows = chunk.findCandidateRows(columnBounds);
-            if (chunk.getLastPosition() >= start && (rows == null || rows.length > 0)) {
+            if (chunk.getLastPosition() >= start
+                    && (rows == null || rows.length > 0)
+                    && (keys == null || chunk.mayContainAny(keys))) {
                 pieces.add(new TailPiece(table, chunk, rows, start, end));
             }
         }

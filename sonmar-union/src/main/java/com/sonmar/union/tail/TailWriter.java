@@ -3,18 +3,18 @@ package com.sonmar.union.tail;
 import static java.util.Objects.requireNonNull;
 
 import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.Vector;
 import com.sonmar.common.batch.VectorBuilder;
 import com.sonmar.common.memory.SpillableMemory;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.DataType;
 import com.sonmar.keyed.KeyDigests;
-import com.sonmar.keyed.KeyIndex;
+import com.sonmar.keyed.PartitionedKeyIndex;
 import com.sonmar.keyed.SupersessionMarks;
 import com.sonmar.log.entry.RowChanges;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,12 +23,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class TailWriter {
     private final TableDefinition table;
+    private final boolean storesDigests;
     private final int shardCount;
     private final SpillableMemory memory;
     /** By {@code bucket / shardCount}. */
     private final long[] nextOffsets;
     /** The newest row of each key. Rows are numbered from the writer's first. */
-    private final KeyIndex rowsByKey;
+    private final PartitionedKeyIndex rowsByKey;
 
     private List<TailChunk> sealedChunks = List.of();
     private long droppedChunkCount;
@@ -40,8 +41,9 @@ final class TailWriter {
         this.table = table;
         this.shardCount = shardCount;
         this.memory = memory;
+        storesDigests = !KeyDigests.isIdentity(table);
         nextOffsets = startOffsets;
-        rowsByKey = new KeyIndex(memory);
+        rowsByKey = new PartitionedKeyIndex(memory);
     }
 
     long getRowCount() {
@@ -68,6 +70,9 @@ final class TailWriter {
 
     void append(long position, RowChanges changes) {
         KeyDigests keys = table.isKeyed() ? KeyDigests.of(changes.rows().selectColumns(table.primaryKey())) : null;
+        List<Vector> columns = new ArrayList<>(changes.rows().columns());
+        columns.addAll(keys != null && storesDigests ? keys.toColumns() : List.of());
+        Batch rows = new Batch(columns, changes.getRowCount());
         for (int start = 0; start < changes.getRowCount(); ) {
             if (openColumns.isEmpty()) {
                 openChunk();
@@ -75,7 +80,7 @@ final class TailWriter {
             int end = Math.min(
                     changes.getRowCount(),
                     start + TailChunk.CAPACITY - openColumns.getFirst().size());
-            appendColumns(position, changes, start, end);
+            appendColumns(position, rows.slice(start, end), changes.buckets(), start);
             if (keys != null) {
                 markSupersededRows(position, changes, keys, start, end);
             }
@@ -100,25 +105,26 @@ final class TailWriter {
 
     private void openChunk() {
         int expectedSize = sealedChunks.isEmpty() ? 0 : TailChunk.CAPACITY;
-        openColumns = Stream.concat(
-                        Collections.nCopies(TailChunk.FIRST_TABLE_COLUMN, DataType.BIGINT).stream(),
-                        table.getColumnTypes().stream())
+        List<DataType> types = new ArrayList<>(Collections.nCopies(TailChunk.FIRST_TABLE_COLUMN, DataType.BIGINT));
+        types.addAll(table.getColumnTypes());
+        types.addAll(storesDigests ? List.of(DataType.BIGINT, DataType.BIGINT) : List.of());
+        openColumns = types.stream()
                 .map(type -> VectorBuilder.createWithDictionary(type, expectedSize))
                 .toList();
         openMarks = table.isKeyed() ? new SupersessionMarks(TailChunk.CAPACITY, memory) : null;
     }
 
-    private void appendColumns(long position, RowChanges changes, int start, int end) {
+    private void appendColumns(long position, Batch rows, int[] entryBuckets, int firstEntryRow) {
         VectorBuilder positions = openColumns.get(TailChunk.POSITION_COLUMN);
         VectorBuilder buckets = openColumns.get(TailChunk.BUCKET_COLUMN);
         VectorBuilder offsets = openColumns.get(TailChunk.OFFSET_COLUMN);
-        for (int row = start; row < end; row++) {
-            int bucket = changes.buckets()[row];
+        for (int row = 0; row < rows.rowCount(); row++) {
+            int bucket = entryBuckets[firstEntryRow + row];
             positions.appendLong(position);
             buckets.appendLong(bucket);
             offsets.appendLong(nextOffsets[bucket / shardCount]++);
         }
-        Batch rows = changes.rows().slice(start, end);
+
         for (int column = 0; column < rows.columns().size(); column++) {
             openColumns.get(TailChunk.FIRST_TABLE_COLUMN + column).appendAll(rows.getColumn(column));
         }
@@ -126,7 +132,7 @@ final class TailWriter {
 
     /** A delete supersedes itself, so it is never visible. */
     private void markSupersededRows(long position, RowChanges changes, KeyDigests keys, int start, int end) {
-        rowsByKey.reserve(keys, end - start);
+
         for (int index = start; index < end; index++) {
             long row = rowCount + index - start;
             markRow(rowsByKey.put(keys, index, row), position);
@@ -149,7 +155,7 @@ final class TailWriter {
     private void sealChunk() {
         List<TailChunk> chunks = new ArrayList<>(sealedChunks.size() + 1);
         chunks.addAll(sealedChunks);
-        chunks.add(new SealedChunk(requireNonNull(getOpenChunk()), table.timeColumn(), memory));
+        chunks.add(new SealedChunk(requireNonNull(getOpenChunk()), table, memory));
         sealedChunks = Collections.unmodifiableList(chunks);
         openColumns = List.of();
     }

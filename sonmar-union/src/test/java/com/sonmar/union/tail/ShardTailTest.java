@@ -80,6 +80,8 @@ class ShardTailTest {
             view.advanceOffsets(counts);
             assertThat(Arrays.stream(counts).sum())
                     .isEqualTo(getChanges(view.getRange()).count());
+            checkKeyLookup(
+                    table, view, changes.get(random.nextInt(changes.size())).key(), keyCount);
             ScanBounds bounds = view.getKeyBounds();
             assertThat(getChanges(view.getRange()).map(change -> boxKey(table, change.key())))
                     .allMatch(key -> bounds.overlaps(0, key, key));
@@ -128,6 +130,27 @@ class ShardTailTest {
                     .isEqualTo(selectTimes(times.slice(start * entryRowCount, end * entryRowCount), range));
             assertThat(rows.rowCount()).isLessThan(6 * TailChunk.CAPACITY);
         }
+    }
+
+    private void checkKeyLookup(TableDefinition table, TailView view, long key, int keyCount) {
+        Value point = new Value(table.getColumnType(0), boxKey(table, key));
+        List<? extends RowRun> runs = view.getRuns(new ScanBounds(Map.of(0, List.of(new ValueRange(point, point)))));
+        List<Object> values = new ArrayList<>();
+        runs.forEach(run -> run.readRows(
+                List.of(0, 1),
+                batch -> IntStream.range(0, batch.rowCount())
+                        .filter(row -> batch.getColumn(0).getObject(row).equals(point.object()))
+                        .forEach(row -> values.add(batch.getColumn(1).getObject(row)))));
+        List<Change> versions = getChanges(view.getRange())
+                .filter(change -> change.key() == key)
+                .toList();
+
+        assertThat(values)
+                .isEqualTo(
+                        versions.isEmpty() || versions.getLast().isDelete()
+                                ? List.of()
+                                : List.of(versions.getLast().value()));
+        assertThat(runs.size()).as("chunks read for one of %d keys", keyCount).isLessThanOrEqualTo(versions.size() + 3);
     }
 
     private static List<Object> selectTimes(Batch rows, ValueRange range) {
