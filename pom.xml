@@ -32,6 +32,8 @@
     <module>sonmar-worker</module>
     <module>sonmar-coordinator</module>
     <module>sonmar-ingest</module>
+    <module>sonmar-kafka</module>
+    <module>sonmar-producer</module>
     <module>sonmar-gateway</module>
     <module>sonmar-local-cluster</module>
     <module>sonmar-benchmark</module>
@@ -40,6 +42,7 @@
   </modules>
 
   <properties>
+    <kafka.version>4.3.1</kafka.version>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <test.heap>2g</test.heap>

@@ -48,3 +48,17 @@ groups:
         for: 5m
         labels: {severity: critical}
         annotations: {summary: "{{ $value | humanize }} statements a second fail with SQLSTATE {{ $labels.sqlstate }}."}
+      - alert: SonmarKafkaTaskFailing
+        expr: sonmar_kafka_failing_tasks > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $value }} Kafka tasks on {{ $labels.instance }} make no progress."}
+      - alert: SonmarKafkaLagging
+        expr: sum(sonmar_kafka_lag) > 10000000
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "Kafka sources are {{ $value | humanize }} records behind."}
+      - alert: SonmarKafkaRecordsRejected
+        expr: sum(sonmar_kafka_rejected_records) > sum(sonmar_kafka_rejected_records offset 15m)
+        labels: {severity: warning}
+        annotations: {summary: "Kafka sources have rejected records in the last 15 minutes."}

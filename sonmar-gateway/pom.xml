@@ -32,5 +32,10 @@
       <artifactId>sonmar-pgwire</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>com.sonmar</groupId>
+      <artifactId>sonmar-kafka</artifactId>
+      <version>${project.version}</version>
+    </dependency>
   </dependencies>
 </project>

@@ -18,10 +18,12 @@ import com.sonmar.gateway.session.GatewaySession;
 import com.sonmar.gateway.session.SessionServices;
 import com.sonmar.gateway.session.StatementMetrics;
 import com.sonmar.gateway.system.ClusterTables;
+import com.sonmar.gateway.system.KafkaMonitoring;
 import com.sonmar.gateway.system.StorageTables;
 import com.sonmar.gateway.system.SystemTables;
 import com.sonmar.ingest.LogWriteService;
-import com.sonmar.ingest.WriteService;
+import com.sonmar.kafka.SourceCatalog;
+import com.sonmar.kafka.SourceRunner;
 import com.sonmar.log.client.RemoteLogClient;
 import com.sonmar.metadata.MetadataClient;
 import com.sonmar.metadata.MetadataSettings;
@@ -43,7 +45,8 @@ public final class GatewayNode implements RoleService {
     private final RemoteLogClient log;
     private final ObjectStore objectStore;
     private final Coordinator coordinator;
-    private final WriteService writeService;
+    private final LogWriteService writeService;
+    private final SourceRunner sourceRunner;
     private final ReadinessProbe readinessProbe;
     private final PgwireServer sqlServer;
     private final Duration drainTimeout;
@@ -66,6 +69,8 @@ public final class GatewayNode implements RoleService {
         new ClusterTables(metadata, context.rpcClient()).registerTables(systemTables);
         new StorageTables(metadata, context.rpcClient(), archive, coordinator).registerTables(systemTables);
         AccountTables.registerTables(systemTables);
+        sourceRunner = new SourceRunner(metadata, context.self().name(), coordinator.getCutResolver(), writeService);
+        KafkaMonitoring.registerSources(sourceRunner, systemTables, context.meterRegistry());
         Authenticator authenticator =
                 new Authenticator(metadata.getCatalogStore(), coordinator.getCutResolver(), settings);
         SessionServices services = new SessionServices(
@@ -79,6 +84,8 @@ public final class GatewayNode implements RoleService {
                 systemTables,
                 new ClusterSessions(metadata.getMembership(), context.rpcClient()),
                 authenticator,
+                new SourceCatalog(
+                        metadata.getCatalogStore(), metadata.getRegisterStore(), coordinator.getCutResolver()),
                 Map.of(
                         "sonmar.metadata_address", joinItems(settings.get(MetadataSettings.SERVERS)),
                         "sonmar.object_store_endpoints", joinItems(settings.get(ArchiveSettings.ENDPOINTS))));
@@ -134,7 +141,8 @@ public final class GatewayNode implements RoleService {
         try (log;
                 objectStore;
                 coordinator;
-                writeService) {
+                writeService;
+                sourceRunner) {
             sqlServer.close();
         }
     }

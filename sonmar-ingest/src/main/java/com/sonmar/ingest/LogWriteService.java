@@ -1,9 +1,14 @@
 package com.sonmar.ingest;
 
+import com.google.common.hash.Hashing;
+import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.settings.Settings;
 import com.sonmar.coordinator.CutResolver;
 import com.sonmar.coordinator.QueryRunner;
+import com.sonmar.ingest.format.InputRows;
+import com.sonmar.log.IdempotentPart;
 import com.sonmar.log.LogClient;
+import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 
@@ -31,6 +36,30 @@ public final class LogWriteService implements WriteService {
     @Override
     public WriteTransaction beginTransaction() {
         return new BufferedTransaction(context, memory.createReservation());
+    }
+
+    /**
+     * Appends rows from {@link RecordDecoder} as one entry per shard. Each shard applies one attempt of {@code batch}, however late
+     * the others arrive. After an error, any of the shards may have applied it.
+     */
+    public void appendStreamBatch(TableDefinition table, List<InputRows> rows, IdempotentPart batch) {
+        if (rows.isEmpty()) {
+            return;
+        }
+        long routingSeed = Hashing.murmur3_128()
+                .hashUnencodedChars(batch.part() + batch.idempotencyKey())
+                .asLong();
+        try (MemoryBudget.Reservation reservation = memory.createReservation()) {
+            PartBuilder builder =
+                    new PartBuilder(table, context.log().getShardCount(), routingSeed, encoders, reservation);
+            PartAppender.appendAll(
+                    context,
+                    table,
+                    builder.splitWithoutChunks(rows).stream()
+                            .map(part -> new PartAppender.Append(part, batch, null, null))
+                            .toList(),
+                    new WriteOutcome());
+        }
     }
 
     @Override

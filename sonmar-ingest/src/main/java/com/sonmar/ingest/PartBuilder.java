@@ -97,6 +97,13 @@ final class PartBuilder {
         return parts;
     }
 
+    /** Returns at most one part per shard, whatever the size of {@code batches}. */
+    List<Part> splitWithoutChunks(List<InputRows> batches) {
+        return splitByShard(routeRows(batches, Math.floorMod(routingSeed, table.bucketCount()))).stream()
+                .<Part>map(Part.Unencoded::encode)
+                .toList();
+    }
+
     /** Merges the rows of a batch of statements while they are in the processor's cache. */
     private void mergeSingleRows() {
         List<InputRows> singleRows = chunk.subList(chunk.size() - singleRowCount, chunk.size());

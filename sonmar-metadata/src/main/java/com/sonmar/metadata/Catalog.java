@@ -133,6 +133,10 @@ public final class Catalog {
         return Optional.ofNullable(accountsByName.get(name));
     }
 
+    public List<CatalogObject.KafkaSource> getKafkaSources() {
+        return listObjects(CatalogObject.KafkaSource.class);
+    }
+
     public boolean hasRelation(String name) {
         return tablesByName.containsKey(name) || viewsByName.containsKey(name);
     }

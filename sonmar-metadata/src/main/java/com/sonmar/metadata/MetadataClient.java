@@ -16,6 +16,8 @@ public interface MetadataClient {
 
     EpochStore getEpochStore();
 
+    RegisterStore getRegisterStore();
+
     /** Returns the time on which the metadata servers agree. Only the first call blocks. */
     InstantSource getClock();
 }

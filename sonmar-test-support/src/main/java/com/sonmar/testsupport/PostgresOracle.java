@@ -24,6 +24,7 @@ public final class PostgresOracle implements AutoCloseable {
                     .setServerConfig("listen_addresses", "localhost")
                     .setServerConfig("unix_socket_directories", "")
                     .setServerConfig("jit", "off")
+                    .setServerConfig("wal_level", "logical")
                     .setPGStartupWait(Duration.ofMinutes(1))
                     .start());
         } catch (IOException e) {

@@ -17,7 +17,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ArchitectureTest {
     /** The modules' packages from the bottom up. A module may use only the layers below its own. */
     private static final List<Set<String>> LAYERS = List.of(
-            Set.of("common"),
+            Set.of("common", "producer"),
             Set.of("rpc", "functions"),
             Set.of("metadata", "execution", "pgwire"),
             Set.of("node", "log", "archive", "sql"),
@@ -25,6 +25,7 @@ class ArchitectureTest {
             Set.of("union"),
             Set.of("coordinator", "incremental"),
             Set.of("ingest"),
+            Set.of("kafka"),
             Set.of("gateway", "worker", "tiering", "logserver", "objectstore", "localcluster"),
             Set.of("benchmark"),
             Set.of("cli"));

@@ -77,4 +77,30 @@ public sealed interface CatalogObject {
             return "Account[" + name + "]";
         }
     }
+
+    /**
+     * Loads a Kafka topic into a table.
+     *
+     * @param streamName the prefix of its tasks' progress registers and log streams, unique across clusters
+     * @param topicId tells the topic from a later one of the same name
+     * @param options may include passwords
+     */
+    record KafkaSource(
+            long id,
+            String name,
+            long tableId,
+            long errorTableId,
+            String streamName,
+            String topicId,
+            Map<String, String> options)
+            implements CatalogObject {
+        public KafkaSource withOptions(Map<String, String> newOptions) {
+            return new KafkaSource(id, name, tableId, errorTableId, streamName, topicId, newOptions);
+        }
+
+        @Override
+        public String toString() {
+            return "KafkaSource[" + name + "]";
+        }
+    }
 }

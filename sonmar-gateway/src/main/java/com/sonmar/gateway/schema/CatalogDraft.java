@@ -4,6 +4,7 @@ import com.sonmar.common.schema.CatalogObject.Comments;
 import com.sonmar.common.schema.CatalogObject.View;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.gateway.system.SystemTables;
+import com.sonmar.kafka.SourceCatalog;
 import com.sonmar.metadata.Catalog;
 import com.sonmar.metadata.CatalogEdit;
 import java.util.ArrayList;
@@ -38,6 +39,7 @@ final class CatalogDraft {
     }
 
     void applyEdit(CatalogEdit edit) {
+        SourceCatalog.checkEdit(catalog, edit);
         edits.add(edit);
         catalog = catalog.withEdits(getNextVersion(), getNextVersion(), List.of(edit));
     }

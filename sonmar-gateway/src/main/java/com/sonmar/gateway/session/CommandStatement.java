@@ -21,6 +21,7 @@ import com.sonmar.sql.statement.AccountStatement;
 import com.sonmar.sql.statement.Command;
 import com.sonmar.sql.statement.Command.TransactionModes;
 import com.sonmar.sql.statement.SchemaCommand;
+import com.sonmar.sql.statement.SourceCommand;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -85,6 +86,8 @@ record CommandStatement(GatewaySession session, Command command) implements Sess
                         ? complete("CLOSE CURSOR ALL", cursors::closeAll)
                         : complete("CLOSE CURSOR", () -> cursors.closeCursor(name));
             case Command.DeclareCursor _ -> throw new IllegalStateException("DECLARE is a DeclareStatement");
+            case SourceCommand change ->
+                complete(change.getTag(), () -> new SchemaStatements(session).changeSource(change));
             case SchemaCommand change ->
                 complete(change.getTag(), () -> new SchemaStatements(session).runCommand(change));
         };

@@ -10,14 +10,14 @@ import com.sonmar.gateway.security.AccountEdits;
 import com.sonmar.gateway.security.Permissions;
 import com.sonmar.ingest.WriteCommand;
 import com.sonmar.ingest.WriteOptions;
+import com.sonmar.kafka.SourceCatalog;
 import com.sonmar.metadata.Catalog;
-import com.sonmar.metadata.CatalogEdit;
 import com.sonmar.pgwire.Client;
 import com.sonmar.sql.statement.AccountStatement;
 import com.sonmar.sql.statement.BoundStatement;
 import com.sonmar.sql.statement.SchemaCommand;
-import java.util.List;
-import java.util.function.Function;
+import com.sonmar.sql.statement.SourceCommand;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs DDL: as a part of the transaction block, or else as a transaction of its own. */
@@ -72,21 +72,33 @@ record SchemaStatements(GatewaySession session) {
     }
 
     void changeAccounts(AccountStatement statement) {
-        commitEdits(
+        commitAlone(
                 AccountEdits.getCommandTag(statement),
-                permissions -> new AccountEdits(permissions).createEdits(statement));
+                () -> session.getServices()
+                        .catalogStore()
+                        .editCatalog(latest ->
+                                new AccountEdits(new Permissions(session.getUser(), latest)).createEdits(statement)));
     }
 
-    /** Commits the edits of a statement that is a transaction of its own, and publishes them to every gateway. */
-    private void commitEdits(String tag, Function<Permissions, List<CatalogEdit>> createEdits) {
+    void changeSource(SourceCommand command) {
+        session.getCuts().takeFreshCut().close();
+        session.getPermissions().checkSuperuser();
+        SourceCatalog sources = session.getServices().sources();
+        commitAlone(command.getTag(), () -> switch (command) {
+            case SourceCommand.Create create ->
+                sources.createSource(create.name(), create.tableName(), create.options());
+            case SourceCommand.Alter alter -> sources.alterSource(alter.name(), alter.options());
+            case SourceCommand.Drop drop -> sources.dropSource(drop.name(), drop.ifExists());
+        });
+    }
+
+    /** Runs a catalog change that is a transaction of its own, and publishes it to every gateway. */
+    private void commitAlone(String tag, Supplier<Catalog> change) {
         if (startStatement(tag).isInBlock()) {
             throw SqlState.ACTIVE_SQL_TRANSACTION.toException(
                     "%s cannot run inside a transaction block, because ROLLBACK could not undo it", tag);
         }
-        SessionServices services = session.getServices();
-        Catalog changed = services.catalogStore()
-                .editCatalog(latest -> createEdits.apply(new Permissions(session.getUser(), latest)));
-        PendingSchemaChanges.publishChange(services.cutResolver(), changed);
+        PendingSchemaChanges.publishChange(session.getServices().cutResolver(), change.get());
     }
 
     private Transaction startStatement(String statementName) {

@@ -8,6 +8,7 @@ import com.sonmar.gateway.security.Permissions;
 import com.sonmar.gateway.security.User;
 import com.sonmar.gateway.system.SystemTables;
 import com.sonmar.ingest.WriteService;
+import com.sonmar.kafka.SourceCatalog;
 import com.sonmar.metadata.Catalog;
 import com.sonmar.metadata.CatalogStore;
 import com.sonmar.sql.Planner;
@@ -30,6 +31,7 @@ public record SessionServices(
         ClusterSessions sessions,
 
         Authenticator authenticator,
+        SourceCatalog sources,
         Map<String, String> clusterSettings) {
     /** The built-in user's permissions do not depend on the catalog. */
     public Permissions getPermissions(User user) {

@@ -37,6 +37,7 @@ class GatewaySessionTest {
                     new SystemTables(),
                     null,
                     null,
+                    null,
                     Map.of()),
             User.ADMIN,
             Map.of(),

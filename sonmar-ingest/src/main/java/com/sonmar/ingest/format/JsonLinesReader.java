@@ -27,11 +27,17 @@ final class JsonLinesReader implements RowReader {
                     .build())
             .build();
 
-    private final JsonParser parser;
+    private JsonParser parser;
+    private final boolean ignoresUnknownFields;
     private final RowAssembler assembler;
     private byte[] valueBytes = new byte[256];
 
     JsonLinesReader(InputStream input, RowAssembler assembler) throws IOException {
+        this(input, assembler, false);
+    }
+
+    JsonLinesReader(InputStream input, RowAssembler assembler, boolean ignoresUnknownFields) throws IOException {
+        this.ignoresUnknownFields = ignoresUnknownFields;
         this.parser = JSON.createParser(input);
         this.assembler = assembler;
     }
@@ -57,6 +63,14 @@ final class JsonLinesReader implements RowReader {
         parser.close();
     }
 
+    /** Reads the only object of {@code document} as a row. */
+    void readDocument(JsonParser document) throws IOException {
+        parser = document;
+        if (!readRow() || parser.nextToken() != null) {
+            throw assembler.toRowError(SqlState.INVALID_TEXT_REPRESENTATION, "expected exactly one JSON object");
+        }
+    }
+
     private boolean readRow() throws IOException {
         JsonToken first = parser.nextToken();
         if (first == null) {
@@ -69,6 +83,11 @@ final class JsonLinesReader implements RowReader {
         }
         for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
             int field = assembler.findField(name);
+            if (field == RowAssembler.UNKNOWN_FIELD && ignoresUnknownFields) {
+                parser.nextToken();
+                parser.skipChildren();
+                continue;
+            }
             if (field == RowAssembler.UNKNOWN_FIELD) {
                 throw assembler.toRowError(SqlState.UNDEFINED_COLUMN, assembler.describeUnknownField(name));
             }
@@ -87,7 +106,7 @@ final class JsonLinesReader implements RowReader {
         if (token == JsonToken.VALUE_NULL) {
             assembler.appendNull(field);
         } else if (type.kind() == TypeKind.JSONB) {
-            byte[] document = copyDocument(field);
+            byte[] document = token == JsonToken.VALUE_EMBEDDED_OBJECT ? parser.getBinaryValue() : copyDocument(field);
             assembler.appendText(field, document, 0, document.length);
         } else if (!isAccepted(type.kind(), token)) {
             throw assembler.toValueError(

@@ -3,6 +3,7 @@ package com.sonmar.logserver.storage;
 import com.sonmar.log.protocol.EntryCodec;
 import com.sonmar.log.protocol.EntryHeader;
 import com.sonmar.log.protocol.WriteId;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +26,10 @@ public final class WriteHistory {
     }
 
     private final KeyedRecordTable keyedRecords = new KeyedRecordTable();
+
+    /** Each stream's two latest records, because the latest may lie beyond the sealed end. */
+    private final Map<WriteId.Keyed, NavigableMap<Long, WriteRecord>> streams = new HashMap<>();
+
     private final Map<Long, Producer> producers = new HashMap<>();
     private final NavigableMap<Long, Long> barrierVersionsByPosition = new TreeMap<>();
 
@@ -48,6 +53,13 @@ public final class WriteHistory {
     private void addRecord(WriteRecord record) {
         switch (record.id()) {
             case WriteId.Keyed id -> keyedRecords.putRecord(id, record);
+            case WriteId.Streamed id -> {
+                NavigableMap<Long, WriteRecord> records = streams.computeIfAbsent(id.stream(), _ -> new TreeMap<>());
+                records.putIfAbsent(id.sequence(), record);
+                if (records.size() > 2) {
+                    records.pollFirstEntry();
+                }
+            }
             case WriteId.Sequenced id -> {
                 Producer producer = producers.computeIfAbsent(id.producerId(), _ -> new Producer());
                 producer.recordsBySequence.putIfAbsent(id.sequence(), record);
@@ -62,6 +74,12 @@ public final class WriteHistory {
     public @Nullable WriteRecord findRecord(WriteId id, long endPosition) {
         WriteRecord record = switch (id) {
             case WriteId.Keyed keyed -> keyedRecords.findRecord(keyed);
+            case WriteId.Streamed streamed -> {
+                Map.Entry<Long, WriteRecord> next = streams.getOrDefault(
+                                streamed.stream(), Collections.emptyNavigableMap())
+                        .ceilingEntry(streamed.sequence());
+                yield next == null ? null : next.getValue();
+            }
             case WriteId.Sequenced sequenced -> {
                 Producer producer = producers.get(sequenced.producerId());
                 yield producer == null ? null : producer.recordsBySequence.get(sequenced.sequence());
@@ -78,8 +96,10 @@ public final class WriteHistory {
 
     /** Returns the records before {@code endPosition} as of now, for any thread to consume. */
     public Stream<WriteRecord> copyRecords(long endPosition) {
-        List<WriteRecord> sequencedRecords = producers.values().stream()
-                .flatMap(producer -> producer.recordsBySequence.values().stream())
+        List<WriteRecord> sequencedRecords = Stream.concat(
+                        producers.values().stream().map(producer -> producer.recordsBySequence),
+                        streams.values().stream())
+                .flatMap(records -> records.values().stream())
                 .toList();
         return Stream.concat(keyedRecords.streamRecords(), sequencedRecords.stream())
                 .filter(record -> record.position() < endPosition);

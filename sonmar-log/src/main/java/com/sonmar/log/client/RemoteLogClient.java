@@ -108,7 +108,7 @@ public final class RemoteLogClient implements LogClient, AutoCloseable {
                     "unacknowledged appends exceed log.max-pending-bytes (" + maxPendingBytes + ")");
         }
         IdempotentPart part = request.idempotentPart();
-        WriteId writeId = part == null ? sequences.acquireId() : WriteId.Keyed.ofPart(part);
+        WriteId writeId = part == null ? sequences.acquireId() : WriteId.ofPart(part);
         EntryHeader header = new EntryHeader(
                 EntryHeader.Kind.DATA, request.tableId(), request.catalogVersion(), request.rowCount(), writeId);
         byte[] entry = EntryCodec.encode(header, request.payload());

@@ -36,9 +36,23 @@ public sealed interface WriteId {
         }
     }
 
+    /** A batch of the stream whose name hashes to {@code stream}. See {@link IdempotentPart#ofStream}. */
+    record Streamed(Keyed stream, long sequence) implements WriteId {}
+
+    static WriteId ofPart(IdempotentPart part) {
+        return part.isStreamed()
+                ? new Streamed(Keyed.ofText("stream " + part.idempotencyKey()), part.part())
+                : Keyed.ofPart(part);
+    }
+
     static void write(@Nullable WriteId id, ByteBuffer buffer) {
         switch (id) {
             case null -> buffer.put((byte) 0);
+            case Streamed(Keyed stream, long sequence) ->
+                buffer.put((byte) 3)
+                        .putLong(stream.highBits())
+                        .putLong(stream.lowBits())
+                        .putLong(sequence);
             case Sequenced(long producerId, long sequence, long firstPendingSequence) ->
                 buffer.put((byte) 1).putLong(producerId).putLong(sequence).putLong(firstPendingSequence);
             case Keyed(long highBits, long lowBits) ->
@@ -52,6 +66,7 @@ public sealed interface WriteId {
             case 0 -> null;
             case 1 -> new Sequenced(buffer.getLong(), buffer.getLong(), buffer.getLong());
             case 2 -> new Keyed(buffer.getLong(), buffer.getLong());
+            case 3 -> new Streamed(new Keyed(buffer.getLong(), buffer.getLong()), buffer.getLong());
             default -> throw SqlState.DATA_CORRUPTED.toException("unknown write ID tag %d", tag);
         };
     }

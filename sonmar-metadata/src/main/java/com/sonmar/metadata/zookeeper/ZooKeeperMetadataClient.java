@@ -12,6 +12,7 @@ import com.sonmar.metadata.Membership;
 import com.sonmar.metadata.MetadataClient;
 import com.sonmar.metadata.MetadataSettings;
 import com.sonmar.metadata.PinRegistry;
+import com.sonmar.metadata.RegisterStore;
 import com.sonmar.metadata.Role;
 import com.sonmar.metadata.TaskLeases;
 import com.sonmar.rpc.NodeAddress;
@@ -129,6 +130,11 @@ public final class ZooKeeperMetadataClient implements MetadataClient, AutoClosea
     @Override
     public TaskLeases getTaskLeases() {
         return taskLeases;
+    }
+
+    @Override
+    public RegisterStore getRegisterStore() {
+        return new ZooKeeperRegisterStore(session);
     }
 
     @Override

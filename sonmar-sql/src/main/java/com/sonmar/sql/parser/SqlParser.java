@@ -87,6 +87,10 @@ public final class SqlParser {
         if (cursorCommand != null) {
             return cursorCommand;
         }
+        Command sourceCommand = new SourceParser(tokens).tryParseCommand();
+        if (sourceCommand != null) {
+            return sourceCommand;
+        }
         AccountParser accounts = new AccountParser(tokens);
         if (accounts.isAtStatement()) {
             return new Command.ChangeAccounts(accounts.parseStatement());

@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 /** A statement that needs no planning. Setting names are in lower case; {@code TIME ZONE} is {@code timezone}. */
 public sealed interface Command extends Statement, BoundStatement
         permits SchemaCommand,
+                SourceCommand,
                 Command.SetSetting,
                 Command.ResetSetting,
                 Command.ResetAll,

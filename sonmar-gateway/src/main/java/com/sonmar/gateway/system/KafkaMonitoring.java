@@ -1,0 +1,53 @@
+package com.sonmar.gateway.system;
+
+import com.google.common.base.Joiner;
+import com.sonmar.common.type.DataType;
+import com.sonmar.kafka.SourceRunner;
+import com.sonmar.kafka.SourceRunner.TaskStatus;
+import com.sonmar.kafka.TaskProgress;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.ToLongFunction;
+
+/** The system table and the metrics of Kafka sources. */
+public final class KafkaMonitoring {
+    private KafkaMonitoring() {}
+
+    public static void registerSources(SourceRunner runner, SystemTables tables, MeterRegistry meters) {
+        tables.register(new SystemTable<>(
+                        "sonmar.kafka_tasks",
+                        context -> runner.readStatuses(context.getCut().getCatalog()))
+                .addColumn("source_name", DataType.TEXT, TaskStatus::sourceName)
+                .addColumn("table_name", DataType.TEXT, TaskStatus::tableName)
+                .addColumn("topic", DataType.TEXT, TaskStatus::topic)
+                .addColumn("task", DataType.INTEGER, TaskStatus::taskIndex)
+                .addColumn("gateway", DataType.TEXT, TaskStatus::gatewayName)
+                .addColumn(
+                        "offsets",
+                        DataType.TEXT,
+                        task -> Joiner.on(",")
+                                .withKeyValueSeparator(":")
+                                .join(new TreeMap<>(task.progress().offsets())))
+                .addColumn(
+                        "batch_pending",
+                        DataType.BOOLEAN,
+                        task -> task.progress().pendingBatch() != null)
+                .addColumn(
+                        "record_count", DataType.BIGINT, task -> task.progress().recordCount())
+                .addColumn(
+                        "rejected_count",
+                        DataType.BIGINT,
+                        task -> task.progress().rejectedCount())
+                .addColumn("lag", DataType.BIGINT, task -> task.progress().computeTotalLag())
+                .addColumn("error", DataType.TEXT, task -> task.progress().error()));
+        Map<String, ToLongFunction<TaskProgress>> measures = Map.of(
+                "sonmar.kafka.lag", progress -> Objects.requireNonNullElse(progress.computeTotalLag(), 0L),
+                "sonmar.kafka.rejected.records", TaskProgress::rejectedCount,
+                "sonmar.kafka.failing.tasks", progress -> progress.error() == null ? 0 : 1);
+        measures.forEach((name, measure) ->
+                Gauge.builder(name, () -> runner.sumProgress(measure)).register(meters));
+    }
+}

@@ -1,0 +1,127 @@
+package com.sonmar.kafka;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.TextNode;
+import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.Column;
+import com.sonmar.common.type.TypeKind;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.nio.charset.StandardCharsets;
+import java.time.DateTimeException;
+import java.time.LocalDate;
+import java.time.temporal.ChronoUnit;
+import java.util.Base64;
+import java.util.HexFormat;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Converts Debezium's encodings of values to those of JSON Lines. It rejects what only a missing schema could explain. */
+final class DebeziumValues {
+    private static final String PLACEHOLDER = "__debezium_unavailable_value";
+    private static final String BINARY_PLACEHOLDER =
+            Base64.getEncoder().encodeToString(PLACEHOLDER.getBytes(StandardCharsets.UTF_8));
+    private static final Pattern BASE64 = Pattern.compile("[A-Za-z0-9+/]+=*");
+
+    private DebeziumValues() {}
+
+    static JsonNode convertValue(Column column, JsonNode value, @Nullable JsonNode schema) {
+        if (value.isNull()) {
+            return value;
+        }
+        String text = (value.isArray() ? value.path(0) : value).textValue();
+        if (PLACEHOLDER.equals(text) || BINARY_PLACEHOLDER.equals(text)) {
+            throw toError(
+                    column,
+                    value,
+                    "the event omits this unchanged value; set REPLICA IDENTITY FULL on the source table");
+        }
+        try {
+            return schema == null ? convertWithoutSchema(column, value) : convertWithSchema(column, value, schema);
+        } catch (IllegalArgumentException | DateTimeException | ArithmeticException e) {
+            throw toError(column, value, String.valueOf(e.getMessage()));
+        }
+    }
+
+    private static JsonNode convertWithSchema(Column column, JsonNode value, JsonNode schema) {
+        return switch (schema.path("name").asText()) {
+            case "io.debezium.time.Date", "org.apache.kafka.connect.data.Date" -> formatDate(value);
+            case "io.debezium.time.Timestamp", "org.apache.kafka.connect.data.Timestamp" ->
+                formatTimestamp(value, ChronoUnit.MILLIS);
+            case "io.debezium.time.MicroTimestamp" -> formatTimestamp(value, ChronoUnit.MICROS);
+            case "io.debezium.time.NanoTimestamp" -> formatTimestamp(value, ChronoUnit.NANOS);
+            case "org.apache.kafka.connect.data.Decimal" ->
+                value.isNumber()
+                        ? value
+                        : formatDecimal(value, schema.path("parameters").path("scale"));
+            case "io.debezium.data.VariableScaleDecimal" -> formatDecimal(value.path("value"), value.path("scale"));
+            case "io.debezium.data.Json" -> parseDocument(column, value);
+            default -> {
+                if (schema.path("type").asText().equals("bytes")) {
+                    yield TextNode.valueOf(
+                            "\\x" + HexFormat.of().formatHex(Base64.getDecoder().decode(value.asText())));
+                }
+                checkArgument(
+                        column.type().kind() != TypeKind.BYTEA, "a bytea column needs binary.handling.mode=bytes");
+                yield value;
+            }
+        };
+    }
+
+    private static JsonNode convertWithoutSchema(Column column, JsonNode value) {
+        TypeKind kind = column.type().kind();
+        boolean isAmbiguous = switch (kind) {
+            case TIMESTAMP, TIMESTAMPTZ -> value.isNumber();
+            case BYTEA -> true;
+            // The text 1234 is also the Base64 of a decimal's bytes.
+            case NUMERIC, BIGINT, REAL, DOUBLE ->
+                value.isTextual()
+                        && value.asText().length() % 4 == 0
+                        && BASE64.matcher(value.asText()).matches();
+            default -> false;
+        };
+        checkArgument(!isAmbiguous, "its unit or encoding is unknown; set value.converter.schemas.enable=true");
+        return kind == TypeKind.DATE && value.isNumber() ? formatDate(value) : parseDocument(column, value);
+    }
+
+    private static JsonNode parseDocument(Column column, JsonNode value) {
+        if (column.type().kind() != TypeKind.JSONB || !value.isTextual()) {
+            return value;
+        }
+        // The row reader takes an embedded value as the text of a document, which keeps the JSON null apart from NULL.
+        return JsonNodeFactory.instance.binaryNode(value.asText().getBytes(StandardCharsets.UTF_8));
+    }
+
+    private static JsonNode formatDate(JsonNode value) {
+        return formatTime(LocalDate.ofEpochDay(getLong(value)).toString());
+    }
+
+    private static JsonNode formatTimestamp(JsonNode value, ChronoUnit unit) {
+        return formatTime(
+                LocalDate.EPOCH.atStartOfDay().plus(getLong(value), unit).toString());
+    }
+
+    private static JsonNode formatTime(String isoText) {
+        checkArgument(Character.isDigit(isoText.charAt(0)), "the year of %s is not between 1 and 9999", isoText);
+        return TextNode.valueOf(isoText);
+    }
+
+    private static JsonNode formatDecimal(JsonNode bytes, JsonNode scale) {
+        return JsonNodeFactory.instance.numberNode(new BigDecimal(
+                new BigInteger(Base64.getDecoder().decode(bytes.asText())), Integer.parseInt(scale.asText())));
+    }
+
+    private static long getLong(JsonNode value) {
+        checkArgument(value.isIntegralNumber() && value.canConvertToLong(), "expected a 64-bit integer");
+        return value.longValue();
+    }
+
+    private static SonmarException toError(Column column, JsonNode value, String reason) {
+        return SqlState.INVALID_TEXT_REPRESENTATION.toException(
+                "column \"%s\", value %.100s: %s", column.name(), value, reason);
+    }
+}

@@ -1,0 +1,168 @@
+package com.sonmar.kafka;
+
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
+import com.sonmar.common.error.SqlState;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeMap;
+import org.apache.kafka.clients.consumer.CloseOptions;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the committed records of a task's partitions. It joins no consumer group, and never skips an offset that retention has deleted. */
+final class PartitionReader implements AutoCloseable {
+    /** With one more record of the largest size, a batch still fits in one log entry. */
+    private static final int MAX_BATCH_BYTES = 4 << 20;
+
+    private static final int MAX_BATCH_RECORD_COUNT = 32_768;
+    /** Limits a task that has caught up to 20 metadata writes a second. */
+    private static final Duration BATCH_INTERVAL = Duration.ofMillis(50);
+
+    private static final Duration TOPIC_CHECK_INTERVAL = Duration.ofSeconds(2);
+
+    private final TaskId task;
+    private final SourceOptions options;
+    private final TopicInspector inspector;
+    private final KafkaConsumer<byte[], byte[]> consumer;
+    private final Deque<ConsumerRecord<byte[], byte[]>> unbatchedRecords = new ArrayDeque<>();
+    private long topicCheckNanos;
+
+    PartitionReader(TaskId task, TopicInspector inspector) {
+        this.task = task;
+        this.inspector = inspector;
+        options = new SourceOptions(task.source().options());
+        Map<String, Object> properties = options.getClientProperties();
+        properties.putIfAbsent("fetch.max.bytes", 2 * MAX_BATCH_BYTES);
+        properties.putIfAbsent("max.partition.fetch.bytes", MAX_BATCH_BYTES);
+        properties.putIfAbsent("receive.buffer.bytes", -1);
+        properties.putAll(Map.of(
+                "enable.auto.commit",
+                false,
+                "auto.offset.reset",
+                "none",
+                "isolation.level",
+                "read_committed",
+                "allow.auto.create.topics",
+                false));
+        consumer = new KafkaConsumer<>(properties, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+    }
+
+    /** Continues at {@code offsets}. A partition that they lack was added later, and starts at 0. */
+    void seekOffsets(Map<Integer, Long> offsets) {
+        consumer.assign(offsets.keySet().stream()
+                .map(partition -> new TopicPartition(options.getTopic(), partition))
+                .toList());
+        assignPartitions();
+        consumer.assignment()
+                .forEach(partition -> consumer.seek(partition, offsets.getOrDefault(partition.partition(), 0L)));
+        consumer.resume(consumer.assignment());
+    }
+
+    /** Returns the records of an earlier batch, or fewer if compaction has removed some. */
+    List<ConsumerRecord<byte[], byte[]>> readRange(Map<Integer, Long> startOffsets, Map<Integer, Long> endOffsets) {
+        seekOffsets(Maps.toMap(endOffsets.keySet(), partition -> startOffsets.getOrDefault(partition, 0L)));
+        List<ConsumerRecord<byte[], byte[]>> records = new ArrayList<>();
+        while (true) {
+            consumer.pause(consumer.assignment().stream()
+                    .filter(partition ->
+                            consumer.position(partition) >= endOffsets.getOrDefault(partition.partition(), 0L))
+                    .toList());
+            if (consumer.paused().equals(consumer.assignment())) {
+                return records;
+            }
+            checkTopic();
+            for (var record : consumer.poll(BATCH_INTERVAL)) {
+                if (record.offset() < endOffsets.getOrDefault(record.partition(), 0L)) {
+                    records.add(record);
+                }
+            }
+        }
+    }
+
+    /** Returns the next records, possibly none. */
+    List<ConsumerRecord<byte[], byte[]>> readBatch() {
+        List<ConsumerRecord<byte[], byte[]>> records = new ArrayList<>();
+        long deadlineNanos = System.nanoTime() + BATCH_INTERVAL.toNanos();
+        long byteCount = 0;
+        while (byteCount < MAX_BATCH_BYTES && records.size() < MAX_BATCH_RECORD_COUNT) {
+            ConsumerRecord<byte[], byte[]> record = unbatchedRecords.poll();
+            if (record != null) {
+                records.add(record);
+                byteCount += Math.max(0, record.serializedKeySize()) + Math.max(0, record.serializedValueSize());
+                continue;
+            }
+            Duration timeout = Duration.ofNanos(deadlineNanos - System.nanoTime());
+            if (timeout.toMillis() <= 0) {
+                break;
+            }
+            consumer.poll(timeout).forEach(unbatchedRecords::add);
+        }
+        checkTopic();
+        return records;
+    }
+
+    /** Returns where the next batch starts, which is past any trailing transaction markers and aborted records. */
+    Map<Integer, Long> getOffsets() {
+        Map<Integer, Long> offsets = new TreeMap<>();
+        consumer.assignment().forEach(partition -> offsets.put(partition.partition(), consumer.position(partition)));
+        unbatchedRecords.forEach(record -> offsets.merge(record.partition(), record.offset(), Math::min));
+        return offsets;
+    }
+
+    /** Returns the number of offsets that no batch has covered, or null if a partition's end is not known yet. */
+    @Nullable
+    Long getLag() {
+        long lag = unbatchedRecords.size();
+        for (TopicPartition partition : consumer.assignment()) {
+            OptionalLong partitionLag = consumer.currentLag(partition);
+            if (partitionLag.isEmpty()) {
+                return null;
+            }
+            lag += partitionLag.getAsLong();
+        }
+        return lag;
+    }
+
+    @Override
+    public void close() {
+        consumer.close(CloseOptions.timeout(Duration.ZERO));
+    }
+
+    /** Also reports unreachable brokers, on which the consumer just returns no records. */
+    private void checkTopic() {
+        if (System.nanoTime() - topicCheckNanos > TOPIC_CHECK_INTERVAL.toNanos()) {
+            assignPartitions();
+        }
+    }
+
+    private void assignPartitions() {
+        TopicInspector.Topic topic = inspector.describeTopic();
+        topicCheckNanos = System.nanoTime();
+        if (!topic.id().equals(task.source().topicId())) {
+            throw SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.toException(
+                    "%s has ID %s, but the source's offsets belong to ID %s; create the source again",
+                    options, topic.id(), task.source().topicId());
+        }
+        Set<TopicPartition> partitions = new HashSet<>();
+        for (int partition = task.index(); partition < topic.partitionCount(); partition += options.getTaskCount()) {
+            partitions.add(new TopicPartition(options.getTopic(), partition));
+        }
+        // A broker with stale metadata may report fewer partitions, so none is ever removed.
+        partitions.removeAll(consumer.assignment());
+        if (!partitions.isEmpty()) {
+            consumer.assign(Set.copyOf(Sets.union(consumer.assignment(), partitions)));
+            partitions.forEach(partition -> consumer.seek(partition, 0));
+        }
+    }
+}

@@ -1,0 +1,62 @@
+package com.sonmar.metadata.zookeeper;
+
+import com.sonmar.metadata.RegisterStore;
+import java.util.List;
+import java.util.Optional;
+import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.data.Stat;
+
+/** One node per register, whose data version is the register's version. */
+record ZooKeeperRegisterStore(Session session) implements RegisterStore {
+    @Override
+    public void createRegister(String name, Object value) {
+        createNode(Znodes.REGISTERS, Znodes.NO_DATA);
+        createNode(getPath(name), Znodes.encode(value));
+    }
+
+    @Override
+    public <T> Optional<Versioned<T>> readRegister(String name, Class<T> type) {
+        return session.run("read register " + name, zooKeeper -> {
+            Session.synchronize(zooKeeper);
+            Stat stat = zooKeeper.exists(getPath(name), false);
+            if (stat == null) {
+                return Optional.empty();
+            }
+            T value = Znodes.decode(zooKeeper.getData(getPath(name), false, stat), type);
+            return Optional.of(new Versioned<>(stat.getVersion(), value));
+        });
+    }
+
+    @Override
+    public boolean compareAndSet(String name, int expectedVersion, Object value) {
+        return session.runOnce("write register " + name, zooKeeper -> {
+            try {
+                zooKeeper.setData(getPath(name), Znodes.encode(value), expectedVersion);
+                return true;
+            } catch (KeeperException.BadVersionException | KeeperException.NoNodeException e) {
+                return false;
+            }
+        });
+    }
+
+    @Override
+    public void deleteRegister(String name) {
+        session.runUpdate("delete register " + name, zooKeeper -> {
+            if (zooKeeper.exists(getPath(name), false) != null) {
+                zooKeeper.delete(getPath(name), Znodes.ANY_VERSION);
+            }
+        });
+    }
+
+    private void createNode(String path, byte[] data) {
+        session.runUpdate("create " + path, zooKeeper -> {
+            if (zooKeeper.exists(path, false) == null) {
+                zooKeeper.multi(List.of(Znodes.createPersistent(path, data)));
+            }
+        });
+    }
+
+    private static String getPath(String name) {
+        return Znodes.getPath(Znodes.REGISTERS, name);
+    }
+}

@@ -1,0 +1,123 @@
+package com.sonmar.testing.feeds;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import com.sonmar.producer.DeliveryException;
+import com.sonmar.producer.DeliveryException.Outcome;
+import com.sonmar.producer.EventProducer;
+import com.sonmar.producer.ProducerOptions;
+import com.sonmar.testing.TestCluster;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntPredicate;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The producer against a real gateway, behind a proxy that can lose acknowledgements. */
+class EventProducerTest {
+    private static TestCluster cluster;
+
+    private final AtomicInteger requestCount = new AtomicInteger();
+    private HttpServer proxy;
+
+    @BeforeAll
+    static void startCluster() {
+        cluster = TestCluster.start();
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        cluster.close();
+    }
+
+    @AfterEach
+    void stopProxy() {
+        proxy.stop(0);
+    }
+
+    @Test
+    void lostAcknowledgementsCauseNoDuplicates() throws Exception {
+        cluster.execute("CREATE TABLE \"page views\" (id bigint) WITH (buckets = 1)");
+        try (EventProducer producer = new EventProducer(
+                startProxy(request -> request % 2 == 1), "page views", new ProducerOptions().setSizes(4096, 16_384))) {
+            for (int id = 0; id < 10_000; id++) {
+                producer.sendEvent("{\"id\": " + id + "}");
+            }
+        }
+        assertThat(cluster.queryRows("SELECT count(*), bool_and(id = _offset) FROM \"page views\""))
+                .containsExactly(List.of("10000", "t"));
+        assertThat(requestCount.get()).isBetween(60, 2000);
+    }
+
+    @Test
+    void anInvalidEventFailsAlone() throws Exception {
+        cluster.execute("CREATE TABLE scans (id bigint)");
+        try (EventProducer producer = new EventProducer(startProxy(_ -> false), "scans", new ProducerOptions())) {
+            List<CompletableFuture<Void>> results = new ArrayList<>();
+            for (int id = 0; id < 100; id++) {
+                results.add(producer.sendEvent("{\"id\": " + (id == 57 ? "\"x\"" : id) + "}"));
+            }
+            assertThat(catchThrowableOfType(DeliveryException.class, producer::flushEvents))
+                    .hasMessageContaining("22P02")
+                    .returns(Outcome.INVALID, DeliveryException::getOutcome);
+            assertThat(results)
+                    .filteredOn(CompletableFuture::isCompletedExceptionally)
+                    .containsExactly(results.get(57));
+        }
+        assertThat(cluster.queryRows("SELECT count(*), count(DISTINCT id) FROM scans"))
+                .containsExactly(List.of("99", "99"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"pings, true, UNKNOWN", "absent, false, NOT_WRITTEN"})
+    void anyOtherFailureEndsTheProducer(String table, boolean losesReplies, Outcome expectedOutcome) throws Exception {
+        cluster.execute("CREATE TABLE IF NOT EXISTS pings (id bigint)");
+        try (EventProducer producer = new EventProducer(
+                startProxy(_ -> losesReplies),
+                table,
+                new ProducerOptions().setTimeouts(Duration.ofMinutes(1), Duration.ofMillis(200)))) {
+            producer.sendEvent("{\"id\": 1}");
+            assertThat(catchThrowableOfType(DeliveryException.class, producer::flushEvents)
+                            .getOutcome())
+                    .isEqualTo(expectedOutcome);
+            assertThatThrownBy(() -> producer.sendEvent("{\"id\": 2}")).isInstanceOf(IllegalStateException.class);
+        }
+    }
+
+    /** Forwards every request, and closes the connection without a reply if {@code losesReply} accepts its number. */
+    private List<URI> startProxy(IntPredicate losesReply) throws IOException {
+        proxy = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0, "/", exchange -> {
+            try (exchange) {
+                HttpResponse<String> reply = cluster.sendPost(
+                        TestCluster.FIRST_GATEWAY,
+                        exchange.getRequestURI().getRawPath(),
+                        new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8),
+                        "Idempotency-Key",
+                        exchange.getRequestHeaders().getFirst("Idempotency-Key"));
+                if (!losesReply.test(requestCount.incrementAndGet())) {
+                    exchange.sendResponseHeaders(reply.statusCode(), 0);
+                    exchange.getResponseBody().write(reply.body().getBytes(StandardCharsets.UTF_8));
+                }
+            } catch (InterruptedException e) {
+                throw new IOException(e);
+            }
+        });
+        proxy.start();
+        return List.of(URI.create("http://127.0.0.1:" + proxy.getAddress().getPort()));
+    }
+}

@@ -1,0 +1,128 @@
+package com.sonmar.testing.feeds;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.sonmar.common.net.PortRange;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.PrintStream;
+import java.io.StringReader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Properties;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import kafka.server.KafkaConfig;
+import kafka.server.KafkaRaftServer;
+import kafka.tools.StorageTool;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.apache.kafka.common.utils.Time;
+
+/** An Apache Kafka broker with its controller, in this process and on loopback. A second listener requires SASL. */
+final class KafkaBroker implements AutoCloseable {
+    static final String LOGIN_MODULE = "org.apache.kafka.common.security.plain.PlainLoginModule";
+
+    private final PortRange ports = PortRange.reserve();
+    private final KafkaRaftServer server;
+    private final Admin admin;
+
+    KafkaBroker(Path directory) throws IOException {
+        String configuration = """
+   process.roles=broker,controller
+   node.id=1
+   listeners=PLAINTEXT://%s,SASL_PLAINTEXT://%s,CONTROLLER://127.0.0.1:%3$d
+   controller.quorum.voters=1@127.0.0.1:%3$d
+   controller.listener.names=CONTROLLER
+   listener.security.protocol.map=CONTROLLER:PLAINTEXT,PLAINTEXT:PLAINTEXT,SASL_PLAINTEXT:SASL_PLAINTEXT
+   log.dirs=%4$s
+   sasl.enabled.mechanisms=PLAIN
+   listener.name.sasl_plaintext.plain.sasl.jaas.config=%5$s required user_reader="broker-secret";
+   transaction.state.log.replication.factor=1
+   transaction.state.log.min.isr=1
+   transaction.state.log.num.partitions=1
+   broker.session.timeout.ms=120000
+   log.cleaner.dedupe.buffer.size=2097152
+   """.formatted(
+                getAddress(), getSaslAddress(), ports.getBasePort() + 2, directory.resolve("data"), LOGIN_MODULE);
+        Path file = Files.writeString(directory.resolve("server.properties"), configuration);
+        StorageTool.execute(
+                new String[] {"format", "--cluster-id=" + Uuid.randomUuid(), "--config=" + file},
+                new PrintStream(OutputStream.nullOutputStream()));
+        Properties properties = new Properties();
+        properties.load(new StringReader(configuration));
+        server = new KafkaRaftServer(KafkaConfig.fromProps(properties), Time.SYSTEM);
+        server.startup();
+        admin = Admin.create(Map.of("bootstrap.servers", getAddress()));
+    }
+
+    String getAddress() {
+        return "127.0.0.1:" + ports.getBasePort();
+    }
+
+    String getSaslAddress() {
+        return "127.0.0.1:" + (ports.getBasePort() + 1);
+    }
+
+    Admin getAdmin() {
+        return admin;
+    }
+
+    /** Returns when every partition has a leader. */
+    void createTopic(String name, int partitionCount) throws Exception {
+        admin.createTopics(List.of(new NewTopic(name, partitionCount, (short) 1)))
+                .all()
+                .get();
+        Map<TopicPartition, OffsetSpec> request = IntStream.range(0, partitionCount)
+                .boxed()
+                .collect(Collectors.toMap(partition -> new TopicPartition(name, partition), _ -> OffsetSpec.latest()));
+        await().atMost(Duration.ofMinutes(1))
+                .ignoreExceptions()
+                .untilAsserted(() -> admin.listOffsets(request).all().get());
+    }
+
+    KafkaProducer<String, String> createProducer(Map<String, Object> overrides) {
+        Map<String, Object> properties = new HashMap<>(
+                Map.of("bootstrap.servers", getAddress(), "compression.type", "lz4", "batch.size", 256 << 10));
+        properties.putAll(overrides);
+        return new KafkaProducer<>(properties, new StringSerializer(), new StringSerializer());
+    }
+
+    void sendRecords(Stream<ProducerRecord<String, String>> records) {
+        Queue<Exception> failures = new ConcurrentLinkedQueue<>();
+        try (KafkaProducer<String, String> producer = createProducer(Map.of())) {
+            records.forEach(record -> producer.send(
+                    record, (_, failure) -> Optional.ofNullable(failure).ifPresent(failures::add)));
+        }
+        assertThat(failures).isEmpty();
+    }
+
+    void sendValues(String topic, int partition, String... values) {
+        sendRecords(Arrays.stream(values).map(value -> new ProducerRecord<>(topic, partition, null, value)));
+    }
+
+    @Override
+    public void close() {
+        try (ports) {
+            admin.close();
+            server.shutdown();
+            server.awaitShutdown();
+        }
+    }
+}

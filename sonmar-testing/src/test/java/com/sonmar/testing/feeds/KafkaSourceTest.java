@@ -1,0 +1,163 @@
+package com.sonmar.testing.feeds;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.sonmar.testing.SqlClient;
+import java.sql.DriverManager;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Test;
+
+class KafkaSourceTest extends KafkaFixture {
+    @Test
+    void invalidRecordsAreKeptWithTheirReasons() throws Exception {
+        createTableAndTopic("mixed", "id bigint NOT NULL, amount numeric(12,2)");
+        broker.sendValues(
+                "mixed",
+                0,
+                "{\"ID\": 1,\n \"amount\": 0.10}",
+                "not JSON",
+                "{\"id\": 2, \"amount\": \"ten\"}",
+                "{\"amount\": 1}",
+                "{\"id\": 3, \"extra\": 1}",
+                null,
+                "",
+                "{\"id\": 4}{\"id\": 5}",
+                "{\"_op\": \"delete\", \"id\": 1}",
+                "{\"id\": 6",
+                "{\"id\": 7}");
+        createSource("mixed", "");
+        waitForRecords("mixed", 11);
+        assertThat(queryText("SELECT * FROM mixed ORDER BY id")).isEqualTo("1 0.10; 7 null");
+        assertThat(queryText("SELECT kafka_offset, sqlstate FROM mixed_errors ORDER BY 1"))
+                .isEqualTo("1 22P02; 2 22P02; 3 23502; 4 42703; 5 22004; 6 22P02; 7 22P02; 8 0A000; 9 22P02");
+        assertThat(queryText("SELECT reason FROM mixed_errors WHERE value = '{\"id\": 2, \"amount\": \"ten\"}'::bytea"))
+                .startsWith("column \"amount\", value \"ten\"");
+        waitUntilTrue(
+                "SELECT rejected_count = 9 AND lag = 0 AND offsets = '0:11' FROM sonmar.kafka_tasks WHERE source_name = 'mixed'");
+    }
+
+    @Test
+    void abortedTransactionsAreSkippedAndNewPartitionsAreRead() throws Exception {
+        createTableAndTopic("ledger", "id bigint");
+        broker.sendValues("ledger", 0, "{\"id\": 1}");
+        createSource("ledger", ", start = 'latest'");
+        try (var producer = broker.createProducer(Map.of("transactional.id", "ledger"))) {
+            producer.initTransactions();
+            producer.beginTransaction();
+            producer.send(new ProducerRecord<>("ledger", "{\"id\": 2}")).get();
+            producer.abortTransaction();
+            producer.beginTransaction();
+            producer.send(new ProducerRecord<>("ledger", "{\"id\": 3}"));
+            producer.commitTransaction();
+        }
+        broker.getAdmin()
+                .createPartitions(Map.of("ledger", NewPartitions.increaseTo(2)))
+                .all()
+                .get();
+        broker.sendValues("ledger", 1, "{\"id\": 4}");
+        waitForRecords("ledger", 2);
+        assertThat(queryText("SELECT id FROM ledger ORDER BY id")).isEqualTo("3; 4");
+    }
+
+    @Test
+    void aSourceIsPausedAlteredDroppedAndCreatedAtItsOffsets() throws Exception {
+        createTableAndTopic("visits", "id bigint");
+        createSource("visits", ", unknown_fields = 'ignore'");
+        broker.sendValues("visits", 0, "{\"page\": {\"id\": [9]}, \"id\": 1}");
+        waitForRecords("visits", 1);
+        cluster.execute("ALTER KAFKA SOURCE visits SET (paused = true)");
+        broker.sendValues("visits", 0, "{\"id\": 2, \"page\": \"home\"}");
+        await().during(Duration.ofSeconds(1))
+                .atMost(Duration.ofMinutes(1))
+                .until(() -> queryText("SELECT count(*) FROM visits").equals("1"));
+        cluster.execute("ALTER TABLE visits ADD COLUMN page text", "ALTER KAFKA SOURCE visits SET (paused = false)");
+        waitForRecords("visits", 2);
+        try (SqlClient client = new SqlClient(cluster.openConnection())) {
+            for (String sql : List.of(
+                    "DROP TABLE visits", "DROP TABLE visits_errors", "ALTER TABLE visits_errors DROP COLUMN reason")) {
+                client.assertFails("2BP01", sql);
+            }
+            client.assertFails("0A000", "ALTER KAFKA SOURCE visits SET (topic = 'other')");
+            client.assertFails(
+                    "42710",
+                    "CREATE KAFKA SOURCE visits INTO visits WITH (topic = 'visits', brokers = '" + broker.getAddress()
+                            + "')");
+        }
+        String offsets = queryText("SELECT offsets FROM sonmar.kafka_tasks WHERE source_name = 'visits'");
+        cluster.execute("DROP KAFKA SOURCE visits", "DROP KAFKA SOURCE IF EXISTS visits");
+        broker.sendValues("visits", 0, "{\"id\": 3}");
+        createSource("visits", ", start = '" + offsets + "'");
+        waitForRecords("visits", 1);
+        assertThat(queryText("SELECT * FROM visits ORDER BY id")).isEqualTo("1 null; 2 home; 3 null");
+    }
+
+    @Test
+    void deletedOffsetsAndAReplacedTopicStopTheSource() throws Exception {
+        createTableAndTopic("gaps", "id bigint");
+        createSource("gaps", ", paused = true");
+        broker.sendValues("gaps", 0, "{\"id\": 1}", "{\"id\": 2}");
+        broker.getAdmin()
+                .deleteRecords(Map.of(new TopicPartition("gaps", 0), RecordsToDelete.beforeOffset(1)))
+                .all()
+                .get();
+        cluster.execute("ALTER KAFKA SOURCE gaps SET (paused = false)");
+        waitUntilTrue("SELECT error LIKE '%out of range%' FROM sonmar.kafka_tasks WHERE source_name = 'gaps'");
+        assertThat(cluster.sendGet("gateway-1", "/metrics").body()
+                        + cluster.sendGet("gateway-2", "/metrics").body())
+                .contains("sonmar_kafka_failing_tasks 1");
+        broker.getAdmin().deleteTopics(List.of("gaps")).all().get();
+        broker.createTopic("gaps", 1);
+        broker.sendValues("gaps", 0, "{\"id\": 3}");
+        waitUntilTrue("SELECT error LIKE '%offsets belong to ID%' FROM sonmar.kafka_tasks WHERE source_name = 'gaps'");
+        assertThat(queryText("SELECT count(*) FROM gaps")).isEqualTo("0");
+    }
+
+    @Test
+    void optionsAndCredentialsAreCheckedAtCreation() throws Exception {
+        createTableAndTopic("guarded", "id bigint");
+        broker.sendValues("guarded", 0, "{\"id\": 1}");
+        String create = "CREATE KAFKA SOURCE guarded INTO guarded WITH (brokers = '%s', %s)";
+        String sasl =
+                "topic = 'guarded', kafka.security.protocol = 'SASL_PLAINTEXT', kafka.sasl.mechanism = 'PLAIN', kafka.sasl.jaas.config = '"
+                        + KafkaBroker.LOGIN_MODULE + " required username=\"reader\" password=\"%s\";'";
+        try (SqlClient client = new SqlClient(cluster.openConnection())) {
+            Map.of(
+                            "format = 'json'",
+                            "22023",
+                            "topic = 'guarded', tasks = 0",
+                            "22023",
+                            "topic = 'guarded', group_id = 'x'",
+                            "22023",
+                            "topic = 'guarded', start = '5:0'",
+                            "22023",
+                            "topic = 'guarded', format = debezium",
+                            "42P16",
+                            "topic = 'absent'",
+                            "58000")
+                    .forEach((options, state) ->
+                            client.assertFails(state, create.formatted(broker.getAddress(), options)));
+            client.assertFails("58000", create.formatted(broker.getSaslAddress(), sasl.formatted("incorrect")));
+            client.execute(create.formatted(broker.getSaslAddress(), sasl.formatted("broker-secret")));
+            client.execute("CREATE USER analyst");
+        }
+        try (SqlClient analyst = new SqlClient(DriverManager.getConnection(
+                cluster.getProcesses().getNode("gateway-2").getJdbcUrl().replace("user=sonmar", "user=analyst")))) {
+            analyst.assertFails("42501", "DROP KAFKA SOURCE guarded");
+        }
+        waitForRecords("guarded", 1);
+        assertThat(queryText("SELECT id FROM guarded")).isEqualTo("1");
+        assertThat(readGatewayLogs()).isNotEmpty().doesNotContain("broker-secret");
+    }
+
+    private static void createTableAndTopic(String name, String columns) throws Exception {
+        broker.createTopic(name, 1);
+        cluster.execute("CREATE TABLE " + name + " (" + columns + ")");
+    }
+}
