@@ -21,6 +21,7 @@ import com.sonmar.benchmark.query.Panel;
 import com.sonmar.benchmark.query.Query;
 import com.sonmar.benchmark.query.QueryClass;
 import com.sonmar.benchmark.query.TimeScope;
+import com.sonmar.benchmark.target.GatewayAccess;
 import com.sonmar.benchmark.target.GatewayAddress;
 import com.sonmar.benchmark.target.LoadBalancer;
 import com.sonmar.common.concurrent.TaskGroup;
@@ -76,8 +77,8 @@ public final class ClusterLoad implements AutoCloseable {
     /** {@code latencies} has an encoded distribution for each line of the report. */
     private record PartReport(Map<String, String> latencies, long measuredRowCount, int checkedCount, int wrongCount) {}
 
-    public ClusterLoad(List<GatewayAddress> gateways, Path stagingDirectory, Console console) {
-        cluster = new LoadBalancer(gateways, stagingDirectory, console);
+    public ClusterLoad(List<GatewayAddress> gateways, GatewayAccess access, Path stagingDirectory, Console console) {
+        cluster = new LoadBalancer(gateways, access, stagingDirectory, console);
         values = new SharedValues(cluster);
         this.console = console;
     }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.sonmar.benchmark.load.Console;
 import com.sonmar.benchmark.load.Latencies;
 import com.sonmar.benchmark.load.Target;
+import com.sonmar.benchmark.target.GatewayAccess;
 import com.sonmar.benchmark.target.LoadBalancer;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.localcluster.LocalCluster;
@@ -41,7 +42,10 @@ public final class Failover extends Scenario {
             return attached.target();
         }
         loadBalancer = new LoadBalancer(
-                attached.nodes().getGateways(), attached.nodes().getStagingDirectory(), console);
+                attached.nodes().getGateways(),
+                GatewayAccess.PLAIN_TEXT,
+                attached.nodes().getStagingDirectory(),
+                console);
         return loadBalancer;
     }
 

@@ -92,7 +92,7 @@ final class ClusterCommand {
                             names = "--role",
                             required = true,
                             paramLabel = "ROLE",
-                            description = "log, worker, gateway or tiering.",
+                            description = "log, worker, scanner, gateway or tiering.",
                             converter = RoleConverter.class)
                     Role role) {
         NodeStatus node = LocalCluster.open(directory.path).addNode(role);

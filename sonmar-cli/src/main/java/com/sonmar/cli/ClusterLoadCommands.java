@@ -6,6 +6,7 @@ import com.sonmar.benchmark.ClusterLoad;
 import com.sonmar.benchmark.data.Dataset;
 import com.sonmar.benchmark.load.Console;
 import com.sonmar.benchmark.load.LoadPart;
+import com.sonmar.benchmark.target.GatewayAccess;
 import com.sonmar.benchmark.target.GatewayAddress;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
@@ -15,6 +16,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -32,6 +34,13 @@ final class ClusterLoadCommands {
         List<String> gatewayAddresses = new ArrayList<>();
 
         @Option(
+                names = "--credentials",
+                paramLabel = "DIR",
+                description = "A gateway host's directory of `sonmar configure`, unless the cluster is on loopback.")
+        @Nullable
+        Path credentialsDirectory;
+
+        @Option(
                 names = "--temp-dir",
                 paramLabel = "DIR",
                 description = "Where temporary files are created (default: ${DEFAULT-VALUE}).")
@@ -44,8 +53,9 @@ final class ClusterLoadCommands {
             List<GatewayAddress> gateways =
                     gatewayAddresses.stream().map(GatewayAddress::parseAddress).toList();
             try {
+                GatewayAccess access = GatewayAccess.readCredentials(credentialsDirectory);
                 Path stagingDirectory = Files.createTempDirectory(parentDirectory, "sonmar-");
-                try (ClusterLoad load = new ClusterLoad(gateways, stagingDirectory, console)) {
+                try (ClusterLoad load = new ClusterLoad(gateways, access, stagingDirectory, console)) {
                     return runOnCluster(load);
                 } finally {
                     MoreFiles.deleteRecursively(stagingDirectory, RecursiveDeleteOption.ALLOW_INSECURE);

@@ -30,6 +30,13 @@ final class ClusterStartOptions {
     @Nullable
     Integer workerCount;
 
+    @Option(
+            names = "--scanners",
+            paramLabel = "N",
+            description = "Scanners, which take archive scans off the workers (default 0).")
+    @Nullable
+    Integer scannerCount;
+
     @Option(names = "--gateways", paramLabel = "N", description = "Gateways (default 1).")
     @Nullable
     Integer gatewayCount;
@@ -66,6 +73,7 @@ final class ClusterStartOptions {
         }
         setNodeCount(options, Role.LOG, logCount);
         setNodeCount(options, Role.WORKER, workerCount);
+        setNodeCount(options, Role.SCANNER, scannerCount);
         setNodeCount(options, Role.GATEWAY, gatewayCount);
         setNodeCount(options, Role.TIERING, tieringCount);
         setNodeCount(options, Role.OBJECT_STORE, objectStoreCount);

@@ -49,7 +49,7 @@ final class NodeAssembly {
         return switch (context.self().role()) {
             case METADATA -> Node.NO_SERVICE;
             case LOG -> LogNode.start(context);
-            case WORKER -> WorkerNode.start(context);
+            case WORKER, SCANNER -> WorkerNode.start(context);
             case GATEWAY -> GatewayNode.start(context);
             case TIERING -> TieringNode.start(context);
             case OBJECT_STORE -> ObjectStoreNode.start(context);

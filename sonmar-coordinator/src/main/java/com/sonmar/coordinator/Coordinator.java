@@ -5,7 +5,6 @@ import com.sonmar.archive.ObjectStore;
 import com.sonmar.common.batch.BatchStream;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.settings.Settings;
-import com.sonmar.coordinator.protocol.WorkerProtocol;
 import com.sonmar.execution.PlanExecutor;
 import com.sonmar.execution.TableFunctionResolver;
 import com.sonmar.execution.fragment.FragmentRunner;
@@ -23,7 +22,6 @@ import com.sonmar.metadata.TableEntry;
 import com.sonmar.rpc.RpcClient;
 import com.sonmar.union.SplitPlanner;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
@@ -94,15 +92,12 @@ public final class Coordinator implements AutoCloseable {
 
     /** Returns the number of the table's changes that {@code cut} reads from the log. */
     public long countTailChanges(TableEntry table, PinnedCut cut) {
-        return SplitPlanner.getTailRanges(
+        return workers.countChanges(
+                table,
+                SplitPlanner.getTailRanges(
                         table.definition(),
                         archive.loadCoverage(table),
-                        cut.getCut().positions())
-                .stream()
-                .filter(range -> !range.isEmpty())
-                .flatMapToLong(
-                        range -> Arrays.stream(workers.callShardOwner(WorkerProtocol.COUNT_CHANGES, table, range)))
-                .sum();
+                        cut.getCut().positions()));
     }
 
     private BatchStream runPlan(PlanNode plan, PinnedCut cut, QueryOptions options) {

@@ -24,7 +24,6 @@ import com.sonmar.metadata.TableEntry;
 import com.sonmar.union.LogRange;
 import com.sonmar.union.Split;
 import com.sonmar.union.SplitPlanner;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
@@ -102,16 +101,12 @@ record CutFragmentRunner(
         TableEntry table = getPlannedTable(definition);
         ArchiveSnapshot snapshot = archive.loadSnapshot(table);
         List<ArchiveFile> files = snapshot.planFiles(bounds);
-        long tailChangeCount =
+        long tailChangeCount = workers.countChanges(
+                table,
                 SplitPlanner.getTailRanges(
-                                table.definition(),
-                                archive.loadCoverage(table),
-                                cut.getCut().positions())
-                        .stream()
-                        .filter(range -> !range.isEmpty())
-                        .flatMapToLong(range ->
-                                Arrays.stream(workers.callShardOwner(WorkerProtocol.COUNT_CHANGES, table, range)))
-                        .sum();
+                        table.definition(),
+                        archive.loadCoverage(table),
+                        cut.getCut().positions()));
         return new ScanSummary(
                 files.size(),
                 snapshot.findTotals().map(SnapshotTotals::fileCount).orElse(0L),
@@ -186,12 +181,10 @@ record CutFragmentRunner(
                     table.definition(),
                     archive.loadCoverage(table),
                     cut.getCut().positions());
-            return ranges.stream()
-                    .filter(range -> !range.isEmpty())
-                    .map(range -> CompletableFuture.supplyAsync(
-                            () -> workers.callShardOwner(WorkerProtocol.ESTIMATE_ROWS, table, range),
-                            Thread::startVirtualThread))
-                    .reduce(CompletableFuture.completedFuture(0L), (sum, count) -> sum.thenCombine(count, Long::sum));
+            return CompletableFuture.supplyAsync(
+                    () -> workers.callShardOwners(WorkerProtocol.ESTIMATE_ROWS, table, ranges).stream()
+                            .reduce(0L, Long::sum),
+                    Thread::startVirtualThread);
         });
     }
 

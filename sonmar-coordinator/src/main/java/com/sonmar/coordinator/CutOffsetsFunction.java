@@ -7,7 +7,6 @@ import com.sonmar.archive.LogCoverage;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.batch.VectorBuilder;
-import com.sonmar.common.concurrent.TaskGroup;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Value;
 import com.sonmar.coordinator.protocol.WorkerProtocol;
@@ -52,16 +51,9 @@ final class CutOffsetsFunction implements TableFunctionResolver {
     private Batch listOffsets(TableEntry table, Cut cut) {
         LogCoverage coverage = archive.loadCoverage(table);
         long[] endOffsets = coverage.offsets().clone();
-        try (TaskGroup calls = new TaskGroup(cut.positions().size())) {
-            for (LogRange range : SplitPlanner.getTailRanges(table.definition(), coverage, cut.positions())) {
-                calls.submit(() -> {
-                    long[] counts = workers.callShardOwner(WorkerProtocol.COUNT_CHANGES, table, range);
-                    synchronized (endOffsets) {
-                        Arrays.setAll(endOffsets, bucket -> endOffsets[bucket] + counts[bucket]);
-                    }
-                });
-            }
-            calls.awaitCompletion();
+        List<LogRange> ranges = SplitPlanner.getTailRanges(table.definition(), coverage, cut.positions());
+        for (long[] counts : workers.callShardOwners(WorkerProtocol.COUNT_CHANGES, table, ranges)) {
+            Arrays.setAll(endOffsets, bucket -> endOffsets[bucket] + counts[bucket]);
         }
         ArchivePointer pointer = table.archive();
         return Batch.of(

@@ -40,7 +40,6 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -84,7 +83,7 @@ final class QueryExchange implements AutoCloseable {
         TilingCheck tiling = new TilingCheck(splits);
         List<Output> outputs = produceOutputs(
                 splits,
-                workers::findSplitOwner,
+                workers::assignSplits,
                 partitioning,
                 (worker, part, output, attempt) -> workers.startScan(
                         worker,
@@ -98,14 +97,15 @@ final class QueryExchange implements AutoCloseable {
 
     ShuffleResult shuffleExchange(ExchangeFragment fragment, Partitioning partitioning) {
         return collectOutputs(
-                produceOutputs(PARTITIONS, this::findOwner, partitioning, createRequest(fragment)), partitioning);
+                produceOutputs(PARTITIONS, this::assignPartitions, partitioning, createRequest(fragment)),
+                partitioning);
     }
 
     BatchStream runExchange(ExchangeFragment fragment) {
         Request<Integer> request = createRequest(fragment);
         return WorkerClient.concatenateOutputs(workers.runParts(
                 PARTITIONS,
-                this::findOwner,
+                this::assignPartitions,
                 (worker, partitions, _, attempt) -> request.send(worker, partitions, null, attempt)));
     }
 
@@ -116,23 +116,20 @@ final class QueryExchange implements AutoCloseable {
         heldLocations.clear();
     }
 
-    private Member findOwner(WorkerAssignment assignment, int partition) {
-        return workers.findPartitionOwner(assignment, rotation + partition);
+    private Map<Member, List<Integer>> assignPartitions(WorkerAssignment assignment, List<Integer> partitions) {
+        return workers.assignPartitions(assignment, partitions, rotation);
     }
 
     private <U> List<Output> produceOutputs(
-            List<U> units,
-            BiFunction<WorkerAssignment, U, Member> owner,
-            Partitioning partitioning,
-            Request<U> request) {
-        return workers.runParts(units, owner, (worker, part, partCount, attempt) -> {
+            List<U> units, WorkerClient.Assigner<U> assigner, Partitioning partitioning, Request<U> request) {
+        return workers.runParts(units, assigner, (worker, part, partCount, attempt) -> {
             ScanOutput result = request.send(worker, part, new OutputPartitioning(partitioning, partCount), attempt);
             if (result.retained() != null) {
                 holdOutput(result.location());
             }
             return new Output(result, () -> {
                 List<Output> outputs = produceOutputs(
-                        part, owner, partitioning.withMaxInlineBytes(Partitioning.NEVER_INLINE), request);
+                        part, assigner, partitioning.withMaxInlineBytes(Partitioning.NEVER_INLINE), request);
                 List<SplitReceipt> receipts = outputs.stream()
                         .flatMap(output -> output.result.receipts().stream())
                         .toList();

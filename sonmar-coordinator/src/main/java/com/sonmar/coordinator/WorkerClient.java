@@ -28,6 +28,7 @@ import com.sonmar.union.Split;
 import com.sonmar.union.SplitReceipt;
 import com.sonmar.union.TilingCheck;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -82,7 +83,7 @@ final class WorkerClient {
         TilingCheck tiling = new TilingCheck(splits);
         List<ScanOutput> outputs = runParts(
                 splits,
-                this::findSplitOwner,
+                this::assignSplits,
                 (worker, part, _, attempt) -> startScan(
                         worker,
                         new ScanRequest(createScanId(), table, fragment, part, purpose, null),
@@ -93,6 +94,12 @@ final class WorkerClient {
         return concatenateOutputs(outputs);
     }
 
+    /** Groups units by the worker that runs them. */
+    @FunctionalInterface
+    interface Assigner<U> {
+        Map<Member, List<U>> assignUnits(WorkerAssignment assignment, List<U> units);
+    }
+
     /** Runs one request on one worker. */
     @FunctionalInterface
     interface PartRunner<U, R> {
@@ -101,24 +108,28 @@ final class WorkerClient {
     }
 
     /** Divides {@code units} among their owners, and moves those of a failed worker to others. Each unit is in one result. */
-    <U, R> List<R> runParts(List<U> units, BiFunction<WorkerAssignment, U, Member> owner, PartRunner<U, R> runner) {
+    <U, R> List<R> runParts(List<U> units, Assigner<U> assigner, PartRunner<U, R> runner) {
         if (units.isEmpty()) {
             return List.of();
         }
         try (TaskGroup tasks = new TaskGroup(MAX_CONCURRENT_REQUESTS)) {
-            Dispatcher<U, R> dispatcher = new Dispatcher<>(owner, runner, tasks);
+            Dispatcher<U, R> dispatcher = new Dispatcher<>(assigner, runner, tasks);
             dispatcher.dispatch(units, 1, Attempt.FIRST);
             tasks.awaitCompletion();
             return List.copyOf(dispatcher.results);
         }
     }
 
-    Member findSplitOwner(WorkerAssignment assignment, Split split) {
-        return assignment.findWorker(split, directory::isAvailable);
+    Map<Member, List<Split>> assignSplits(WorkerAssignment assignment, List<Split> splits) {
+        return assignment.assignSplits(splits, directory.getScanners(), directory::isAvailable);
     }
 
-    Member findPartitionOwner(WorkerAssignment assignment, int rotatedPartition) {
-        return assignment.findPartitionOwner(rotatedPartition, directory::isAvailable);
+    Map<Member, List<Integer>> assignPartitions(WorkerAssignment assignment, List<Integer> partitions, int rotation) {
+        List<Member> scanners =
+                directory.getScanners().stream().filter(directory::isAvailable).toList();
+        return partitions.stream()
+                .collect(Collectors.groupingBy(partition ->
+                        assignment.findPartitionOwner(rotation + partition, scanners, directory::isAvailable)));
     }
 
     ScanOutput startScan(Member worker, ScanRequest request, Attempt attempt, MemoryBudget budget) {
@@ -164,11 +175,20 @@ final class WorkerClient {
                 : null;
     }
 
-    /** Asks the owner of a shard about a range of its tail. */
-    <R> R callShardOwner(RpcMethod<CountRequest, R> method, TableEntry table, LogRange range) {
-        return retryOnWorkers(
-                assignment -> assignment.findShardOwner(range.shard(), directory::isAvailable),
-                (worker, attempt) -> call(worker, method, new CountRequest(table, range), attempt));
+    /** Sends one request to each owner of the nonempty {@code ranges}, and returns their replies. */
+    <R> List<R> callShardOwners(RpcMethod<CountRequest, R> method, TableEntry table, List<LogRange> ranges) {
+        return runParts(
+                ranges.stream().filter(range -> !range.isEmpty()).toList(),
+                (assignment, remaining) -> remaining.stream()
+                        .collect(Collectors.groupingBy(
+                                range -> assignment.findShardOwner(range.shard(), directory::isAvailable))),
+                (worker, part, _, attempt) -> call(worker, method, new CountRequest(table, part), attempt));
+    }
+
+    long countChanges(TableEntry table, List<LogRange> ranges) {
+        return callShardOwners(WorkerProtocol.COUNT_CHANGES, table, ranges).stream()
+                .flatMapToLong(Arrays::stream)
+                .sum();
     }
 
     private <R> R retryOnWorkers(
@@ -234,21 +254,19 @@ final class WorkerClient {
     }
 
     private final class Dispatcher<U, R> {
-        private final BiFunction<WorkerAssignment, U, Member> owner;
+        private final Assigner<U> assigner;
         private final PartRunner<U, R> runner;
         private final TaskGroup tasks;
         private final Queue<R> results = new ConcurrentLinkedQueue<>();
 
-        Dispatcher(BiFunction<WorkerAssignment, U, Member> owner, PartRunner<U, R> runner, TaskGroup tasks) {
-            this.owner = owner;
+        Dispatcher(Assigner<U> assigner, PartRunner<U, R> runner, TaskGroup tasks) {
+            this.assigner = assigner;
             this.runner = runner;
             this.tasks = tasks;
         }
 
         void dispatch(List<U> units, int minPartCount, Attempt attempt) {
-            WorkerAssignment assignment = directory.getAssignment();
-            Map<Member, List<U>> unitsByWorker =
-                    units.stream().collect(Collectors.groupingBy(unit -> owner.apply(assignment, unit)));
+            Map<Member, List<U>> unitsByWorker = assigner.assignUnits(directory.getAssignment(), units);
             int partCount = Math.max(minPartCount, unitsByWorker.size());
             unitsByWorker.forEach((worker, workerUnits) -> {
                 for (List<U> part : Lists.partition(workerUnits, MAX_SPLITS_PER_REQUEST)) {

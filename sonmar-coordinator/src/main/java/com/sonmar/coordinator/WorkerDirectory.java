@@ -40,6 +40,10 @@ final class WorkerDirectory {
         return new WorkerAssignment(workers);
     }
 
+    List<Member> getScanners() {
+        return membership.getMembers(Role.SCANNER);
+    }
+
     boolean isAvailable(Member worker) {
         return suspects.getIfPresent(worker) == null;
     }

@@ -45,7 +45,7 @@ public final class ClusterCredentials {
     public static final String CA_FILE = "ca.pem";
     public static final String ADMIN_PASSWORD_FILE = "admin-password";
     private static final String AUTHORITY_FILE = "authority.p12";
-    private static final String HOST_KEY_FILE = "host.p12";
+    public static final String HOST_KEY_FILE = "host.p12";
     private static final String KEY_ALIAS = "key";
     private static final char[] NO_PASSWORD = {};
     private static final Period VALIDITY = Period.ofYears(10);

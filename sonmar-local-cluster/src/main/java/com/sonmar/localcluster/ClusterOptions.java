@@ -18,7 +18,20 @@ import java.util.TreeMap;
 /** What a caller asks of a local cluster. What is not set keeps its stored value, or in a new cluster its default. */
 public final class ClusterOptions {
     private static final Map<Role, Integer> DEFAULT_NODE_COUNTS = Map.of(
-            Role.METADATA, 3, Role.LOG, 3, Role.WORKER, 2, Role.GATEWAY, 1, Role.TIERING, 1, Role.OBJECT_STORE, 1);
+            Role.METADATA,
+            3,
+            Role.LOG,
+            3,
+            Role.WORKER,
+            2,
+            Role.GATEWAY,
+            1,
+            Role.TIERING,
+            1,
+            Role.OBJECT_STORE,
+            1,
+            Role.SCANNER,
+            0);
 
     private final Map<Role, Integer> nodeCounts = new EnumMap<>(Role.class);
     private final Map<String, String> settings = new TreeMap<>();

@@ -35,7 +35,7 @@ record ClusterSpec(
 
     /** Gateways come first, so that the first one has the base port. */
     static final List<Role> PORT_ORDER =
-            List.of(Role.GATEWAY, Role.METADATA, Role.LOG, Role.WORKER, Role.TIERING, Role.OBJECT_STORE);
+            List.of(Role.GATEWAY, Role.METADATA, Role.LOG, Role.WORKER, Role.TIERING, Role.OBJECT_STORE, Role.SCANNER);
 
     static ClusterSpec create(ClusterOptions options) {
         List<NodeSpec> nodes = new ArrayList<>();

@@ -77,6 +77,8 @@ final class JvmOptions {
         return switch (role) {
             case METADATA -> new Profile(1, 1024, List.of("-Xms32m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"));
             case LOG -> new Profile(4, 4096, shortPauses);
+
+            case SCANNER -> new Profile(16, 31_744, List.of("-XX:+UseParallelGC"));
             // The policy maps the low priority of scan threads to the operating system's.
             case WORKER ->
                 new Profile(

@@ -36,7 +36,7 @@ class DeploymentTest {
         assertThat(properties)
                 .containsEntry("node.host", "db1")
                 .containsEntry("node.zone", "east")
-                .containsEntry("node.http-port", "5459")
+                .containsEntry("node.http-port", "5461")
                 .containsEntry("node.data-directory", "/data/worker-2.db1")
                 .containsEntry("metadata.servers", "10.0.0.3:5437,db1:5437,db2:5437")
                 .containsEntry("object-store.endpoints", "https://10.0.0.3:5447")

@@ -14,7 +14,9 @@ public enum Role {
     WORKER,
     GATEWAY,
     TIERING,
-    OBJECT_STORE;
+    OBJECT_STORE,
+    /** A worker of the scan pool: it reads the archive files of append-only tables, and holds no tail. */
+    SCANNER;
 
     /** Returns the name in configuration and output, such as {@code object-store}. */
     public String getLabel() {
@@ -29,7 +31,11 @@ public enum Role {
 
     /** Returns the fewest nodes of this role with which a cluster keeps its guarantees. */
     public int getMinNodeCount() {
-        return this == METADATA || this == LOG ? 3 : 1;
+        return switch (this) {
+            case METADATA, LOG -> 3;
+            case SCANNER -> 0;
+            default -> 1;
+        };
     }
 
     /** Throws SQLSTATE 0A000 if a cluster cannot gain or lose nodes of this role. */

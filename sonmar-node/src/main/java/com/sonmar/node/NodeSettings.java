@@ -16,7 +16,10 @@ public final class NodeSettings {
                 return text;
             });
     public static final Setting<Role> ROLE = new Setting<>(
-            "node.role", "worker", "metadata, log, worker, gateway, tiering or object-store.", Role::parseLabel);
+            "node.role",
+            "worker",
+            "metadata, log, worker, scanner, gateway, tiering or object-store.",
+            Role::parseLabel);
     public static final Setting<String> ZONE =
             Setting.ofText("node.zone", "default", "Failure domain. A shard's replicas are in different zones.");
     public static final Setting<String> HOST =

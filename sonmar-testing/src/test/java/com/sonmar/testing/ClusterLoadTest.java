@@ -14,7 +14,8 @@ import org.junit.jupiter.api.Test;
 class ClusterLoadTest {
     @Test
     void partsShareOneWorkloadAndReport() {
-        try (TestCluster cluster = TestCluster.start()) {
+        try (TestCluster cluster = TestCluster.start(
+                options -> options.setNodeCount(Role.WORKER, 1).setNodeCount(Role.SCANNER, 1))) {
             NodeStatus gateway = cluster.getProcesses().getNodes(Role.GATEWAY).getFirst();
             String gateways = " --gateways 127.0.0.1:" + gateway.sqlPort() + ":" + gateway.httpPort();
             runCommand("bench prepare --history-scale 0.00001 --change-rate 2000" + gateways);

@@ -47,7 +47,11 @@ import java.util.stream.IntStream;
  * the other, and no deletion vector is ever aimed at a file that is being rewritten.
  */
 final class TableTask implements AutoCloseable {
+    /** Sharing outlasts a few small rounds, so that each node keeps the key indexes of its shards. */
+    private static final int SHARED_ROUND_COUNT = 5;
+
     private final TieringContext context;
+    private final SharedRound sharedRound;
     private final long tableId;
     private final Map<TableOption, String> options;
     private final TaskLease lease;
@@ -62,6 +66,7 @@ final class TableTask implements AutoCloseable {
     private final Counter compactedFiles;
     private final Gauge lag;
     private final Duration idleInterval;
+    private int remainingSharedRoundCount;
     private long lastTieringCommitNanos = System.nanoTime();
     private volatile long retentionDueNanos = System.nanoTime();
     private volatile long caughtUpNanos = System.nanoTime();
@@ -80,7 +85,8 @@ final class TableTask implements AutoCloseable {
         PAUSED
     }
 
-    TableTask(TieringContext context, TableDefinition table, TaskLease lease) {
+    TableTask(TieringContext context, SharedRound sharedRound, TableDefinition table, TaskLease lease) {
+        this.sharedRound = sharedRound;
         this.context = context;
         this.lease = lease;
         tableId = table.id();
@@ -197,9 +203,14 @@ final class TableTask implements AutoCloseable {
         if (head.tieringPaused()) {
             return RoundResult.PAUSED;
         }
-        SnapshotChange.Tiering change = new TieringRound(context, locations, head).writeChange(positions);
+        SnapshotChange.Tiering change = remainingSharedRoundCount > 0
+                ? sharedRound.writeChange(locations, head, positions)
+                : new TieringRound(context, locations, head).writeChange(positions);
         long rowCount = Arrays.stream(change.end().offsets()).sum()
                 - Arrays.stream(change.start().offsets()).sum();
+        remainingSharedRoundCount = rowCount >= context.settings().get(TieringSettings.SHARED_ROUND_ROWS)
+                ? SHARED_ROUND_COUNT
+                : Math.max(0, remainingSharedRoundCount - 1);
         boolean isIdleCommitDue = System.nanoTime() - lastTieringCommitNanos >= idleInterval.toNanos();
         if (change.end().equals(change.start())
                 || (rowCount == 0 && emptyRound == EmptyRound.COMMIT_IF_DUE && !isIdleCommitDue)) {

@@ -45,6 +45,7 @@ public final class TieringNode implements RoleService {
 
     private final Member self;
     private final TieringContext context;
+    private final SharedRound sharedRound;
     private final LogClient walClient;
     private final Runnable closeLog;
     private final Map<Long, TableTask> tasks = new ConcurrentHashMap<>();
@@ -72,6 +73,7 @@ public final class TieringNode implements RoleService {
                 new KeyLocator(reader, memory),
                 new WriterPool(settings.get(TieringSettings.THREAD_COUNT)),
                 node.meterRegistry());
+        sharedRound = new SharedRound(context, node.rpcClient(), self);
     }
 
     public static TieringNode start(NodeContext node) {
@@ -115,6 +117,10 @@ public final class TieringNode implements RoleService {
             TableTask task = tasks.get(request.tableId());
             return task == null ? CompletableFuture.completedFuture(false) : task.submitProcedure(request);
         });
+        node.rpcServer()
+                .register(
+                        SharedRound.WRITE_PART,
+                        request -> CompletableFuture.supplyAsync(() -> sharedRound.writePart(request), executor));
         executor.execute(new PeriodicJob("Task assignment", ASSIGNMENT_INTERVAL, this::updateTasks));
         executor.execute(new PeriodicJob("Log retention", getExpiryInterval(context.settings()), () -> {
             if (isAssignedHere(SHARED_EXPIRY_ID)) {
@@ -145,7 +151,7 @@ public final class TieringNode implements RoleService {
                         .getTaskLeases()
                         .tryAcquire(TaskNames.getTieringTask(table.id()))
                         .ifPresent(lease -> {
-                            TableTask task = new TableTask(context, table, lease);
+                            TableTask task = new TableTask(context, sharedRound, table, lease);
                             tasks.put(table.id(), task);
                             task.startJobs();
                         });

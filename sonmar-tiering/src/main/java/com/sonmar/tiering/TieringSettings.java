@@ -18,6 +18,13 @@ public final class TieringSettings {
             1,
             100_000_000,
             "Number of rows after which a tiering round stops reading a shard.");
+    public static final Setting<Integer> SHARED_ROUND_ROWS = Setting.ofInteger(
+            "tiering.shared-round-rows",
+            4_000_000,
+            1,
+            Integer.MAX_VALUE,
+            "After a round with this many rows, all tiering nodes share the table's next rounds. Sharing smaller rounds would give small files.");
+
     public static final Setting<Integer> THREAD_COUNT = Setting.ofInteger(
             "tiering.threads",
             8,
@@ -42,6 +49,7 @@ public final class TieringSettings {
             INTERVAL,
             IDLE_INTERVAL,
             ROUND_ROWS_PER_SHARD,
+            SHARED_ROUND_ROWS,
             THREAD_COUNT,
             EXPIRY_INTERVAL,
             OFFLOAD_INTERVAL,

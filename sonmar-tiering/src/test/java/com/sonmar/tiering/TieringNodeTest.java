@@ -26,12 +26,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class TieringNodeTest {
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
@@ -50,11 +51,20 @@ class TieringNodeTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"0", "0.2"})
-    void keyedSnapshotsEqualModelThroughCompactionAndExpiry(String failureRate) {
+    @CsvSource({"0, 1", "0.2, 1", "0, 3"})
+    void keyedSnapshotsEqualModelThroughCompactionAndExpiry(String failureRate, int nodeCount) {
         fixture = new TieringFixture(
                 directory,
-                Map.of("tiering.interval", "200ms", "cut.retention", "0", "object-store.failure-rate", failureRate));
+                Map.of(
+                        "tiering.interval",
+                        "200ms",
+                        "cut.retention",
+                        "0",
+                        "object-store.failure-rate",
+                        failureRate,
+                        "tiering.shared-round-rows",
+                        "100"));
+        IntStream.rangeClosed(2, nodeCount).forEach(number -> fixture.startTieringNode("tiering-" + number));
         TableDefinition table = fixture.createTable(COLUMNS, List.of(0), 1);
         Random random = new Random(7);
         Map<Long, Long> timesById = new HashMap<>();
@@ -93,6 +103,22 @@ class TieringNodeTest {
         fixture.maintenance.compact(table.id());
         assertThat(fixture.listFiles(fixture.readHead(table)))
                 .allMatch(file -> file.deletionVector() == null && file.shard() >= 0);
+    }
+
+    @Test
+    void nodesShareTheRoundsAfterALargeOne() {
+        fixture = new TieringFixture(directory, Map.of("tiering.shared-round-rows", "100"));
+        fixture.startTieringNode("tiering-2");
+        TableDefinition table = fixture.createTable(COLUMNS, List.of(), 1);
+        for (int round = 0; round < 2; round++) {
+            appendEvents(table, round * 100, 100);
+            fixture.tierTable(table);
+        }
+
+        assertThat(fixture.readRows(fixture.readHead(table), List.of(0)))
+                .hasSize(200)
+                .doesNotHaveDuplicates();
+        assertThat(fixture.listFiles(fixture.readHead(table))).hasSizeGreaterThanOrEqualTo(3);
     }
 
     @Test

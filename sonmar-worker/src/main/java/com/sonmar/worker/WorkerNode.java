@@ -4,6 +4,7 @@ import com.sonmar.archive.Archive;
 import com.sonmar.archive.ArchiveReader;
 import com.sonmar.archive.ObjectStore;
 import com.sonmar.archive.cache.ColumnCache;
+import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.memory.SpillableMemory;
 import com.sonmar.common.settings.Settings;
@@ -84,7 +85,9 @@ public final class WorkerNode implements RoleService {
     private WorkerNode(NodeContext context) {
         this.context = context;
         Settings settings = context.settings();
-        walClient = RemoteLogClient.start(context.rpcClient(), context.metadata(), settings);
+        walClient = context.self().role() == Role.SCANNER
+                ? RemoteLogClient.startOnFirstUse(context.rpcClient(), context.metadata(), settings)
+                : RemoteLogClient.start(context.rpcClient(), context.metadata(), settings);
         store = new ObjectStore(settings);
         log = new OffloadingLogClient(
                 walClient, new OffloadStore(store, context.metadata().getClusterInfo()));
@@ -141,12 +144,18 @@ public final class WorkerNode implements RoleService {
         server.register(WorkerProtocol.CANCEL, scanId -> CompletableFuture.completedFuture(node.scans.cancel(scanId)));
         server.register(
                 WorkerProtocol.COUNT_CHANGES,
-                request -> node.readTail(request, view -> {
+                request -> node.readTails(request, views -> {
                     long[] counts = new long[request.table().definition().bucketCount()];
-                    view.advanceOffsets(counts);
+                    views.forEach(view -> view.advanceOffsets(counts));
                     return counts;
                 }));
-        server.register(WorkerProtocol.ESTIMATE_ROWS, request -> node.readTail(request, TailView::estimateRowCount));
+        server.register(
+                WorkerProtocol.ESTIMATE_ROWS,
+                request -> node.readTails(
+                        request,
+                        views -> views.stream()
+                                .mapToLong(TailView::estimateRowCount)
+                                .sum()));
         node.threads.execute(node::runMaintenance);
         return node;
     }
@@ -187,9 +196,12 @@ public final class WorkerNode implements RoleService {
         }
     }
 
-    private <T> CompletableFuture<T> readTail(CountRequest request, Function<TailView, T> reader) {
+    private <T> CompletableFuture<T> readTails(CountRequest request, Function<List<TailView>, T> reader) {
+        List<Future<TailView>> views = request.ranges().stream()
+                .map(range -> threads.submit(() -> tails.getView(request.table(), range)))
+                .toList();
         return CompletableFuture.supplyAsync(
-                () -> reader.apply(tails.getView(request.table(), request.range())), threads);
+                () -> reader.apply(views.stream().map(Futures::getResult).toList()), threads);
     }
 
     private void runMaintenance() {
@@ -197,7 +209,9 @@ public final class WorkerNode implements RoleService {
             try {
                 scans.cancelAbandonedScans();
                 tails.evictIdleTails(IDLE_TAIL_TIMEOUT);
-                updateFollowers();
+                if (context.self().role() == Role.WORKER) {
+                    updateFollowers();
+                }
                 isReady = true;
             } catch (SonmarException e) {
                 LOGGER.warn("Cannot update the shards that this worker follows: {}", e.getMessage());

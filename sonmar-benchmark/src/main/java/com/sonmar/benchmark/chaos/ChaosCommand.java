@@ -3,9 +3,9 @@ package com.sonmar.benchmark.chaos;
 import static java.util.Objects.requireNonNull;
 
 import com.sonmar.benchmark.chaos.workload.Gateway;
-import com.sonmar.benchmark.chaos.workload.GatewayAccess;
 import com.sonmar.benchmark.chaos.workload.Workload;
 import com.sonmar.benchmark.load.Console;
+import com.sonmar.benchmark.target.GatewayAccess;
 import com.sonmar.benchmark.target.GatewayAddress;
 import com.sonmar.benchmark.target.TemporaryCluster;
 import com.sonmar.localcluster.ClusterOptions;
@@ -146,9 +146,7 @@ public final class ChaosCommand implements Callable<Integer> {
             hasPassed = run.runWithFaults(
                     createClusterOptions(), Objects.requireNonNullElse(faultCount, Integer.MAX_VALUE), historyFile);
         } else if (faultCount == null) {
-            GatewayAccess access = credentialsDirectory == null
-                    ? GatewayAccess.PLAIN_TEXT
-                    : GatewayAccess.readCredentials(credentialsDirectory);
+            GatewayAccess access = GatewayAccess.readCredentials(credentialsDirectory);
             hasPassed = run.runOnGateways(
                     gatewayAddresses.stream()
                             .map(GatewayAddress::parseAddress)
@@ -174,6 +172,7 @@ public final class ChaosCommand implements Callable<Integer> {
                 .setNodeCount(Role.TIERING, 2)
                 // Snapshots are committed and expired, and log segments reused, many times within a run.
                 .putSetting("tiering.interval", "2s")
+                .putSetting("tiering.shared-round-rows", "100")
                 .putSetting("log.segment-size", "1MiB");
         settings.forEach(options::putSetting);
         options.putSetting("cut.retention", cutRetention.toMillis() + "ms");

@@ -1,7 +1,6 @@
 package com.sonmar.benchmark.target;
 
 import com.sonmar.common.error.SqlState;
-import java.net.URI;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -20,11 +19,7 @@ public record GatewayAddress(String host, int sqlPort, int httpPort) {
                 matcher.group(1), Integer.parseInt(matcher.group(2)), Integer.parseInt(matcher.group(3)));
     }
 
-    public URI getHttpUri(String path) {
-        return URI.create("http://" + host + ":" + httpPort + path);
-    }
-
     public String getJdbcUrl() {
-        return "jdbc:postgresql://" + host + ":" + sqlPort + "/sonmar?user=sonmar";
+        return "jdbc:postgresql://" + host + ":" + sqlPort + "/sonmar";
     }
 }

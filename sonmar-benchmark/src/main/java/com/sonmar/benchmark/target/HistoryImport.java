@@ -16,7 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Loads history with {@code sonmar import}, in parts, so that only one part's files are staged at a time. */
-record HistoryImport(String jdbcUrl, Path stagingDirectory, Console console) {
+record HistoryImport(List<String> connectionOptions, Path stagingDirectory, Console console) {
     private static final String MAIN_CLASS = "com.sonmar.cli.Sonmar";
     private static final int CHUNKS_PER_FILE = 8;
     private static final int FILES_PER_IMPORT = 128;
@@ -57,7 +57,11 @@ record HistoryImport(String jdbcUrl, Path stagingDirectory, Console console) {
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
-        command.addAll(List.of(MAIN_CLASS, "import", "--url", jdbcUrl, "--table", tableName, directory.toString()));
+        // A temporary file is readable only by its owner, unlike a command line, and the options include a password.
+        Path optionsFile = Files.write(
+                Files.createTempFile(stagingDirectory, "options", null),
+                connectionOptions.stream().map(option -> '"' + option + '"').toList());
+        command.addAll(List.of(MAIN_CLASS, "import", "@" + optionsFile, "--table", tableName, directory.toString()));
         Path logFile = stagingDirectory.resolve(tableName + ".log");
         ProcessBuilder builder =
                 new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(logFile.toFile());

@@ -35,9 +35,9 @@ public final class LoadBalancer implements Target, AutoCloseable {
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
     private final LongAdder movedCount = new LongAdder();
 
-    public LoadBalancer(List<GatewayAddress> gateways, Path stagingDirectory, Console console) {
+    public LoadBalancer(List<GatewayAddress> gateways, GatewayAccess access, Path stagingDirectory, Console console) {
         backends = gateways.stream()
-                .map(gateway -> new Backend(new SonmarTarget(List.of(gateway), stagingDirectory, console)))
+                .map(gateway -> new Backend(new SonmarTarget(List.of(gateway), access, stagingDirectory, console)))
                 .toList();
         backends.forEach(backend -> threads.submit(() -> monitorHealth(backend)));
     }

@@ -23,6 +23,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Properties;
 import java.util.function.Consumer;
 import org.postgresql.core.BaseConnection;
 
@@ -34,11 +35,11 @@ public final class SonmarSession implements Target.Session {
     private final Consumer<SonmarSession> release;
     private boolean isBroken;
 
-    SonmarSession(String jdbcUrl, Consumer<SonmarSession> release) {
+    SonmarSession(String jdbcUrl, Properties properties, Consumer<SonmarSession> release) {
         this.release = release;
         try {
-            connection =
-                    DriverManager.getConnection(jdbcUrl + "&socketTimeout=30").unwrap(BaseConnection.class);
+            connection = DriverManager.getConnection(jdbcUrl + "?socketTimeout=30", properties)
+                    .unwrap(BaseConnection.class);
         } catch (SQLException e) {
             throw toException(e);
         }

@@ -45,8 +45,8 @@ public final class SonmarTarget implements Target, AutoCloseable {
 
     private final List<GatewayAddress> gateways;
     private final HistoryImport historyImport;
-    private final HttpClient http =
-            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    private final GatewayAccess access;
+    private final HttpClient http;
     private final Semaphore connectionPermits = new Semaphore(MAX_CONNECTION_COUNT, true);
     private final Deque<SonmarSession> idleSessions = new ConcurrentLinkedDeque<>();
     private final AtomicInteger gatewayCounter = new AtomicInteger();
@@ -63,13 +63,15 @@ public final class SonmarTarget implements Target, AutoCloseable {
     }
 
     public SonmarTarget(TemporaryCluster cluster, Console console) {
-        this(cluster.getGateways(), cluster.getStagingDirectory(), console);
+        this(cluster.getGateways(), GatewayAccess.PLAIN_TEXT, cluster.getStagingDirectory(), console);
     }
 
     /** Creates a client whose {@link #loadHistory} writes its Parquet files to {@code stagingDirectory}. */
-    public SonmarTarget(List<GatewayAddress> gateways, Path stagingDirectory, Console console) {
+    public SonmarTarget(List<GatewayAddress> gateways, GatewayAccess access, Path stagingDirectory, Console console) {
+        this.access = access;
+        http = access.createHttpClient().version(HttpClient.Version.HTTP_1_1).build();
         this.gateways = gateways;
-        historyImport = new HistoryImport(gateways.getFirst().getJdbcUrl(), stagingDirectory, console);
+        historyImport = new HistoryImport(access.createImportOptions(gateways.getFirst()), stagingDirectory, console);
     }
 
     @Override
@@ -198,7 +200,10 @@ public final class SonmarTarget implements Target, AutoCloseable {
         }
         try {
             SonmarSession idle = idleSessions.pollLast();
-            return idle != null ? idle : new SonmarSession(selectGateway().getJdbcUrl(), this::releaseSession);
+            return idle != null
+                    ? idle
+                    : new SonmarSession(
+                            selectGateway().getJdbcUrl(), access.createJdbcProperties(), this::releaseSession);
         } catch (RuntimeException e) {
             connectionPermits.release();
             throw e;
@@ -217,8 +222,7 @@ public final class SonmarTarget implements Target, AutoCloseable {
     /** Returns whether the next gateway reports within {@code timeout} that it is ready. */
     boolean checkHealth(Duration timeout) {
         try {
-            sendRequest(HttpRequest.newBuilder(selectGateway().getHttpUri("/health"))
-                    .timeout(timeout));
+            sendRequest(createGatewayRequest("/health").timeout(timeout));
             return true;
         } catch (SonmarException _) {
             return false;
@@ -257,8 +261,13 @@ public final class SonmarTarget implements Target, AutoCloseable {
         return gateways.get(Math.floorMod(gatewayCounter.getAndIncrement(), gateways.size()));
     }
 
+    private HttpRequest.Builder createGatewayRequest(String path) {
+        GatewayAddress gateway = selectGateway();
+        return access.createRequest(gateway.host() + ":" + gateway.httpPort() + path);
+    }
+
     private void postEvents(String tableName, String contentType, byte[] body, String requestId) {
-        sendRequest(HttpRequest.newBuilder(selectGateway().getHttpUri("/v1/tables/" + tableName + "/events"))
+        sendRequest(createGatewayRequest("/v1/tables/" + tableName + "/events")
                 .timeout(REQUEST_TIMEOUT)
                 .header("Content-Type", contentType)
                 .header("Idempotency-Key", requestId)

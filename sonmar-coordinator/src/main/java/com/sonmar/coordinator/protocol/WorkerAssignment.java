@@ -6,28 +6,32 @@ import com.sonmar.execution.fragment.Fragment;
 import com.sonmar.metadata.Member;
 import com.sonmar.union.LogRange;
 import com.sonmar.union.Split;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
  * Says which worker scans what. The first 16 workers by name form the serving group, which divides the shards, with
- * their tails and keyed files. Other archive files go to the scan pool, the remaining workers or else the same ones, by
- * rendezvous hashing. Any worker can scan any split, so a disagreement about the members costs only time.
+ * their tails and keyed files. Other archive files go to the scan pool by rendezvous hashing: the scanners or,
+ * if none is available, the workers. Any worker can scan any split, so a disagreement about the members costs only time.
  */
 public final class WorkerAssignment {
     private static final int MAX_SERVING_GROUP_SIZE = 16;
+    private static final int MIN_ROWS_PER_SCANNER = 1_000_000;
+    private static final int DAYS_PER_AFFINITY_KEY = 32;
 
     private final List<Member> servingGroup;
-    private final List<Member> scanPool;
+    private final List<Member> workers;
 
     /** @param workers in order of name; at least one */
     public WorkerAssignment(List<Member> workers) {
+        this.workers = workers;
         servingGroup = workers.subList(0, Math.min(MAX_SERVING_GROUP_SIZE, workers.size()));
-        scanPool = workers.size() >= 2 * MAX_SERVING_GROUP_SIZE
-                ? workers.subList(MAX_SERVING_GROUP_SIZE, workers.size())
-                : workers;
     }
 
     /** Returns the owner of a shard or, if that is not available, a substitute. Returns the owner if no worker is available. */
@@ -36,18 +40,60 @@ public final class WorkerAssignment {
         return isAvailable.test(owner) ? owner : findByHash(shard, servingGroup, isAvailable);
     }
 
-    public Member findWorker(Split split, Predicate<Member> isAvailable) {
+    /**
+     * Groups {@code splits} by the node that scans them. The slowest scanner determines a query's time, so one that has its
+     * share of the rows passes further files on to their next choice. Large files choose first.
+     */
+    public Map<Member, List<Split>> assignSplits(
+            List<Split> splits, List<Member> scanners, Predicate<Member> isAvailable) {
+        List<Member> pool =
+                new ArrayList<>(scanners.stream().filter(isAvailable).toList());
+        Map<Member, List<Split>> assignment = new HashMap<>();
+        List<Split.File> poolFiles = new ArrayList<>();
+        for (Split split : splits) {
+            if (split instanceof Split.File file && file.supersedingRange() == null && !pool.isEmpty()) {
+                poolFiles.add(file);
+            } else {
+                assignment
+                        .computeIfAbsent(findWorker(split, isAvailable), _ -> new ArrayList<>())
+                        .add(split);
+            }
+        }
+        poolFiles.sort(Comparator.comparingInt(split -> -split.file().rowCount()));
+        double meanRowCount =
+                poolFiles.stream().mapToDouble(split -> split.file().rowCount()).sum() / pool.size();
+        Map<Member, Long> rowCounts = new HashMap<>();
+        for (Split.File split : poolFiles) {
+            Member scanner = findByHash(getAffinityKey(split.file()), pool, _ -> true);
+            assignment.computeIfAbsent(scanner, _ -> new ArrayList<>()).add(split);
+            if (rowCounts.merge(scanner, (long) split.file().rowCount(), Long::sum)
+                    > Math.max(meanRowCount, MIN_ROWS_PER_SCANNER)) {
+                pool.remove(scanner);
+            }
+        }
+        return assignment;
+    }
+
+    /** Small files of neighboring days share a scanner, because each scanner's partial result costs the gateway a merge. */
+    private static int getAffinityKey(ArchiveFile file) {
+        return file.day() != null && file.rowCount() < MIN_ROWS_PER_SCANNER / 4
+                ? Math.floorDiv(file.day(), DAYS_PER_AFFINITY_KEY)
+                : file.path().hashCode();
+    }
+
+    private Member findWorker(Split split, Predicate<Member> isAvailable) {
         return switch (split) {
             case Split.Tail(LogRange range) -> findShardOwner(range.shard(), isAvailable);
             case Split.File(ArchiveFile file, LogRange range) ->
                 range != null
                         ? findShardOwner(range.shard(), isAvailable)
-                        : findByHash(file.path().hashCode(), scanPool, isAvailable);
+                        : findByHash(file.path().hashCode(), workers, isAvailable);
         };
     }
 
     /** Returns the worker of a partition of an exchange. Consecutive numbers go to consecutive workers of the scan pool. */
-    public Member findPartitionOwner(int rotatedPartition, Predicate<Member> isAvailable) {
+    public Member findPartitionOwner(int rotatedPartition, List<Member> scanners, Predicate<Member> isAvailable) {
+        List<Member> scanPool = scanners.isEmpty() ? workers : scanners;
         Member owner = scanPool.get(rotatedPartition % scanPool.size());
         return isAvailable.test(owner) ? owner : findByHash(rotatedPartition, scanPool, isAvailable);
     }

@@ -34,11 +34,11 @@ public final class WorkerProtocol {
 
     public static final RpcMethod<Long, ScanPage> POLL = new RpcMethod<>("worker.poll", Long.class, ScanPage.class);
     public static final RpcMethod<Long, Boolean> CANCEL = new RpcMethod<>("worker.cancel", Long.class, Boolean.class);
-    /** Returns the number of changes of each bucket in a log range. */
+    /** Returns the number of changes of each bucket in some log ranges. */
     public static final RpcMethod<CountRequest, long[]> COUNT_CHANGES =
             new RpcMethod<>("worker.count-changes", CountRequest.class, long[].class);
 
-    /** Returns about how many changes a log range has, without reading them. */
+    /** Returns about how many changes some log ranges have, without reading them. */
     public static final RpcMethod<CountRequest, Long> ESTIMATE_ROWS =
             new RpcMethod<>("worker.estimate-rows", CountRequest.class, Long.class);
 
@@ -115,5 +115,5 @@ public final class WorkerProtocol {
     public record ScanPage(
             List<Batch> batches, @Nullable List<SplitReceipt> receipts, Shuffle.@Nullable Summary retained) {}
 
-    public record CountRequest(TableEntry table, LogRange range) {}
+    public record CountRequest(TableEntry table, List<LogRange> ranges) {}
 }

@@ -22,7 +22,13 @@ public final class ShardReader {
     /** Bounds the memory of reads that wait for the disk. */
     private static final int MAX_PENDING_READ_COUNT = 64;
 
+    /** Concurrent reads get shorter, so that together they stay near this size. */
+    private static final int TARGET_PENDING_BYTES = 4 * MAX_READ_BYTES;
+
+    private static final int MIN_READ_BYTES = 128 << 10;
+
     private final EntryStore store;
+    private int pendingBytes;
     private int pendingReadCount;
 
     public ShardReader(EntryStore store) {
@@ -87,9 +93,12 @@ public final class ShardReader {
         if (pendingReadCount >= MAX_PENDING_READ_COUNT && !log.isInMemory(firstKey.position())) {
             throw SqlState.CANNOT_CONNECT_NOW.toException("%d log reads are waiting for the disk", pendingReadCount);
         }
+        int readBytes = Math.min(maxBytes, Math.max(MIN_READ_BYTES, (TARGET_PENDING_BYTES - pendingBytes) / 4));
+        pendingBytes += readBytes;
         pendingReadCount++;
         CompletableFuture<List<byte[]>> result = new CompletableFuture<>();
-        log.readEntries(firstKey.position(), endPosition, maxBytes, entries -> {
+        log.readEntries(firstKey.position(), endPosition, readBytes, entries -> {
+            pendingBytes -= readBytes;
             pendingReadCount--;
             result.complete(entries);
         });

@@ -46,6 +46,9 @@ final class CutRoundRunner {
     }
 
     void addWaiter(CompletableFuture<CutRound> result) {
+        if (addresses.isEmpty()) {
+            updateAddresses();
+        }
         nextWaiters.add(new Waiter(result, context.loop().getNanos()));
         startRoundIfIdle();
     }

@@ -32,6 +32,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -55,6 +57,17 @@ public final class RemoteLogClient implements LogClient, AutoCloseable {
      */
     public RemoteLogClient(
             EventLoop loop, RpcClient rpc, EpochStore epochStore, int shardCount, long producerId, Settings settings) {
+        this(loop, rpc, epochStore, shardCount, producerId, settings, ShardDirectory::start);
+    }
+
+    private RemoteLogClient(
+            EventLoop loop,
+            RpcClient rpc,
+            EpochStore epochStore,
+            int shardCount,
+            long producerId,
+            Settings settings,
+            BiConsumer<ShardDirectory, Consumer<ShardRecord>> startDirectory) {
         context = new ClientContext(
                 loop,
                 rpc,
@@ -68,18 +81,32 @@ public final class RemoteLogClient implements LogClient, AutoCloseable {
                 .limit(shardCount)
                 .toList();
         maxPendingBytes = settings.get(LogSettings.MAX_PENDING_BYTES);
-        loop.execute(() -> context.directory().start(this::onRecord));
+        loop.execute(() -> startDirectory.accept(context.directory(), this::onRecord));
     }
 
     /** Starts a client on a thread of its own. It does not wait for the log nodes. */
     public static RemoteLogClient start(RpcClient rpc, MetadataClient metadata, Settings settings) {
+        return createClient(rpc, metadata, settings, ShardDirectory::start);
+    }
+
+    /** Is like {@link #start}, but watches the shards only from the first request on. */
+    public static RemoteLogClient startOnFirstUse(RpcClient rpc, MetadataClient metadata, Settings settings) {
+        return createClient(rpc, metadata, settings, ShardDirectory::startOnFirstUse);
+    }
+
+    private static RemoteLogClient createClient(
+            RpcClient rpc,
+            MetadataClient metadata,
+            Settings settings,
+            BiConsumer<ShardDirectory, Consumer<ShardRecord>> startDirectory) {
         return new RemoteLogClient(
                 new ThreadEventLoop("log-client", failure -> LOGGER.error("a log client task failed", failure)),
                 rpc,
                 metadata.getEpochStore(),
                 metadata.getClusterInfo().shardCount(),
                 new SecureRandom().nextLong(),
-                settings);
+                settings,
+                startDirectory);
     }
 
     private void onRecord(ShardRecord record) {

@@ -31,6 +31,7 @@ public final class ShardDirectory {
     private final List<Slot> slots;
     private final List<Subscription> subscriptions = new ArrayList<>();
     private Consumer<ShardRecord> listener = _ -> {};
+    private boolean isWaitingForUse;
 
     public ShardDirectory(EventLoop loop, EpochStore store, int shardCount) {
         this.loop = loop;
@@ -41,6 +42,17 @@ public final class ShardDirectory {
     /** Loads and watches every shard, and calls {@code recordListener} with each newer record. */
     public void start(Consumer<ShardRecord> recordListener) {
         listener = recordListener;
+        watchShards();
+    }
+
+    /** Is like {@link #start}, from the first use on. A process that never uses the log puts no load on the store. */
+    public void startOnFirstUse(Consumer<ShardRecord> recordListener) {
+        listener = recordListener;
+        isWaitingForUse = true;
+    }
+
+    private void watchShards() {
+        isWaitingForUse = false;
         for (int shard = 0; shard < slots.size(); shard++) {
             subscriptions.add(store.watch(shard, value -> loop.execute(() -> adopt(value))));
             refresh(shard);
@@ -48,6 +60,7 @@ public final class ShardDirectory {
     }
 
     public void stop() {
+        isWaitingForUse = false;
         subscriptions.forEach(Subscription::close);
     }
 
@@ -56,6 +69,9 @@ public final class ShardDirectory {
      * than one that its predecessor saw.
      */
     public @Nullable ShardRecord findRecord(int shard) {
+        if (isWaitingForUse) {
+            watchShards();
+        }
         Slot slot = slots.get(shard);
         return slot.isLoaded ? slot.record : null;
     }

@@ -78,7 +78,7 @@ final class FaultPlanner {
         Kind kind = pickOne(
                 switch (role) {
                     case LOG, METADATA -> REPLICA_KINDS;
-                    case WORKER, GATEWAY, TIERING -> STATELESS_KINDS;
+                    case WORKER, SCANNER, GATEWAY, TIERING -> STATELESS_KINDS;
                     case OBJECT_STORE -> OBJECT_STORE_KINDS;
                 });
         List<String> names = nodes.stream()

@@ -3,6 +3,7 @@ package com.sonmar.benchmark.chaos.workload;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.sonmar.benchmark.chaos.history.Table;
+import com.sonmar.benchmark.target.GatewayAccess;
 import com.sonmar.benchmark.target.GatewayAddress;
 import java.io.IOException;
 import java.net.ConnectException;

@@ -1,0 +1,52 @@
+package com.sonmar.testing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sonmar.archive.ArchiveFile;
+import com.sonmar.coordinator.protocol.WorkerAssignment;
+import com.sonmar.metadata.Member;
+import com.sonmar.metadata.Role;
+import com.sonmar.rpc.NodeAddress;
+import com.sonmar.union.Split;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ScanAssignmentTest {
+    private static final NodeAddress ADDRESS = new NodeAddress("localhost", 0);
+    private static final Member WORKER = new Member("worker", Role.WORKER, 1, "a", ADDRESS, ADDRESS);
+    private static final List<Member> SCANNERS = IntStream.range(0, 32)
+            .mapToObj(index -> new Member("scanner-" + index, Role.SCANNER, 1, "a", ADDRESS, ADDRESS))
+            .toList();
+
+    private final WorkerAssignment assignment = new WorkerAssignment(List.of(WORKER));
+
+    @Test
+    void noScannerExceedsItsShareByMoreThanOneFile() {
+        List<Split> files = createDailyFiles(240, 2_000_000);
+        Map<Member, List<Split>> splitsByNode = assignment.assignSplits(files, SCANNERS, _ -> true);
+        assertThat(splitsByNode).doesNotContainKey(WORKER);
+        assertThat(splitsByNode.values()).allMatch(splits -> splits.size() <= 8);
+        assertThat(splitsByNode.values().stream().flatMap(List::stream)).containsExactlyInAnyOrderElementsOf(files);
+    }
+
+    @Test
+    void smallFilesShareScanners() {
+        assertThat(assignment.assignSplits(createDailyFiles(64, 1000), SCANNERS, _ -> true))
+                .hasSizeLessThanOrEqualTo(2);
+    }
+
+    @Test
+    void workersScanWhenNoScannerIsAvailable() {
+        List<Split> files = createDailyFiles(3, 1000);
+        assertThat(assignment.assignSplits(files, SCANNERS, WORKER::equals)).isEqualTo(Map.of(WORKER, files));
+    }
+
+    private static List<Split> createDailyFiles(int fileCount, int rowCount) {
+        return IntStream.range(0, fileCount)
+                .<Split>mapToObj(day -> new Split.File(
+                        new ArchiveFile("file-" + day, 1, rowCount, ArchiveFile.ANY_SHARD, day, null), null))
+                .toList();
+    }
+}

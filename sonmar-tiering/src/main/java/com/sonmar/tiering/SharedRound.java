@@ -1,0 +1,177 @@
+package com.sonmar.tiering;
+
+import com.google.common.collect.Streams;
+import com.sonmar.archive.ArchiveFile;
+import com.sonmar.archive.LogCoverage;
+import com.sonmar.archive.ObjectLocations;
+import com.sonmar.archive.SnapshotChange;
+import com.sonmar.archive.WrittenFile;
+import com.sonmar.archive.parquet.ColumnStatistics;
+import com.sonmar.common.concurrent.Futures;
+import com.sonmar.common.concurrent.TaskGroup;
+import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.schema.Column;
+import com.sonmar.common.type.Value;
+import com.sonmar.metadata.Member;
+import com.sonmar.metadata.Role;
+import com.sonmar.metadata.TableEntry;
+import com.sonmar.rpc.RpcClient;
+import com.sonmar.rpc.RpcMethod;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import org.roaringbitmap.RoaringBitmap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Divides the shards of a tiering round among the tiering nodes, so that a table's rate is not limited to one node's.
+ *
+ * <p>The others only write files, under the lease and the pin of the table's task, which alone commits. It runs a part
+ * itself if the part's node fails; whatever that node still writes is never referenced, and expiry deletes it.
+ */
+final class SharedRound {
+    static final RpcMethod<PartRequest, PartReply> WRITE_PART =
+            new RpcMethod<>("tiering.write-part", PartRequest.class, PartReply.class);
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(SharedRound.class);
+    private static final Duration PART_TIMEOUT = Duration.ofMinutes(1);
+    private static final long MEMBERSHIP_POLL_MILLIS = 500;
+
+    private final TieringContext context;
+    private final RpcClient rpc;
+    private final Member self;
+
+    /** {@code endPositions} is 0 for the shards of other parts. */
+    record PartRequest(ObjectLocations locations, TableEntry base, List<Long> endPositions) {}
+
+    record PartReply(LogCoverage end, List<EncodedFile> files, List<EncodedDeletes> deletes) {}
+
+    private record EncodedDeletes(ArchiveFile file, int[] rows) {}
+
+    private record EncodedStatistics(long nullCount, long valueCount, Value min, Value max) {
+        static EncodedStatistics encodeStatistics(Column column, ColumnStatistics statistics) {
+            return new EncodedStatistics(
+                    statistics.nullCount(),
+                    statistics.valueCount(),
+                    new Value(column.type(), statistics.min()),
+                    new Value(column.type(), statistics.max()));
+        }
+
+        ColumnStatistics decodeStatistics() {
+            return new ColumnStatistics(nullCount, valueCount, min.object(), max.object());
+        }
+    }
+
+    private record EncodedFile(ArchiveFile file, List<Column> columns, List<EncodedStatistics> statistics) {
+        static EncodedFile encodeFile(WrittenFile written) {
+            return new EncodedFile(
+                    written.file(),
+                    written.columns(),
+                    Streams.zip(
+                                    written.columns().stream(),
+                                    written.statistics().stream(),
+                                    EncodedStatistics::encodeStatistics)
+                            .toList());
+        }
+
+        WrittenFile decodeFile() {
+            return new WrittenFile(
+                    file,
+                    columns,
+                    statistics.stream().map(EncodedStatistics::decodeStatistics).toList());
+        }
+    }
+
+    SharedRound(TieringContext context, RpcClient rpc, Member self) {
+        this.context = context;
+        this.rpc = rpc;
+        this.self = self;
+    }
+
+    /** Returns the same change as {@link TieringRound#writeChange}, in other files. */
+    SnapshotChange.Tiering writeChange(ObjectLocations locations, TableEntry base, List<Long> endPositions) {
+        List<Member> members = context.metadata().getMembership().getMembers(Role.TIERING);
+        List<Member> nodes = members.isEmpty() ? List.of(self) : members;
+        Map<Member, List<Long>> endsByNode = new HashMap<>();
+        for (int shard = 0; shard < endPositions.size(); shard++) {
+            Member node = nodes.get(Math.floorMod(base.definition().id() * endPositions.size() + shard, nodes.size()));
+            endsByNode
+                    .computeIfAbsent(node, _ -> new ArrayList<>(Collections.nCopies(endPositions.size(), 0L)))
+                    .set(shard, endPositions.get(shard));
+        }
+        Queue<PartReply> parts = new ConcurrentLinkedQueue<>();
+        try (TaskGroup tasks = new TaskGroup(endsByNode.size())) {
+            endsByNode.forEach((node, ends) ->
+                    tasks.submit(() -> parts.add(requestPart(node, new PartRequest(locations, base, ends)))));
+            tasks.awaitCompletion();
+        }
+        return mergeParts(context.archive().loadCoverage(base), parts);
+    }
+
+    PartReply writePart(PartRequest request) {
+        SnapshotChange.Tiering change =
+                new TieringRound(context, request.locations, request.base).writeChange(request.endPositions);
+        context.meterRegistry().counter("sonmar.tiering.parts").increment();
+        return new PartReply(
+                change.end(),
+                change.addedFiles().stream().map(EncodedFile::encodeFile).toList(),
+                change.deletedRows().entrySet().stream()
+                        .map(deletes -> new EncodedDeletes(
+                                deletes.getKey(), deletes.getValue().toArray()))
+                        .toList());
+    }
+
+    private PartReply requestPart(Member node, PartRequest request) {
+        if (!node.equals(self)) {
+            CompletableFuture<PartReply> reply = rpc.call(node.rpcAddress(), WRITE_PART, request, PART_TIMEOUT);
+            try {
+                while (context.metadata()
+                        .getMembership()
+                        .getMembers(Role.TIERING)
+                        .contains(node)) {
+                    if (Futures.getResult(reply.thenApply(_ -> true)
+                            .completeOnTimeout(false, MEMBERSHIP_POLL_MILLIS, TimeUnit.MILLISECONDS))) {
+                        return Futures.getResult(reply);
+                    }
+                }
+            } catch (SonmarException e) {
+                if (Thread.currentThread().isInterrupted()) {
+                    throw e;
+                }
+                LOGGER.warn(
+                        "Node {} did not write its part of table {}: {}",
+                        node.name(),
+                        request.base.definition().name(),
+                        e.getMessage());
+            }
+        }
+        return writePart(request);
+    }
+
+    /** Each part advances only its own shards and their buckets, so the maximum is the sum of all progress. */
+    private static SnapshotChange.Tiering mergeParts(LogCoverage start, Collection<PartReply> parts) {
+        Long[] positions = start.positions().toArray(Long[]::new);
+        long[] offsets = start.offsets().clone();
+        List<WrittenFile> files = new ArrayList<>();
+        Map<ArchiveFile, RoaringBitmap> deletedRows = new HashMap<>();
+        for (PartReply part : parts) {
+            Arrays.setAll(
+                    positions,
+                    shard -> Math.max(positions[shard], part.end.positions().get(shard)));
+            Arrays.setAll(offsets, bucket -> Math.max(offsets[bucket], part.end.offsets()[bucket]));
+            part.files.forEach(file -> files.add(file.decodeFile()));
+            part.deletes.forEach(deletes -> deletedRows.put(deletes.file, RoaringBitmap.bitmapOf(deletes.rows)));
+        }
+        return new SnapshotChange.Tiering(start, new LogCoverage(List.of(positions), offsets), files, deletedRows);
+    }
+}
