@@ -412,5 +412,11 @@
         </plugins>
       </build>
     </profile>
+    <profile>
+      <id>fluss</id>
+      <modules>
+        <module>sonmar-fluss-peer</module>
+      </modules>
+    </profile>
   </profiles>
 </project>

@@ -1,6 +1,7 @@
 package com.sonmar.benchmark;
 
 import com.sonmar.benchmark.data.Micros;
+import com.sonmar.benchmark.ingest.FlussLoader;
 import com.sonmar.benchmark.ingest.IngestMode;
 import com.sonmar.benchmark.ingest.IngestRequests;
 import com.sonmar.benchmark.ingest.IngestTarget;
@@ -76,9 +77,9 @@ public final class IngestBenchmark {
         }
     }
 
-    /** Runs appends or upserts on a peer. */
-    public boolean runWorkload(IngestTarget.Factory peer, Path parentDirectory) {
-        try (IngestTarget target = peer.startTarget(options.mode.getTable(), parentDirectory)) {
+    /** Runs appends or upserts on Apache Fluss. */
+    public boolean runOnFluss(Path parentDirectory) {
+        try (IngestTarget target = FlussLoader.startTarget(options.mode.getTable(), parentDirectory)) {
             return measureRequests(target, createRowRequests(target));
         }
     }

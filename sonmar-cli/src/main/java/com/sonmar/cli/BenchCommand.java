@@ -77,6 +77,10 @@ final class BenchCommand {
             description = "Write rows with random keys. The figure is the acknowledged rows a second.")
     static final class Ingest extends Workload {
 
+        enum Peer {
+            FLUSS
+        }
+
         enum Tiering {
             PAUSED,
             ON
@@ -96,6 +100,10 @@ final class BenchCommand {
 
         @Option(names = "--tiering", paramLabel = "STATE", description = "paused (default) or on.")
         Tiering tiering = Tiering.PAUSED;
+
+        @Option(names = "--peer", paramLabel = "PEER", description = "Measure fluss instead of Sonmar.")
+        @Nullable
+        Peer peer;
 
         @Option(
                 names = "--rate",
@@ -142,7 +150,15 @@ final class BenchCommand {
                     warmUp,
                     duration,
                     seed);
-            return new IngestBenchmark(options, console).runWorkload(cluster.toOptions(Map.of()));
+            if (peer != null && (mode.isPointStatement() || tiering == Tiering.ON)) {
+                throw new ParameterException(
+                        requireNonNull(spec).commandLine(),
+                        "--peer needs --mode append or upsert, and --tiering paused");
+            }
+            IngestBenchmark benchmark = new IngestBenchmark(options, console);
+            return peer == Peer.FLUSS
+                    ? benchmark.runOnFluss(cluster.parentDirectory)
+                    : benchmark.runWorkload(cluster.toOptions(Map.of()));
         }
     }
 }

@@ -18,6 +18,7 @@ final class NumberText {
     /** The result of {@link #parsePlain} for input that needs the general parser. */
     static final long NO_MATCH = Long.MIN_VALUE;
 
+    private static final DataType EXACT_DOUBLE_TYPE = DataType.ofNumeric(15, 6);
     private static final Pattern INTEGER = Pattern.compile("[+-]?\\d+");
     private static final Pattern ZERO = Pattern.compile("[+-]?[0.]*+(?:[eE].*)?");
 
@@ -50,6 +51,15 @@ final class NumberText {
             return NO_MATCH;
         }
         return isNegative ? -unscaled : unscaled;
+    }
+
+    /** Returns the double nearest to a decimal of up to 15 digits, 9 of them before the point; NaN for other text. */
+    static double parsePlainDouble(byte[] data, int start, int end) {
+        long unscaled = parsePlain(EXACT_DOUBLE_TYPE, data, start, end);
+        // The quotient of two exact doubles is correctly rounded. A zero has lost its sign.
+        return unscaled == NO_MATCH || (unscaled == 0 && data[start] == '-')
+                ? Double.NaN
+                : unscaled / (double) Numerics.getPowerOfTen(EXACT_DOUBLE_TYPE.scale());
     }
 
     static long parseInteger(DataType type, String text) {

@@ -58,6 +58,13 @@ public final class TextFormat {
                     return;
                 }
             }
+            case DOUBLE -> {
+                double value = NumberText.parsePlainDouble(data, start, end);
+                if (!Double.isNaN(value)) {
+                    output.appendDouble(value);
+                    return;
+                }
+            }
             case DATE, TIMESTAMP, TIMESTAMPTZ -> {
                 long value = IsoTimestampParser.parse(type.kind(), data, start, end, zone);
                 if (value != IsoTimestampParser.NO_MATCH) {

@@ -15,6 +15,7 @@ final class CopyReader implements RowReader {
     private final RowAssembler assembler;
     private final int[] columns;
     private final CopyOptions options;
+    private String headerProblem = "";
 
     CopyReader(InputStream input, InputFormat.Copy format, RowAssembler assembler) throws IOException {
         this.options = format.options();
@@ -26,20 +27,33 @@ final class CopyReader implements RowReader {
                 options);
         this.assembler = assembler;
         this.columns = format.columns().stream().mapToInt(Integer::intValue).toArray();
-        if (options.header() != CopyOptions.Header.ABSENT
-                && tokenizer.readRecord()
-                && options.header() == CopyOptions.Header.MATCHED) {
-            List<String> names = IntStream.range(0, tokenizer.getFieldCount())
-                    .mapToObj(tokenizer::getText)
-                    .toList();
-            List<String> expectedNames =
-                    format.columns().stream().map(assembler::getFieldName).toList();
-            if (!names.equals(expectedNames)) {
-                throw SqlState.BAD_COPY_FILE_FORMAT.toException(
-                        "column name mismatch in header line: got %s, expected %s",
-                        RowAssembler.quote(names.toString()), expectedNames);
-            }
+        if (options.header() != CopyOptions.Header.ABSENT && tokenizer.readRecord()) {
+            checkHeader(
+                    IntStream.range(0, tokenizer.getFieldCount())
+                            .mapToObj(tokenizer::getText)
+                            .toList(),
+                    format.columns());
         }
+    }
+
+    /** PostgreSQL ignores a header without MATCH, and so loads reordered columns into each other. */
+    private void checkHeader(List<String> names, List<Integer> expectedColumns) {
+        List<String> expectedNames =
+                expectedColumns.stream().map(assembler::getFieldName).toList();
+        if (options.header() == CopyOptions.Header.MATCHED && !names.equals(expectedNames)) {
+            throw SqlState.BAD_COPY_FILE_FORMAT.toException(
+                    "column name mismatch in header line: got %s, expected %s",
+                    RowAssembler.quote(names.toString()), expectedNames);
+        }
+        List<Integer> namedColumns = names.stream().map(assembler::findField).toList();
+        if (names.size() == columns.length
+                && namedColumns.containsAll(expectedColumns)
+                && !namedColumns.equals(expectedColumns)) {
+            throw SqlState.BAD_COPY_FILE_FORMAT.toException(
+                    "the header has the columns in the order (%s), but COPY reads them as (%s); list them after the table's name in the header's order",
+                    String.join(", ", names), String.join(", ", expectedNames));
+        }
+        headerProblem = names.size() == 1 && columns.length > 1 ? describeSingleField("header", names.getFirst()) : "";
     }
 
     @Override
@@ -77,14 +91,14 @@ final class CopyReader implements RowReader {
     }
 
     private String describeShortRecord() {
-        if (tokenizer.getFieldCount() > 1) {
-            return "";
-        }
-        String line = tokenizer.getText(0);
+        return tokenizer.getFieldCount() > 1 ? headerProblem : describeSingleField("line", tokenizer.getText(0));
+    }
+
+    private String describeSingleField(String recordName, String line) {
         String delimiter =
                 options.delimiter() == '\t' ? "(tab)" : RowAssembler.quote(Character.toString(options.delimiter()));
         return line.isEmpty()
-                ? "; the line is empty"
-                : "; the line " + RowAssembler.quote(line) + " has no delimiter " + delimiter;
+                ? "; the " + recordName + " is empty"
+                : "; the " + recordName + " " + RowAssembler.quote(line) + " has no delimiter " + delimiter;
     }
 }

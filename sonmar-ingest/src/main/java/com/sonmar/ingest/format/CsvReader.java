@@ -2,9 +2,9 @@ package com.sonmar.ingest.format;
 
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
-import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.TypeKind;
 import com.sonmar.functions.format.CopyOptions;
+import com.sonmar.functions.numeric.Numerics;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
@@ -78,6 +78,10 @@ final class CsvReader implements RowReader {
                 }
             }
             if (bestCount > 0) {
+                String spaced = bestSeparator + " ";
+                if (line.contains(spaced) && line.replace(spaced, "").indexOf(bestSeparator) < 0) {
+                    tokenizer.skipSpaceAfterDelimiter();
+                }
                 return bestSeparator;
             }
             if (!line.isBlank()) {
@@ -135,16 +139,19 @@ final class CsvReader implements RowReader {
         if (kind == TypeKind.NUMERIC || kind == TypeKind.DOUBLE || kind == TypeKind.REAL) {
             checkDecimalSeparator(index, start, end);
         }
-        assembler.appendUnambiguousText(field, tokenizer.getBuffer(), start, end);
+        byte[] data = tokenizer.getBuffer();
+        // pandas writes an integer column that has missing values as 7.0.
+        boolean hasZeroFraction =
+                end - start > 2 && data[end - 2] == '.' && data[end - 1] == '0' && Numerics.isInteger(kind);
+        assembler.appendUnambiguousText(field, data, start, hasZeroFraction ? end - 2 : end);
     }
 
     /** Locales that separate fields with semicolons write 12.5 as 12,5 and 1234 as 1.234. */
     private void checkDecimalSeparator(int index, int start, int end) {
         byte[] data = tokenizer.getBuffer();
-        DataType type = assembler.getType(fields[index]);
-        boolean wouldRound =
-                separator == ';' && type.precision() > 0 && type.scale() < 3 && end - start > 4 && data[end - 4] == '.';
-        boolean ambiguous = wouldRound
+        boolean ambiguous = separator == ';'
+                && end - start > 4
+                && data[end - 4] == '.'
                 && GROUPED_THOUSANDS.matcher(tokenizer.getText(index)).matches();
         for (int offset = start; offset < end; offset++) {
             ambiguous |= data[offset] == ',';
@@ -154,7 +161,7 @@ final class CsvReader implements RowReader {
                     SqlState.INVALID_TEXT_REPRESENTATION,
                     fields[index],
                     tokenizer.getText(index),
-                    "write numbers with a decimal point, not a decimal comma, and without thousands separators");
+                    "write numbers with a decimal point, not a decimal comma, and without thousands separators; between semicolons, write three decimals as 1.2340");
         }
     }
 

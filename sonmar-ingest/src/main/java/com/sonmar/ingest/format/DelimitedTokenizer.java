@@ -27,6 +27,7 @@ final class DelimitedTokenizer {
     private final byte[] nullText;
     private final boolean[] specialBytes = new boolean[256];
     private byte delimiter;
+    private boolean skipsSpaceAfterDelimiter;
     private byte[] buffer = new byte[INITIAL_BUFFER_BYTES];
     private int position;
     private int limit;
@@ -78,6 +79,11 @@ final class DelimitedTokenizer {
         for (byte special : new byte[] {delimiter, quote, '\r', '\n'}) {
             specialBytes[special & 0xFF] = true;
         }
+    }
+
+    /** Treats one space after a delimiter as a part of it. */
+    void skipSpaceAfterDelimiter() {
+        skipsSpaceAfterDelimiter = true;
     }
 
     byte[] getBuffer() {
@@ -173,7 +179,8 @@ final class DelimitedTokenizer {
                 if (index == dataEnd || data[index] != delimiter) {
                     return index;
                 }
-                fieldStart = ++index;
+                index += skipsSpaceAfterDelimiter && index + 1 < dataEnd && data[index + 1] == ' ' ? 2 : 1;
+                fieldStart = index;
                 encoded = false;
             } else if (dialect == Dialect.SPREADSHEET_CSV && index != fieldStart) {
                 index++;

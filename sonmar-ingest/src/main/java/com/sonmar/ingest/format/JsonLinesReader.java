@@ -30,6 +30,11 @@ final class JsonLinesReader implements RowReader {
     private JsonParser parser;
     private final boolean ignoresUnknownFields;
     private final RowAssembler assembler;
+
+    /** The last name at each index of an object, and its field. The parser returns one string for equal names. */
+    private final String[] recentNames = new String[128];
+
+    private final int[] recentFields = new int[recentNames.length];
     private byte[] valueBytes = new byte[256];
 
     JsonLinesReader(InputStream input, RowAssembler assembler) throws IOException {
@@ -81,8 +86,9 @@ final class JsonLinesReader implements RowReader {
                     SqlState.INVALID_TEXT_REPRESENTATION,
                     "expected one JSON object per line, but found " + RowAssembler.quote(parser.getText()));
         }
+        int index = 0;
         for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
-            int field = assembler.findField(name);
+            int field = findField(index++ % recentNames.length, name);
             if (field == RowAssembler.UNKNOWN_FIELD && ignoresUnknownFields) {
                 parser.nextToken();
                 parser.skipChildren();
@@ -99,6 +105,14 @@ final class JsonLinesReader implements RowReader {
             readValue(field, parser.nextToken());
         }
         return true;
+    }
+
+    private int findField(int index, String name) {
+        if (!name.equals(recentNames[index])) {
+            recentFields[index] = assembler.findField(name);
+            recentNames[index] = name;
+        }
+        return recentFields[index];
     }
 
     private void readValue(int field, JsonToken token) throws IOException {

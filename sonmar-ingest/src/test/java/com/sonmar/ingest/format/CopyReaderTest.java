@@ -95,6 +95,14 @@ class CopyReaderTest {
         }
     }
 
+    @Test
+    void refusesAHeaderWithTheColumnsInAnotherOrder() {
+        InputFormat format = new InputFormat.Copy(List.of(0, 1), CopyOptions.parse(Map.of("header", "true")));
+
+        ReaderFixture.assertRefused(format, "Name\tid\n1\t2\n", SqlState.BAD_COPY_FILE_FORMAT)
+                .hasMessageContaining("(Name, id)");
+    }
+
     private static Optional<List<String>> tryReadRows(CopyOptions options, String text) throws IOException {
         try {
             return Optional.of(ReaderFixture.readRows(new InputFormat.Copy(List.of(1, 0), options), text));

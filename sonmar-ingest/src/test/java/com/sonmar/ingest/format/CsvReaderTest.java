@@ -21,6 +21,7 @@ class CsvReaderTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
+                "id, name, amount\n1.0, \"a,b\", 2.50\n2.0, 5\" nail, \n",
                 "id,name,amount\n1,\"a,b\",2.50\n2,5\" nail,\n",
                 "\uFEFFAmount, NAME ,Id\r\n2.5,\"a,b\",1\r\n\r\n,\"5\"\" nail\",2",
                 "Sales report, May\n\nid;name;amount\n1;a,b;2.5\n;;\n2;5\" nail;\n  \n",
