@@ -77,6 +77,7 @@ public final class GatewayAccess {
     /** Returns the options of {@code sonmar import}, which connects to the nodes with a host's key. */
     List<String> createImportOptions(GatewayAddress gateway) {
         String url = Maps.fromProperties(createJdbcProperties()).entrySet().stream()
+                .filter(property -> !property.getKey().equals("password"))
                 .map(property ->
                         property.getKey() + "=" + URLEncoder.encode(property.getValue(), StandardCharsets.UTF_8))
                 .collect(Collectors.joining("&", "--url=" + gateway.getJdbcUrl() + "?", ""));

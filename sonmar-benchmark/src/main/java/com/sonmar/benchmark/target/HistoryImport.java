@@ -16,7 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Loads history with {@code sonmar import}, in parts, so that only one part's files are staged at a time. */
-record HistoryImport(List<String> connectionOptions, Path stagingDirectory, Console console) {
+record HistoryImport(GatewayAddress gateway, GatewayAccess access, Path stagingDirectory, Console console) {
     private static final String MAIN_CLASS = "com.sonmar.cli.Sonmar";
     private static final int CHUNKS_PER_FILE = 8;
     private static final int FILES_PER_IMPORT = 128;
@@ -57,15 +57,17 @@ record HistoryImport(List<String> connectionOptions, Path stagingDirectory, Cons
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
-        // A temporary file is readable only by its owner, unlike a command line, and the options include a password.
-        Path optionsFile = Files.write(
-                Files.createTempFile(stagingDirectory, "options", null),
-                connectionOptions.stream().map(option -> '"' + option + '"').toList());
-        command.addAll(List.of(MAIN_CLASS, "import", "@" + optionsFile, "--table", tableName, directory.toString()));
+        command.addAll(List.of(MAIN_CLASS, "import", "--table", tableName, directory.toString()));
+        command.addAll(access.createImportOptions(gateway));
         Path logFile = stagingDirectory.resolve(tableName + ".log");
         ProcessBuilder builder =
                 new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(logFile.toFile());
         builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+        // Only its owner can read a temporary file, unlike a command line.
+        Path passwordFile = Files.writeString(
+                Files.createTempFile(stagingDirectory, "pgpass", null),
+                "*:*:*:*:" + access.createJdbcProperties().getProperty("password", ""));
+        builder.environment().put("PGPASSFILE", passwordFile.toString());
         Process process = builder.start();
         try {
             if (Futures.getResult(process.onExit()).exitValue() != 0) {

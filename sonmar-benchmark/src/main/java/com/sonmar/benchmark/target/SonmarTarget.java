@@ -71,7 +71,7 @@ public final class SonmarTarget implements Target, AutoCloseable {
         this.access = access;
         http = access.createHttpClient().version(HttpClient.Version.HTTP_1_1).build();
         this.gateways = gateways;
-        historyImport = new HistoryImport(access.createImportOptions(gateways.getFirst()), stagingDirectory, console);
+        historyImport = new HistoryImport(gateways.getFirst(), access, stagingDirectory, console);
     }
 
     @Override
