@@ -101,8 +101,7 @@ final class IcebergSchemas {
             case TIME -> Types.TimeType.get();
             case TIMESTAMP -> Types.TimestampType.withoutZone();
             case TIMESTAMPTZ -> Types.TimestampType.withZone();
-            case INTERVAL, ARRAY, UNKNOWN ->
-                throw SqlState.FEATURE_NOT_SUPPORTED.toException("type %s cannot be archived", type);
+            default -> throw SqlState.FEATURE_NOT_SUPPORTED.toException("type %s cannot be archived", type);
         };
     }
 

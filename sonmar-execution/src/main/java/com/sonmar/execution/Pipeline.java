@@ -1,6 +1,7 @@
 package com.sonmar.execution;
 
 import com.sonmar.common.batch.Batch;
+import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.schema.HiddenColumn;
 import com.sonmar.common.type.DataType;
 import com.sonmar.execution.plan.ColumnMapping;
@@ -75,8 +76,15 @@ record Pipeline(Source source, List<Step> steps, List<Expression> outputs, List<
 
     /** Translates an expression over the outputs to the pipeline's columns, and folds it. */
     Expression bindExpression(Expression expression, EvaluationContext context) {
-        return ConstantFolder.fold(
-                Plans.checkExpressionSize(RandomCalls.bindExpression(expression, outputs, order)), context);
+        Expression bound = Plans.checkExpressionSize(RandomCalls.bindExpression(expression, outputs, order));
+        try {
+            return ConstantFolder.fold(bound, context);
+        } catch (SonmarException e) {
+            // Unless the expression fails by itself, the cause is a constant output, such as an outer join's NULL,
+            // which no row may have.
+            ConstantFolder.fold(expression, context);
+            return ConstantFolder.foldDeferringErrors(bound, context);
+        }
     }
 
     Pipeline withOutputs(List<Expression> newOutputs) {

@@ -79,7 +79,9 @@ class PostgresCompatibilityTest {
     void matchesEveryFixedOverload() {
         String names =
                 "+ - * / % & | # << >> || -> ->> #> #>> @> <@ ? abs sign floor ceil round trunc div sqrt ln log scale trim_scale age make_date make_time date_bin "
-                        + "length octet_length md5 lower upper reverse starts_with replace strpos split_part ltrim rtrim btrim substr left quote_ident quote_literal jsonb_typeof";
+                        + "length octet_length md5 lower upper reverse starts_with replace strpos split_part ltrim rtrim btrim substr left quote_ident quote_literal jsonb_typeof "
+                        + "ascii chr initcap translate string_to_array to_hex bit_length sha256 gcd lcm justify_hours justify_days justify_interval "
+                        + "jsonb_set jsonb_insert jsonb_strip_nulls jsonb_pretty jsonb_array_length json_array_length json_typeof";
         for (String name : names.split(" ")) {
             for (ScalarFunction overload : FunctionRegistry.getOverloads(name)) {
                 if (overload.parameterKinds() != null

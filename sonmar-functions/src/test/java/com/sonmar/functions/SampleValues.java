@@ -39,6 +39,7 @@ final class SampleValues {
         TEXTS.put(
                 DataType.JSONB,
                 "{\"bb\": 1, \"a\": [1, {\"b\": null}], \"bb\": 2.50}|{\"a\": [1.0]}|[1, \"a\", [2]]|\"a\"|1|1.0|true|null|[]");
+        TEXTS.put(DataType.JSON, TEXTS.get(DataType.JSONB));
         TEXTS.put(TEXT_ARRAY, "{}|{a}|{a,1,b}|{a,-1}|{\"x y\", NULL, \"\"}");
     }
 

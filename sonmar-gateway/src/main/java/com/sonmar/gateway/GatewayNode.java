@@ -11,6 +11,7 @@ import com.sonmar.coordinator.Coordinator;
 import com.sonmar.execution.memory.MemoryPool;
 import com.sonmar.gateway.http.HttpApi;
 import com.sonmar.gateway.http.IcebergCatalog;
+import com.sonmar.gateway.pgcatalog.PostgresCatalog;
 import com.sonmar.gateway.security.AccountTables;
 import com.sonmar.gateway.security.Authenticator;
 import com.sonmar.gateway.session.ClusterSessions;
@@ -71,6 +72,8 @@ public final class GatewayNode implements RoleService {
         AccountTables.registerTables(systemTables);
         sourceRunner = new SourceRunner(metadata, context.self().name(), coordinator.getCutResolver(), writeService);
         KafkaMonitoring.registerSources(sourceRunner, systemTables, context.meterRegistry());
+        PostgresCatalog postgresCatalog = new PostgresCatalog(systemTables, archive);
+        postgresCatalog.registerTables();
         Authenticator authenticator =
                 new Authenticator(metadata.getCatalogStore(), coordinator.getCutResolver(), settings);
         SessionServices services = new SessionServices(
@@ -82,6 +85,7 @@ public final class GatewayNode implements RoleService {
                 new MaintenanceClient(context.rpcClient(), metadata),
                 new StatementMetrics(context.meterRegistry()),
                 systemTables,
+                postgresCatalog,
                 new ClusterSessions(metadata.getMembership(), context.rpcClient()),
                 authenticator,
                 new SourceCatalog(

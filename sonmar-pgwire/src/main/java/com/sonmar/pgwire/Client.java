@@ -17,10 +17,7 @@ public interface Client {
     /** Starts the output of COPY TO STDOUT. */
     CopyOutput startCopyOut(CopyOptions.Format format, int columnCount);
 
-    /** Removes a named prepared statement, or throws SQLSTATE 26000. */
-    void deallocate(String statementName);
-
-    void deallocateAll();
+    PreparedStatements getPreparedStatements();
 
     enum Severity {
         NOTICE,

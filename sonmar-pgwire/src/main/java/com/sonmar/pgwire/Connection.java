@@ -211,14 +211,8 @@ final class Connection implements Client {
     }
 
     @Override
-    public void deallocate(String statementName) {
-        statements.getStatement(statementName);
-        statements.removeStatement(statementName);
-    }
-
-    @Override
-    public void deallocateAll() {
-        statements.removeAll();
+    public PreparedStatements getPreparedStatements() {
+        return statements;
     }
 
     private void authenticateUser(String userName, ClientSecurity security) {

@@ -7,19 +7,19 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A connection's prepared statements by name. The unnamed statement has the empty name. */
-final class PreparedStatements {
+public final class PreparedStatements {
     private static final int MAX_STATEMENT_COUNT = 10_000;
 
     private final Map<String, Prepared> statements = new HashMap<>();
 
     /** The result of a Parse message; {@code statement} is null for an empty query. */
-    record Prepared(
+    public record Prepared(
             String sql,
             @Nullable SessionStatement statement,
             SessionStatement.Description description,
             List<Integer> parameterOids) {}
 
-    void addStatement(String name, Prepared statement) {
+    public void addStatement(String name, Prepared statement) {
         if (statements.size() >= MAX_STATEMENT_COUNT && !name.isEmpty()) {
             throw SqlState.PROGRAM_LIMIT_EXCEEDED.toException(
                     "a session can have at most %d prepared statements", MAX_STATEMENT_COUNT);
@@ -29,7 +29,7 @@ final class PreparedStatements {
         }
     }
 
-    Prepared getStatement(String name) {
+    public Prepared getStatement(String name) {
         Prepared statement = statements.get(name);
         if (statement == null) {
             throw SqlState.INVALID_SQL_STATEMENT_NAME.toException("prepared statement \"%s\" does not exist", name);
@@ -37,11 +37,11 @@ final class PreparedStatements {
         return statement;
     }
 
-    void removeStatement(String name) {
+    public void removeStatement(String name) {
         statements.remove(name);
     }
 
-    void removeAll() {
+    public void removeAll() {
         statements.clear();
     }
 }

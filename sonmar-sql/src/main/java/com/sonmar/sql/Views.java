@@ -3,7 +3,9 @@ package com.sonmar.sql;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.CatalogObject.View;
 import com.sonmar.common.schema.Column;
+import com.sonmar.common.type.DataType;
 import com.sonmar.execution.plan.PlanNode;
+import com.sonmar.functions.format.TypeOids;
 import com.sonmar.sql.binder.StatementBinder;
 import com.sonmar.sql.parser.SqlParser;
 import com.sonmar.sql.statement.BoundStatement;
@@ -31,7 +33,11 @@ public final class Views {
             if (!names.add(columnName)) {
                 throw SqlState.DUPLICATE_COLUMN.toException("column \"%s\" specified more than once", columnName);
             }
-            columns.add(new Column(columns.size() + 1, columnName, output.type(), true));
+            columns.add(new Column(
+                    columns.size() + 1,
+                    columnName,
+                    TypeOids.isCatalogString(output.type()) ? DataType.TEXT : output.type(),
+                    true));
         }
         return new View(0, name, sql, columns, lookup.getSources());
     }

@@ -18,6 +18,7 @@ import com.sonmar.sql.statement.BoundStatement.CreateTable;
 import com.sonmar.sql.statement.BoundStatement.Insert;
 import com.sonmar.sql.statement.BoundStatement.OutputColumn;
 import com.sonmar.sql.statement.BoundStatement.Query;
+import com.sonmar.sql.statement.CatalogMap;
 import com.sonmar.sql.statement.Parameters;
 import com.sonmar.sql.statement.SessionValue;
 import java.util.List;
@@ -55,7 +56,6 @@ class PlannerTest {
             SELECT 7::numeric(5,1) | SELECT 7::numeric(5,2)
             SELECT * FROM stores ORDER BY 1 | SELECT * FROM stores ORDER BY 2
             SELECT extract('day' FROM now()) | SELECT extract('hour' FROM now())
-            SELECT current_setting('a') | SELECT current_setting('b')
             SELECT user | SELECT 1 "user"
             """)
     void plansAgainWhenLiteralChangesShape(String first, String second) {
@@ -105,10 +105,7 @@ class PlannerTest {
         assertThat(database.plan("SELECT current_setting('TimeZone'), $1 + pg_backend_pid()")
                         .parameters())
                 .isEqualTo(new Parameters(
-                        List.of(DataType.INTEGER),
-                        List.of(
-                                new SessionValue.CurrentSetting("timezone", false),
-                                new SessionValue.BackendProcessId())));
+                        List.of(DataType.INTEGER), List.of(CatalogMap.SETTINGS, new SessionValue.BackendProcessId())));
     }
 
     @Test

@@ -53,7 +53,7 @@ class PostgresComparisonTest {
     }
 
     static Stream<String> readQueries() {
-        return Stream.of("expressions.sql", "queries.sql", "subqueries.sql", "analytics.sql")
+        return Stream.of("expressions.sql", "scalar-functions.sql", "queries.sql", "subqueries.sql", "analytics.sql")
                 .map(TestDatabase::readStatements)
                 .flatMap(List::stream);
     }

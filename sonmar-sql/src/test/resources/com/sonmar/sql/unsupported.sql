@@ -1,7 +1,6 @@
 SELECT * FROM orders FOR UPDATE
-SELECT 'a' SIMILAR TO 'a'
 SELECT 'a'::char(3)
-SELECT now()::timestamptz(0)
+CREATE TABLE t (a timestamptz(0))
 SELECT interval '1.5' day
 SELECT 'a' < 'b' COLLATE "ucs_basic"
 SELECT ARRAY[[1], [2]]

@@ -83,7 +83,7 @@ public final class ParquetTypes {
                         .setConverted_type(ConvertedType.TIMESTAMP_MICROS)
                         .setLogicalType(
                                 LogicalType.TIMESTAMP(new TimestampType(type.kind() == TypeKind.TIMESTAMPTZ, micros)));
-            case INTERVAL, ARRAY, UNKNOWN ->
+            default ->
                 throw SqlState.FEATURE_NOT_SUPPORTED.toException(
                         "column \"%s\" has type %s, which cannot be archived", column.name(), type);
         };

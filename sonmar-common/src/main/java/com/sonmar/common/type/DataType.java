@@ -30,6 +30,8 @@ public record DataType(
     public static final DataType UUID = of(TypeKind.UUID);
     public static final DataType BYTEA = of(TypeKind.BYTEA);
     public static final DataType JSONB = of(TypeKind.JSONB);
+    public static final DataType JSON = of(TypeKind.JSON);
+    public static final DataType OID = of(TypeKind.OID);
     public static final DataType UNKNOWN = of(TypeKind.UNKNOWN);
 
     public static DataType of(TypeKind kind) {
@@ -48,11 +50,38 @@ public record DataType(
         return new DataType(TypeKind.ARRAY, 0, 0, elementType);
     }
 
+    /** Returns {@code int2vector} or {@code oidvector}: an array of the catalogs whose indexes are shifted by its scale, so that they start at 0. */
+    public static DataType ofCatalogVector(DataType elementType) {
+        return new DataType(TypeKind.ARRAY, 0, -1, elementType);
+    }
+
+    /** Returns a string type that clients see as the catalog type with {@code oid}, such as {@code name}. Its scale holds the OID. */
+    public static DataType ofCatalogString(int oid, int maxLength) {
+        return new DataType(TypeKind.VARCHAR, maxLength, oid, null);
+    }
+
+    /** Returns the index of the first element of an array. */
+    public int getLowerBound() {
+        return 1 + scale;
+    }
+
     public Representation getRepresentation() {
         return switch (kind) {
-            case BOOLEAN, SMALLINT, INTEGER, BIGINT, DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> Representation.LONG;
+            case BOOLEAN,
+                    SMALLINT,
+                    INTEGER,
+                    BIGINT,
+                    DATE,
+                    TIME,
+                    TIMESTAMP,
+                    TIMESTAMPTZ,
+                    OID,
+                    REGCLASS,
+                    REGTYPE,
+                    REGNAMESPACE,
+                    REGROLE -> Representation.LONG;
             case REAL, DOUBLE -> Representation.DOUBLE;
-            case TEXT, VARCHAR, UUID, BYTEA, JSONB, UNKNOWN -> Representation.BYTES;
+            case TEXT, VARCHAR, UUID, BYTEA, JSON, JSONB, UNKNOWN -> Representation.BYTES;
             case INTERVAL, ARRAY -> Representation.OBJECT;
             case NUMERIC ->
                 precision > 0 && precision <= MAX_LONG_PRECISION ? Representation.LONG : Representation.OBJECT;

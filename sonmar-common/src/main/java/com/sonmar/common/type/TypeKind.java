@@ -32,7 +32,16 @@ public enum TypeKind {
     /** A one-dimensional list of boxed elements, which may be null. */
     ARRAY("array"),
     /** The text of a literal or parameter whose type is not resolved yet. */
-    UNKNOWN("unknown");
+    UNKNOWN("unknown"),
+    /** Valid JSON as it was written, in UTF-8. */
+    JSON("json"),
+    /** An unsigned 32-bit key of the system catalogs. */
+    OID("oid"),
+    /** An OID whose conversions from and to text use the object's name, as do those of the following kinds. */
+    REGCLASS("regclass"),
+    REGTYPE("regtype"),
+    REGNAMESPACE("regnamespace"),
+    REGROLE("regrole");
 
     private final String sqlName;
 
@@ -42,5 +51,14 @@ public enum TypeKind {
 
     public String getSqlName() {
         return sqlName;
+    }
+
+    public boolean isOidAlias() {
+        return this == REGCLASS || this == REGTYPE || this == REGNAMESPACE || this == REGROLE;
+    }
+
+    /** Returns whether this is {@link #OID} or one of its aliases. */
+    public boolean isOid() {
+        return this == OID || isOidAlias();
     }
 }

@@ -1,6 +1,7 @@
 package com.sonmar.functions.evaluate;
 
 import com.sonmar.common.batch.Batch;
+import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Value;
 import com.sonmar.functions.expression.EvaluationContext;
@@ -28,7 +29,10 @@ public final class ConstantFolder {
 
     private final EvaluationContext context;
 
-    private ConstantFolder(EvaluationContext context) {
+    private final boolean defersErrors;
+
+    private ConstantFolder(EvaluationContext context, boolean defersErrors) {
+        this.defersErrors = defersErrors;
         this.context = context;
     }
 
@@ -37,7 +41,12 @@ public final class ConstantFolder {
      * and, where that is exact, no cast on the left, so that it can prune files.
      */
     public static Expression fold(Expression expression, EvaluationContext context) {
-        return new ConstantFolder(context).foldNode(expression);
+        return new ConstantFolder(context, false).foldNode(expression);
+    }
+
+    /** Like {@link #fold}, but a constant subexpression that fails raises its error only if a row reaches it. */
+    public static Expression foldDeferringErrors(Expression expression, EvaluationContext context) {
+        return new ConstantFolder(context, true).foldNode(expression);
     }
 
     /** Returns the value of an expression without column references or parameters. */
@@ -84,7 +93,7 @@ public final class ConstantFolder {
             return new Constant(Value.ofNull(expression.type()));
         }
         if (children.stream().allMatch(Constant.class::isInstance)) {
-            return new Constant(evaluateFolded(expression, context));
+            return evaluateOperation(expression);
         }
         return switch (expression) {
             case Logical _ -> negate(children.getFirst());
@@ -94,6 +103,20 @@ public final class ConstantFolder {
             case Call call -> new ComparisonSimplifier(context).simplifyCall(NumericNarrowing.narrow(call));
             default -> expression;
         };
+    }
+
+    private Expression evaluateOperation(Expression expression) {
+        try {
+            return new Constant(evaluateFolded(expression, context));
+        } catch (SonmarException e) {
+            if (!defersErrors) {
+                throw e;
+            }
+            List<Expression> arguments = List.of(
+                    new Constant(Value.ofText(e.getState().name())),
+                    new Constant(Value.ofText(String.valueOf(e.getMessage()))));
+            return Expressions.cast(new Call("deferred error", arguments, DataType.TEXT), expression.type());
+        }
     }
 
     private static Expression negate(Expression operand) {

@@ -95,6 +95,12 @@ public final class BinaryFormat {
                 yield ByteString.ofUtf8(
                         Jsonb.format(Jsonb.parse(readText(type, input).toString())));
             }
+            case JSON -> {
+                ByteString text = readText(type, input);
+                Jsonb.parse(text.toString());
+                yield text;
+            }
+            case OID, REGCLASS, REGTYPE, REGNAMESPACE, REGROLE -> Long.valueOf(Integer.toUnsignedLong(input.getInt()));
             case ARRAY -> readArray(type, input);
         };
     }
@@ -183,7 +189,7 @@ public final class BinaryFormat {
         switch (type.kind()) {
             case BOOLEAN -> output.writeByte((int) value);
             case SMALLINT -> output.writeShort((int) value);
-            case INTEGER -> output.writeInt((int) value);
+            case INTEGER, OID, REGCLASS, REGTYPE, REGNAMESPACE, REGROLE -> output.writeInt((int) value);
             case DATE -> output.writeInt((int) (value - EPOCH_DAY));
             case TIMESTAMP, TIMESTAMPTZ -> output.writeLong(value - EPOCH_MICROS);
             case NUMERIC -> writeNumeric(BigDecimal.valueOf(value, type.scale()), output);
@@ -203,6 +209,11 @@ public final class BinaryFormat {
                 output.writeInt(days);
                 output.writeInt(months);
             }
+            case ByteString _
+            when TypeOids.isCatalogString(type) && type.precision() == 0 ->
+                throw SqlState.FEATURE_NOT_SUPPORTED.toException(
+                        "binary output of the type with OID %d is not supported; cast it to oid or text",
+                        TypeOids.getOid(type));
             case ByteString(byte[] bytes) -> {
                 if (type.kind() == TypeKind.JSONB) {
                     output.writeByte(JSONB_VERSION);

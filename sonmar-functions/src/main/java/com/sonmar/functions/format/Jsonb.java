@@ -54,6 +54,11 @@ public final class Jsonb {
         }
     }
 
+    /** Returns an empty, mutable JSON object. */
+    public static Map<String, Object> createObject() {
+        return new TreeMap<>(KEY_ORDER);
+    }
+
     public static String format(Object tree) {
         StringBuilder text = new StringBuilder();
         appendValue(text, tree);
@@ -94,7 +99,7 @@ public final class Jsonb {
     private static Object readValue(JsonParser parser, @Nullable JsonToken token) throws IOException {
         return switch (token) {
             case START_OBJECT -> {
-                Map<String, Object> members = new TreeMap<>(KEY_ORDER);
+                Map<String, Object> members = createObject();
                 while (parser.nextToken() == JsonToken.FIELD_NAME) {
                     members.put(checkString(parser.currentName()), readValue(parser, parser.nextToken()));
                 }

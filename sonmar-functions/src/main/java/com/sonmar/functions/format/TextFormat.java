@@ -26,7 +26,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.OptionalLong;
 import java.util.UUID;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** PostgreSQL's text input and output of every type, in one time zone. It is thread-safe. */
@@ -116,6 +115,19 @@ public final class TextFormat {
         return SqlState.INVALID_TEXT_REPRESENTATION.toException("invalid input syntax for type %s: \"%s\"", type, text);
     }
 
+    /** Returns {@code value} if it is in the range of an OID. */
+    public static long checkOid(long value) {
+        if (value >>> Integer.SIZE != 0) {
+            throw SqlState.NUMERIC_VALUE_OUT_OF_RANGE.toException("value %d is out of range for type oid", value);
+        }
+        return value;
+    }
+
+    /** The text of an alias needs the catalog, so the binder converts it, but not inside an array. */
+    private static SonmarException createAliasError(DataType type) {
+        return SqlState.FEATURE_NOT_SUPPORTED.toException("the text of an array of %s is not supported", type);
+    }
+
     private Object parseText(DataType type, String text) {
         return switch (type.kind()) {
             case BOOLEAN -> parseBoolean(text);
@@ -126,6 +138,12 @@ public final class TextFormat {
             case INTERVAL -> IntervalParser.parse(text);
             case BYTEA -> new ByteString(ByteStringText.parseBytea(text));
             case JSONB -> ByteString.ofUtf8(Jsonb.format(Jsonb.parse(text)));
+            case JSON -> {
+                Jsonb.parse(text);
+                yield ByteString.ofUtf8(text);
+            }
+            case OID -> checkOid(NumberText.parseInteger(DataType.BIGINT, text));
+            case REGCLASS, REGTYPE, REGNAMESPACE, REGROLE -> throw createAliasError(type);
             case ARRAY -> parseArray(requireNonNull(type.elementType()), text);
             case TEXT, VARCHAR, UNKNOWN, UUID -> throw new IllegalArgumentException(type + " is parsed from bytes");
         };
@@ -150,19 +168,22 @@ public final class TextFormat {
     private String formatObject(DataType type, Object value) {
         return switch (type.kind()) {
             case BOOLEAN -> (Long) value != 0 ? "t" : "f";
-            case SMALLINT, INTEGER, BIGINT, TEXT, VARCHAR, JSONB, UNKNOWN -> value.toString();
+            case SMALLINT, INTEGER, BIGINT, TEXT, VARCHAR, JSON, JSONB, OID, UNKNOWN -> value.toString();
+            case REGCLASS, REGTYPE, REGNAMESPACE, REGROLE -> throw createAliasError(type);
             case REAL, DOUBLE -> NumberText.formatFloatingPoint(type.kind(), (Double) value);
             case NUMERIC -> Numerics.toBigDecimal(type, value).toPlainString();
             case DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> DateTimeText.format(type.kind(), (Long) value, zone);
             case INTERVAL -> DateTimeText.format((Interval) value);
             case UUID -> ByteStringText.formatUuid(((ByteString) value).bytes());
             case BYTEA -> ByteStringText.formatBytea(((ByteString) value).bytes());
-            case ARRAY ->
-                ((List<?>) value)
+            case ARRAY -> {
+                List<String> texts = ((List<?>) value)
                         .stream()
                                 .map(element ->
                                         ArrayText.quote(format(new Value(requireNonNull(type.elementType()), element))))
-                                .collect(Collectors.joining(",", "{", "}"));
+                                .toList();
+                yield type.getLowerBound() == 0 ? String.join(" ", texts) : "{" + String.join(",", texts) + "}";
+            }
         };
     }
 }

@@ -3,21 +3,40 @@ package com.sonmar.functions.format;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.TypeKind;
 import java.util.HashMap;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** How types are identified in PostgreSQL's protocol and catalog. */
 public final class TypeOids {
+    public static final DataType NAME = DataType.ofCatalogString(19, 63);
+    public static final DataType CHAR = DataType.ofCatalogString(18, 1);
+
     private static final int VARIABLE_LENGTH = -1;
     private static final int MODIFIER_OFFSET = 4;
+
+    private static final int INT2VECTOR_OID = 22;
+    private static final int OIDVECTOR_OID = 30;
     private static final Map<Integer, DataType> TYPES_BY_OID = indexTypes();
 
     private TypeOids() {}
 
     private record Entry(int oid, int arrayOid, int length) {}
 
+    /** Returns whether {@code type} is a result of {@link DataType#ofCatalogString}. */
+    public static boolean isCatalogString(DataType type) {
+        return type.kind() == TypeKind.VARCHAR && type.scale() != 0;
+    }
+
     public static int getOid(DataType type) {
+        if (isCatalogString(type)) {
+            return type.scale();
+        }
+        if (type.elementType() != null && type.getLowerBound() == 0) {
+            return type.elementType().equals(DataType.OID) ? OIDVECTOR_OID : INT2VECTOR_OID;
+        }
         return type.elementType() == null
                 ? getEntry(type.kind()).oid()
                 : getEntry(type.elementType().kind()).arrayOid();
@@ -28,18 +47,46 @@ public final class TypeOids {
         return TYPES_BY_OID.get(oid);
     }
 
+    /** Returns {@code typname}. */
+    public static String getTypeName(DataType type) {
+        return switch (type.kind()) {
+            case BOOLEAN -> "bool";
+            case SMALLINT -> "int2";
+            case INTEGER -> "int4";
+            case BIGINT -> "int8";
+            case REAL -> "float4";
+            case DOUBLE -> "float8";
+            case VARCHAR -> type.equals(NAME) ? "name" : type.equals(CHAR) ? "char" : "varchar";
+            case ARRAY -> "_" + getTypeName(Objects.requireNonNull(type.elementType()));
+            default -> type.kind().name().toLowerCase(Locale.ROOT);
+        };
+    }
+
     /** Returns {@code atttypmod}. */
     public static int getTypeModifier(DataType type) {
-        if (type.precision() == 0) {
+        if (type.precision() == 0 || isCatalogString(type)) {
             return -1;
         }
         return MODIFIER_OFFSET
                 + (type.kind() == TypeKind.NUMERIC ? type.precision() << Short.SIZE | type.scale() : type.precision());
     }
 
+    /** Returns {@code type} with the precision and scale of an {@code atttypmod}. */
+    public static DataType applyTypeModifier(DataType type, int modifier) {
+        if (type.elementType() != null) {
+            return DataType.ofArray(applyTypeModifier(type.elementType(), modifier));
+        }
+        int bits = Math.max(modifier - MODIFIER_OFFSET, 0);
+        return switch (type.kind()) {
+            case NUMERIC -> DataType.ofNumeric(bits >>> Short.SIZE, (short) bits);
+            case VARCHAR -> DataType.ofVarchar(bits);
+            default -> type;
+        };
+    }
+
     /** Returns {@code typlen}. */
     public static int getTypeLength(DataType type) {
-        return getEntry(type.kind()).length();
+        return type.equals(NAME) ? NAME.precision() + 1 : getEntry(type.kind()).length();
     }
 
     private static Entry getEntry(TypeKind kind) {
@@ -61,6 +108,12 @@ public final class TypeOids {
             case UUID -> new Entry(2950, 2951, 16);
             case BYTEA -> new Entry(17, 1001, VARIABLE_LENGTH);
             case JSONB -> new Entry(3802, 3807, VARIABLE_LENGTH);
+            case JSON -> new Entry(114, 199, VARIABLE_LENGTH);
+            case OID -> new Entry(26, 1028, 4);
+            case REGCLASS -> new Entry(2205, 2210, 4);
+            case REGTYPE -> new Entry(2206, 2211, 4);
+            case REGNAMESPACE -> new Entry(4089, 4090, 4);
+            case REGROLE -> new Entry(4096, 4097, 4);
             case ARRAY -> new Entry(2277, 0, VARIABLE_LENGTH);
             case UNKNOWN -> new Entry(705, 0, -2);
         };
@@ -75,6 +128,7 @@ public final class TypeOids {
             }
         }
         types.put(0, DataType.UNKNOWN);
+        types.put(getOid(NAME), DataType.TEXT);
         return Map.copyOf(types);
     }
 }

@@ -115,7 +115,7 @@ public final class FunctionResolver {
         throw createUndefinedError(name, types);
     }
 
-    private static SonmarException createUndefinedError(String name, List<DataType> types) {
+    public static SonmarException createUndefinedError(String name, List<DataType> types) {
         String call = describeCall(name, types);
         if (UnsupportedFunctions.contains(name, types)) {
             return SqlState.FEATURE_NOT_SUPPORTED.toException(

@@ -4,7 +4,7 @@ import com.sonmar.common.type.TypeKind;
 import java.util.UUID;
 
 /** PostgreSQL's type categories, which steer the choice of an overload or a common type. */
-enum TypeCategory {
+public enum TypeCategory {
     BOOLEAN,
     NUMBER,
     STRING,
@@ -14,21 +14,22 @@ enum TypeCategory {
     USER_DEFINED,
     UNKNOWN;
 
-    static TypeCategory of(TypeKind kind) {
+    public static TypeCategory of(TypeKind kind) {
         return switch (kind) {
             case BOOLEAN -> BOOLEAN;
-            case SMALLINT, INTEGER, BIGINT, REAL, DOUBLE, NUMERIC -> NUMBER;
+            case SMALLINT, INTEGER, BIGINT, REAL, DOUBLE, NUMERIC, OID, REGCLASS, REGTYPE, REGNAMESPACE, REGROLE ->
+                NUMBER;
             case TEXT, VARCHAR -> STRING;
             case DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> DATETIME;
             case INTERVAL -> TIMESPAN;
             case ARRAY -> ARRAY;
-            case UUID, BYTEA, JSONB -> USER_DEFINED;
+            case UUID, BYTEA, JSON, JSONB -> USER_DEFINED;
             case UNKNOWN -> UNKNOWN;
         };
     }
 
     /** Returns whether {@code kind} is the preferred type of its category. */
-    static boolean isPreferred(TypeKind kind) {
+    public static boolean isPreferred(TypeKind kind) {
         return switch (kind) {
             case BOOLEAN, DOUBLE, TEXT, TIMESTAMPTZ, INTERVAL -> true;
             default -> false;

@@ -97,6 +97,9 @@ public final class TypeCoercion {
     /** Like {@link #getComparisonType}, but returns null if there is none. */
     public static @Nullable DataType findComparisonType(List<DataType> types) {
         DataType common = findCommonType(types);
+        if (DataType.JSON.equals(common)) {
+            return null;
+        }
         if (common == null || types.stream().allMatch(common::equals)) {
             return common;
         }
@@ -164,12 +167,22 @@ public final class TypeCoercion {
                 return kinds.indexOf(source) < kinds.indexOf(target) ? CastContext.IMPLICIT : CastContext.ASSIGNMENT;
             }
         }
+        if (target.isOid()) {
+            return source.isOid() || Numerics.isInteger(source) ? CastContext.IMPLICIT : null;
+        }
+        if (source.isOid()) {
+            return target == TypeKind.INTEGER || target == TypeKind.BIGINT ? CastContext.ASSIGNMENT : null;
+        }
         return switch (source) {
+            case JSON -> target == TypeKind.JSONB ? CastContext.ASSIGNMENT : null;
             case TIME -> target == TypeKind.INTERVAL ? CastContext.IMPLICIT : null;
             case TIMESTAMP, TIMESTAMPTZ, INTERVAL -> target == TypeKind.TIME ? CastContext.ASSIGNMENT : null;
             case BOOLEAN -> target == TypeKind.INTEGER ? CastContext.EXPLICIT : null;
             case INTEGER -> target == TypeKind.BOOLEAN ? CastContext.EXPLICIT : null;
-            case JSONB -> target == TypeKind.BOOLEAN || NUMBER_KINDS.contains(target) ? CastContext.EXPLICIT : null;
+            case JSONB ->
+                target == TypeKind.JSON
+                        ? CastContext.ASSIGNMENT
+                        : target == TypeKind.BOOLEAN || NUMBER_KINDS.contains(target) ? CastContext.EXPLICIT : null;
             default -> null;
         };
     }

@@ -5,13 +5,18 @@ import static com.sonmar.common.type.DataType.INTEGER;
 import static com.sonmar.common.type.DataType.TEXT;
 import static java.util.Objects.requireNonNull;
 
+import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.batch.VectorBuilder;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.type.ByteString;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.TypeKind;
 import com.sonmar.common.type.Value;
+import com.sonmar.functions.evaluate.Evaluator;
+import com.sonmar.functions.evaluate.ExpressionCompiler;
 import com.sonmar.functions.expression.Expression;
+import com.sonmar.functions.expression.Expressions;
 import com.sonmar.functions.format.TextFormat;
 import com.sonmar.functions.resolve.TypeCoercion;
 import com.sonmar.functions.scalar.ScalarFunction.Signature;
@@ -20,12 +25,13 @@ import com.sonmar.functions.scalar.ScalarFunction.TypeRule;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntBinaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Functions of one-dimensional arrays, whose lower bound is 1. */
+/** Functions of one-dimensional arrays. */
 final class ArrayFunctions {
     private ArrayFunctions() {}
 
@@ -43,34 +49,24 @@ final class ArrayFunctions {
                                 && TypeCoercion.canCast(types.get(1), INTEGER, Expression.CastContext.ASSIGNMENT)
                         ? new Signature(List.of(types.getFirst(), INTEGER), elementType)
                         : null)
-                .implementBoxed(row ->
-                        row.getInt(1) < 1 || row.getInt(1) > row.getList(0).size()
-                                ? null
-                                : row.getList(0).get(row.getInt(1) - 1));
+                .implement(site -> Kernels.mapRows(site.resultType(), row -> {
+                    long index = row.getLong(1) - site.getType(0).getLowerBound();
+                    return index < 0 || index >= row.getList(0).size()
+                            ? null
+                            : row.getList(0).get((int) index);
+                }));
         registry.define("cardinality")
                 .withTypeRule(acceptArrayAnd(List.of(), INTEGER))
                 .implementBoxed(row -> row.getList(0).size());
-        registry.define("array_length", "array_upper")
-                .withTypeRule(acceptArrayAnd(List.of(INTEGER), INTEGER))
-                .implementBoxed(row -> row.getInt(1) != 1 || row.getList(0).isEmpty()
-                        ? null
-                        : row.getList(0).size());
-        registry.define("array_lower")
-                .withTypeRule(acceptArrayAnd(List.of(INTEGER), INTEGER))
-                .implementBoxed(row -> row.getInt(1) != 1 || row.getList(0).isEmpty() ? null : 1);
-        registry.define("array_to_string")
-                .withTypeRule(acceptArrayAnd(List.of(TEXT), TEXT))
-                .withTraits(Trait.USES_TIME_ZONE)
-                .implement(site -> {
-                    TextFormat format = new TextFormat(site.context());
-                    DataType elementType = requireNonNull(site.getType(0).elementType());
-                    return Kernels.mapRows(
-                            TEXT,
-                            row -> row.getList(0).stream()
-                                    .filter(Objects::nonNull)
-                                    .map(element -> format.format(new Value(elementType, element)))
-                                    .collect(Collectors.joining(row.getText(1))));
-                });
+        defineBound(registry, "array_length", (_, length) -> length);
+        defineBound(registry, "array_lower", (lowerBound, _) -> lowerBound);
+        defineBound(registry, "array_upper", (lowerBound, length) -> lowerBound + length - 1);
+        for (List<DataType> otherTypes : List.of(List.of(TEXT), List.of(TEXT, TEXT))) {
+            registry.define("array_to_string")
+                    .withTypeRule(acceptArrayAnd(otherTypes, TEXT))
+                    .withTraits(Trait.USES_TIME_ZONE, Trait.ACCEPTS_NULL)
+                    .implement(ArrayFunctions::createJoinKernel);
+        }
         registry.define("@>")
                 .withTypeRule(ArrayFunctions::deriveSetOperator)
                 .implementBoxed(row -> row.getList(1).stream().allMatch(element -> contains(row.getList(0), element)));
@@ -93,6 +89,63 @@ final class ArrayFunctions {
         }
     }
 
+    /** Defines ANY and ALL for {@code symbol}, a registered operator that matches a text with a pattern. */
+    static void defineQuantifiedMatch(FunctionRegistry registry, String symbol) {
+        for (String quantifier : List.of(" any", " all")) {
+            registry.define(symbol + quantifier)
+                    .withParameters(TEXT, DataType.ofArray(TEXT))
+                    .withResult(BOOLEAN)
+                    .withTraits(Trait.ACCEPTS_NULL)
+                    .implement(site -> Kernels.specializeNullableOn(site, 1, patterns -> {
+                        List<Expression> matches = ((List<?>) patterns)
+                                .stream()
+                                        .<Expression>map(pattern -> new Expression.Call(
+                                                symbol,
+                                                List.of(
+                                                        new Expression.ColumnReference(0, TEXT),
+                                                        new Expression.Constant(new Value(TEXT, pattern))),
+                                                BOOLEAN))
+                                        .toList();
+                        Evaluator evaluator = ExpressionCompiler.compile(
+                                quantifier.equals(" any") ? Expressions.or(matches) : Expressions.and(matches),
+                                site.context());
+                        return (arguments, count) -> evaluator.evaluate(new Batch(List.of(arguments[0]), count));
+                    }));
+        }
+    }
+
+    static List<@Nullable ByteString> toTextArray(List<? extends @Nullable String> texts) {
+        return texts.stream()
+                .<@Nullable ByteString>map(text -> text == null ? null : ByteString.ofUtf8(text))
+                .toList();
+    }
+
+    private static void defineBound(FunctionRegistry registry, String name, IntBinaryOperator function) {
+        registry.define(name)
+                .withTypeRule(acceptArrayAnd(List.of(INTEGER), INTEGER))
+                .implement(site -> Kernels.mapRows(
+                        INTEGER,
+                        row -> row.getInt(1) != 1 || row.getList(0).isEmpty()
+                                ? null
+                                : function.applyAsInt(
+                                        site.getType(0).getLowerBound(),
+                                        row.getList(0).size())));
+    }
+
+    private static Kernel createJoinKernel(CallSite site) {
+        TextFormat format = new TextFormat(site.context());
+        DataType elementType = requireNonNull(site.getType(0).elementType());
+        return Kernels.mapNullableRows(TEXT, row -> {
+            String nullText = row.getArgumentCount() > 2 ? Objects.toString(row.findObject(2), null) : null;
+            return row.findObject(0) == null || row.findObject(1) == null
+                    ? null
+                    : row.getList(0).stream()
+                            .map(element -> element == null ? nullText : format.format(new Value(elementType, element)))
+                            .filter(Objects::nonNull)
+                            .collect(Collectors.joining(row.getText(1)));
+        });
+    }
+
     static Vector toVector(DataType elementType, List<?> elements) {
         VectorBuilder builder = new VectorBuilder(elementType, elements.size());
         elements.forEach(builder::appendObject);
@@ -113,8 +166,8 @@ final class ArrayFunctions {
                 : new Signature(Collections.nCopies(types.size(), elementType), DataType.ofArray(elementType));
     }
 
-    /** Returns the rule of a function whose parameters are any array and then {@code otherTypes}. */
-    private static TypeRule acceptArrayAnd(List<DataType> otherTypes, DataType resultType) {
+    /** Returns the rule of a function whose parameters are any array and then {@code otherTypes}. A null {@code resultType} means that of the array. */
+    static TypeRule acceptArrayAnd(List<DataType> otherTypes, @Nullable DataType resultType) {
         return types -> {
             boolean isAccepted = types.size() == otherTypes.size() + 1
                     && types.getFirst().kind() == TypeKind.ARRAY
@@ -125,7 +178,10 @@ final class ArrayFunctions {
                     ? new Signature(
                             Stream.concat(Stream.of(types.getFirst()), otherTypes.stream())
                                     .toList(),
-                            resultType)
+                            Objects.requireNonNullElse(
+                                    resultType,
+                                    DataType.ofArray(
+                                            requireNonNull(types.getFirst().elementType()))))
                     : null;
         };
     }

@@ -51,8 +51,18 @@ public final class Casts {
                     : formatValues(source, new TextFormat(context));
             return target.precision() == 0 ? toText : Kernels.chain(toText, limitLength(target, castContext));
         }
-        if (STRING_KINDS.contains(source.kind())) {
+        if (STRING_KINDS.contains(source.kind()) || source.kind() == TypeKind.JSON) {
             return parseValues(target, new TextFormat(context));
+        }
+        if (target.kind() == TypeKind.JSON) {
+            return Kernels.IDENTITY;
+        }
+        if (target.kind().isOid()) {
+            return Kernels.mapLongs(value -> TextFormat.checkOid(
+                    source.kind() == TypeKind.BIGINT ? value : Integer.toUnsignedLong((int) value)));
+        }
+        if (source.kind().isOid()) {
+            return target.kind() == TypeKind.INTEGER ? Kernels.mapLongs(value -> (int) value) : Kernels.IDENTITY;
         }
         return switch (source.kind()) {
             case BOOLEAN -> Kernels.IDENTITY;

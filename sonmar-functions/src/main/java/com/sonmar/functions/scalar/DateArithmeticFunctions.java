@@ -23,8 +23,10 @@ import com.sonmar.functions.time.Dates;
 import com.sonmar.functions.time.Intervals;
 import com.sonmar.functions.time.SqlTimeZone;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /** The operators and constructors of dates, times and intervals, and conversions between time zones. */
@@ -32,6 +34,19 @@ final class DateArithmeticFunctions {
     private DateArithmeticFunctions() {}
 
     static void register(FunctionRegistry registry) {
+        Map.<String, UnaryOperator<Interval>>of(
+                        "justify_hours",
+                        Intervals::justifyHours,
+                        "justify_days",
+                        Intervals::justifyDays,
+                        "justify_interval",
+                        Intervals::justifyInterval)
+                .forEach((name, function) -> registry.defineBoxed(
+                        name, List.of(INTERVAL), INTERVAL, row -> function.apply(row.getInterval(0))));
+        for (DataType type : List.of(DATE, TIMESTAMP, TIMESTAMPTZ, INTERVAL)) {
+            // Input of an infinite value is refused.
+            registry.defineBoxed("isfinite", List.of(type), DataType.BOOLEAN, _ -> true);
+        }
         for (DataType type : List.of(DATE, TIME, TIMESTAMP, TIMESTAMPTZ)) {
             DataType result = type.equals(DATE) ? TIMESTAMP : type;
             defineCommutative(

@@ -9,16 +9,20 @@ import com.sonmar.common.batch.Vector;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Interval;
+import com.sonmar.functions.numeric.Numerics;
 import com.sonmar.functions.time.DateField;
 import com.sonmar.functions.time.Dates;
 import com.sonmar.functions.time.SqlTimeZone;
 import java.util.List;
+import java.util.function.LongFunction;
 import java.util.function.LongUnaryOperator;
 
 /** {@code date_trunc}, {@code date_bin} and TimescaleDB's {@code time_bucket}. */
 final class DateTruncationFunctions {
     /** A Monday, so that weekly buckets start on Mondays. */
     private static final long BUCKET_ORIGIN = Dates.toDay(2000, 1, 3) * Dates.MICROS_PER_DAY;
+
+    private static final long POSTGRES_EPOCH = Dates.toDay(2000, 1, 1) * Dates.MICROS_PER_DAY;
 
     private DateTruncationFunctions() {}
 
@@ -30,6 +34,11 @@ final class DateTruncationFunctions {
                     .withTraits(DateArithmeticFunctions.getTraits(type))
                     .implement(site -> Kernels.specializeOn(
                             site, 0, unit -> truncate(unit, type, DateArithmeticFunctions.getZone(site, type))));
+            // PostgreSQL rounds a half away from its epoch.
+            registry.defineBoxed("round seconds", List.of(type, DataType.INTEGER), type, row -> {
+                long unit = Numerics.getPowerOfTen(6 - Math.clamp(row.getLong(1), 0, 6));
+                return Numerics.divideRounding(row.getLong(0) - POSTGRES_EPOCH, unit) * unit + POSTGRES_EPOCH;
+            });
             registry.define("date_bin", "time_bucket")
                     .withParameters(INTERVAL, type, type)
                     .withResult(type)
@@ -44,6 +53,11 @@ final class DateTruncationFunctions {
                     .implement(site -> Kernels.specializeOn(
                             site, 0, width -> Kernels.mapLongs(1, createBucketOperator((Interval) width))));
         }
+        registry.defineBoxed(
+                "date_trunc",
+                List.of(TEXT, INTERVAL),
+                INTERVAL,
+                row -> truncateInterval(DateField.parse(row.getText(0)), row.getInterval(1)));
         registry.define("date_trunc")
                 .withParameters(TEXT, TIMESTAMPTZ, TEXT)
                 .withResult(TIMESTAMPTZ)
@@ -80,6 +94,23 @@ final class DateTruncationFunctions {
                         throw SqlState.INVALID_PARAMETER_VALUE.toException(
                                 "unit \"%s\" not recognized for type %s", unit, type);
                 });
+    }
+
+    private static Interval truncateInterval(DateField field, Interval value) {
+        LongFunction<Interval> truncateTime =
+                unit -> new Interval(value.months(), value.days(), value.micros() / unit * unit);
+        return switch (field) {
+            case MICROSECOND -> value;
+            case MILLISECOND -> truncateTime.apply(1000);
+            case SECOND -> truncateTime.apply(Dates.MICROS_PER_SECOND);
+            case MINUTE -> truncateTime.apply(Dates.MICROS_PER_MINUTE);
+            case HOUR -> truncateTime.apply(Dates.MICROS_PER_HOUR);
+            case DAY -> new Interval(value.months(), value.days(), 0);
+            case MONTH -> new Interval(value.months(), 0, 0);
+            case QUARTER -> new Interval(value.months() / 3 * 3, 0, 0);
+            case YEAR -> new Interval(value.months() / 12 * 12, 0, 0);
+            default -> throw field.createUnsupportedError(INTERVAL.kind());
+        };
     }
 
     private static LongUnaryOperator truncateDays(SqlTimeZone zone, LongUnaryOperator firstDay) {

@@ -34,6 +34,10 @@ final class FloatingPointFunctions {
         defineInfallible(registry, DOUBLE, value -> value > 0 ? 1 : value < 0 ? -1 : 0, "sign");
         defineInfallible(registry, DOUBLE, StrictMath::cbrt, "cbrt", "||/");
         defineInfallible(registry, DOUBLE, StrictMath::atan, "atan");
+        defineInfallible(registry, DOUBLE, StrictMath::sinh, "sinh");
+        defineInfallible(registry, DOUBLE, StrictMath::cosh, "cosh");
+        defineInfallible(registry, DOUBLE, StrictMath::tanh, "tanh");
+        defineUnary(registry, value -> checkDomain("cot", value, 1 / StrictMath.tan(value)), "cot");
         defineUnary(registry, FloatingPointFunctions::computeSquareRoot, "sqrt", "|/");
         defineUnary(registry, value -> StrictMath.log(NumericMath.checkLogarithmArgument(value)), "ln");
         defineUnary(registry, value -> StrictMath.log10(NumericMath.checkLogarithmArgument(value)), "log", "log10");

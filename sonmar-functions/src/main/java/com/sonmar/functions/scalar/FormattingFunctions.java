@@ -7,26 +7,26 @@ import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.TypeKind;
 import com.sonmar.common.type.Value;
 import com.sonmar.functions.format.TextFormat;
+import com.sonmar.functions.numeric.NumberTemplate;
+import com.sonmar.functions.numeric.Numerics;
 import com.sonmar.functions.scalar.ScalarFunction.Signature;
 import com.sonmar.functions.scalar.ScalarFunction.Trait;
+import com.sonmar.functions.scalar.ScalarFunction.TypeRule;
 import com.sonmar.functions.time.DateTemplate;
 import com.sonmar.functions.time.SqlTimeZone;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Functions that convert values of any type to text, and that format or parse timestamps by a template. */
 final class FormattingFunctions {
     private static final Pattern SPECIFIER = Pattern.compile("%(?:(\\d{1,6})\\$)?(-?)(\\d{0,6})(.?)", Pattern.DOTALL);
-    private static final Pattern PLAIN_IDENTIFIER = Pattern.compile("[a-z_][a-z0-9_]*");
-    /** The keywords that PostgreSQL quotes as identifiers. */
-    private static final Set<String> KEYWORDS = ResourceLines.read(FormattingFunctions.class, "quoted-keywords.txt");
 
     private FormattingFunctions() {}
 
@@ -48,11 +48,24 @@ final class FormattingFunctions {
         registry.define("quote_ident")
                 .withParameters(TEXT)
                 .withResult(TEXT)
-                .implementBoxed(row -> quoteIdentifier(row.getText(0)));
+                .implementBoxed(row -> Identifiers.quoteIdentifier(row.getText(0)));
+        TypeRule acceptOneAsText = types -> types.size() == 1 ? new Signature(List.of(TEXT), TEXT) : null;
         registry.define("quote_literal")
-                .withParameters(TEXT)
-                .withResult(TEXT)
+                .withTypeRule(acceptOneAsText)
                 .implementBoxed(row -> quoteLiteral(row.getText(0)));
+        registry.define("quote_nullable")
+                .withTypeRule(acceptOneAsText)
+                .withTraits(Trait.ACCEPTS_NULL)
+                .implementBoxed(row -> convertArgument("L", Objects.toString(row.findObject(0), null)));
+        for (String name : List.of("num_nulls", "num_nonnulls")) {
+            registry.define(name)
+                    .withTypeRule(types -> types.isEmpty() ? null : acceptAnyTypes(types, DataType.INTEGER))
+                    .withTraits(Trait.ACCEPTS_NULL, Trait.NEVER_FAILS)
+                    .implementBoxed(row -> IntStream.range(0, row.getArgumentCount())
+                            .filter(i -> (row.findObject(i) == null) == name.equals("num_nulls"))
+                            .count());
+        }
+        registerNumberTemplates(registry);
         for (DataType type : List.of(DataType.TIMESTAMP, DataType.TIMESTAMPTZ)) {
             registry.define("to_char")
                     .withParameters(type, TEXT)
@@ -85,18 +98,46 @@ final class FormattingFunctions {
                 }));
     }
 
+    /** Returns the signature that keeps {@code types}, except that an untyped argument becomes text. */
+    static Signature acceptAnyTypes(List<DataType> types, DataType result) {
+        return new Signature(
+                types.stream()
+                        .map(type -> type.equals(DataType.UNKNOWN) ? TEXT : type)
+                        .toList(),
+                result);
+    }
+
+    private static void registerNumberTemplates(FunctionRegistry registry) {
+        for (DataType type :
+                List.of(DataType.INTEGER, DataType.BIGINT, DataType.NUMERIC, DataType.REAL, DataType.DOUBLE)) {
+            registry.define("to_char")
+                    .withParameters(type, TEXT)
+                    .withResult(TEXT)
+                    .implement(site -> Kernels.specializeOn(site, 1, text -> {
+                        NumberTemplate template = new NumberTemplate(text.toString());
+                        return Kernels.mapRows(
+                                TEXT,
+                                row -> row.getObject(0) instanceof Double number
+                                        ? template.format(number, type.equals(DataType.REAL) ? 6 : 15)
+                                        : template.format(Numerics.toBigDecimal(type, row.getObject(0))));
+                    }));
+        }
+        registry.define("to_char")
+                .withParameters(DataType.INTERVAL, TEXT)
+                .withResult(TEXT)
+                .implement(site -> Kernels.specializeOn(site, 1, text -> {
+                    DateTemplate template = new DateTemplate(text.toString());
+                    return Kernels.mapRows(
+                            TEXT, row -> text.toString().isEmpty() ? null : template.format(row.getInterval(0)));
+                }));
+    }
+
     /** Defines a function of the output texts of one or more arguments. */
     private static void defineVariadic(
             FunctionRegistry registry, String name, Function<List<@Nullable String>, @Nullable String> function) {
         registry.define(name)
                 .withTraits(Trait.ACCEPTS_NULL, Trait.USES_TIME_ZONE)
-                .withTypeRule(types -> types.isEmpty()
-                        ? null
-                        : new Signature(
-                                types.stream()
-                                        .map(type -> type.equals(DataType.UNKNOWN) ? TEXT : type)
-                                        .toList(),
-                                TEXT))
+                .withTypeRule(types -> types.isEmpty() ? null : acceptAnyTypes(types, TEXT))
                 .implement(site -> {
                     TextFormat format = new TextFormat(site.context());
                     return Kernels.mapNullableRows(TEXT, row -> {
@@ -142,7 +183,7 @@ final class FormattingFunctions {
                     throw SqlState.NULL_VALUE_NOT_ALLOWED.toException(
                             "null values cannot be formatted as an SQL identifier");
                 }
-                yield quoteIdentifier(text);
+                yield Identifiers.quoteIdentifier(text);
             }
             case "*" ->
                 throw SqlState.FEATURE_NOT_SUPPORTED.toException(
@@ -151,12 +192,6 @@ final class FormattingFunctions {
                 throw SqlState.INVALID_PARAMETER_VALUE.toException(
                         "unrecognized format() type specifier \"%s\"", conversion);
         };
-    }
-
-    private static String quoteIdentifier(String name) {
-        return PLAIN_IDENTIFIER.matcher(name).matches() && !KEYWORDS.contains(name)
-                ? name
-                : '"' + name.replace("\"", "\"\"") + '"';
     }
 
     private static String quoteLiteral(String text) {

@@ -36,6 +36,14 @@ public final class FunctionRegistry {
         SessionFunctions.register(this);
         StringFunctions.register(this);
         PatternFunctions.register(this);
+        RegexFunctions.register(this);
+        CharacterFunctions.register(this);
+        EncodingFunctions.register(this);
+        ArrayEditFunctions.register(this);
+        JsonbEditFunctions.register(this);
+        JsonFunctions.register(this);
+        JsonConstructors.register(this);
+        CatalogFunctions.register(this);
     }
 
     /** Returns the overloads of {@code name}; none if it is unknown. */
@@ -46,6 +54,14 @@ public final class FunctionRegistry {
     /** Starts the definition of an overload that is known under each of {@code names}. */
     Definition define(String... names) {
         return new Definition(List.of(names));
+    }
+
+    /** Registers an overload with the default traits and an implementation on boxed values. */
+    void defineBoxed(String name, List<DataType> parameters, DataType result, Kernels.RowFunction function) {
+        define(name)
+                .withParameters(parameters.toArray(DataType[]::new))
+                .withResult(result)
+                .implementBoxed(function);
     }
 
     /** Collects the properties of an overload, which {@link #implement} registers. */

@@ -5,8 +5,11 @@ import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.TypeKind;
 import com.sonmar.functions.numeric.Numerics;
 import com.sonmar.functions.scalar.ScalarFunction.Trait;
+import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BinaryOperator;
 import java.util.function.LongBinaryOperator;
 
 /** Arithmetic on smallint, integer and bigint, which reports every overflow. */
@@ -14,6 +17,7 @@ final class IntegerFunctions {
     private IntegerFunctions() {}
 
     static void register(FunctionRegistry registry) {
+        registerDivisors(registry);
         for (DataType type : List.of(DataType.SMALLINT, DataType.INTEGER, DataType.BIGINT)) {
             defineChecked(registry, "+", type, IntegerFunctions::add, Math::addExact);
             defineChecked(registry, "-", type, IntegerFunctions::subtract, Math::subtractExact);
@@ -162,5 +166,25 @@ final class IntegerFunctions {
             throw Numerics.createOverflowError(type);
         }
         return -value;
+    }
+
+    private static void registerDivisors(FunctionRegistry registry) {
+        for (DataType type : List.of(DataType.INTEGER, DataType.BIGINT)) {
+            Map.<String, BinaryOperator<BigInteger>>of(
+                            "gcd",
+                            BigInteger::gcd,
+                            "lcm",
+                            (left, right) -> left.multiply(right)
+                                    .abs()
+                                    .divide(left.gcd(right).max(BigInteger.ONE)))
+                    .forEach((name, function) -> registry.defineBoxed(
+                            name,
+                            List.of(type, type),
+                            type,
+                            row -> Numerics.fit(
+                                    new BigDecimal(function.apply(
+                                            BigInteger.valueOf(row.getLong(0)), BigInteger.valueOf(row.getLong(1)))),
+                                    type)));
+        }
     }
 }

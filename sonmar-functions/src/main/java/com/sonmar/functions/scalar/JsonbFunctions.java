@@ -7,8 +7,11 @@ import static com.sonmar.common.type.DataType.TEXT;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Ints;
+import com.sonmar.common.error.SqlState;
 import com.sonmar.common.type.DataType;
 import com.sonmar.functions.format.Jsonb;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -39,16 +42,29 @@ final class JsonbFunctions {
                 .withParameters(JSONB, JSONB)
                 .withResult(BOOLEAN)
                 .implementBoxed(row -> containsAtRoot(readTree(row, 1), readTree(row, 0)));
-        registry.define("?").withParameters(JSONB, TEXT).withResult(BOOLEAN).implementBoxed(row -> {
-            Object tree = readTree(row, 0);
-            return tree instanceof Map<?, ?> members
-                    ? members.containsKey(row.getText(1))
-                    : toElements(tree).contains(row.getText(1));
-        });
-        registry.define("jsonb_typeof")
-                .withParameters(JSONB)
-                .withResult(TEXT)
-                .implementBoxed(row -> Jsonb.getTypeName(readTree(row, 0)));
+        registry.defineBoxed(
+                "?", List.of(JSONB, TEXT), BOOLEAN, row -> getKeys(row).contains(row.getText(1)));
+        List<DataType> keyListParameters = List.of(JSONB, DataType.ofArray(TEXT));
+        registry.defineBoxed(
+                "?|", keyListParameters, BOOLEAN, row -> !Collections.disjoint(getKeys(row), row.getNonNullTexts(1)));
+        registry.defineBoxed(
+                "?&", keyListParameters, BOOLEAN, row -> getKeys(row).containsAll(row.getNonNullTexts(1)));
+        for (DataType type : List.of(DataType.JSON, JSONB)) {
+            registry.defineBoxed(type + "_typeof", List.of(type), TEXT, row -> Jsonb.getTypeName(readTree(row, 0)));
+            registry.defineBoxed(type + "_array_length", List.of(type), INTEGER, row -> {
+                if (readTree(row, 0) instanceof List<?> elements) {
+                    return elements.size();
+                }
+                throw SqlState.INVALID_PARAMETER_VALUE.toException(
+                        "cannot get array length of a JSON %s", Jsonb.getTypeName(readTree(row, 0)));
+            });
+        }
+    }
+
+    /** Returns the keys or elements of the first argument. */
+    private static Collection<?> getKeys(Row row) {
+        Object tree = readTree(row, 0);
+        return tree instanceof Map<?, ?> members ? members.keySet() : toElements(tree);
     }
 
     /** Defines {@code symbol}, which returns jsonb, and the same symbol with a further {@code >}, which returns text. */
@@ -71,16 +87,16 @@ final class JsonbFunctions {
                 });
     }
 
-    private static Object readTree(Row row, int argument) {
+    static Object readTree(Row row, int argument) {
         return Jsonb.parse(row.getText(argument));
     }
 
     /** PostgreSQL stores a top-level scalar as an array of one element, and some operators treat it as one. */
-    private static List<?> toElements(Object tree) {
+    static List<?> toElements(Object tree) {
         return tree instanceof List<?> elements ? elements : List.of(tree);
     }
 
-    private static @Nullable Object findElement(List<?> elements, int index) {
+    static @Nullable Object findElement(List<?> elements, int index) {
         return index >= elements.size() || index < -elements.size()
                 ? null
                 : elements.get(Math.floorMod(index, elements.size()));

@@ -20,6 +20,7 @@ import java.util.function.Function;
 import java.util.function.LongBinaryOperator;
 import java.util.function.LongToDoubleFunction;
 import java.util.function.LongUnaryOperator;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -208,12 +209,22 @@ final class Kernels {
      * run. {@code specializer} is called once for a constant, and otherwise for each distinct value in a batch.
      */
     static Kernel specializeOn(CallSite site, int index, Function<Object, Kernel> specializer) {
+        return specialize(site, index, specializer, UnaryOperator.identity());
+    }
+
+    /** Like {@link #specializeOn}, but only a null at {@code index} gives null without a call of the kernel. */
+    static Kernel specializeNullableOn(CallSite site, int index, Function<Object, Kernel> specializer) {
+        return specialize(site, index, specializer, arguments -> new Vector[] {arguments[index]});
+    }
+
+    private static Kernel specialize(
+            CallSite site, int index, Function<Object, Kernel> specializer, UnaryOperator<Vector[]> strictArguments) {
         Object constant = site.findConstant(index);
         if (constant != null) {
             return specializer.apply(constant);
         }
         return (arguments, count) -> {
-            boolean[] nulls = combineNulls(arguments, count);
+            boolean[] nulls = combineNulls(strictArguments.apply(arguments), count);
             Map<Object, IntStream.Builder> rowsByValue = new LinkedHashMap<>();
             IntStream.Builder valueRows = null;
             for (int i = 0; i < count; i++) {

@@ -3,17 +3,18 @@ package com.sonmar.functions.scalar;
 import static com.sonmar.common.type.DataType.BOOLEAN;
 import static com.sonmar.common.type.DataType.TEXT;
 
-import com.google.re2j.Matcher;
-import com.google.re2j.Pattern;
-import com.google.re2j.PatternSyntaxException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.type.ByteString;
+import com.sonmar.functions.regex.Regex;
 import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
-/** LIKE and regular expressions. RE2 matches in linear time, so back references and lookaround are refused. */
+/** The operators of LIKE, SIMILAR TO and regular expressions. */
 final class PatternFunctions {
-    private static final Pattern ESCAPE = Pattern.compile("\\\\.|\\(\\?<?[=!]|^\\*\\*\\*", Pattern.DOTALL);
-    private static final Pattern NON_GREEDY = Pattern.compile("[^\\\\(][*+?}]\\?");
+    /** An escape, a bracket expression or one character. */
+    private static final Pattern SIMILAR_TOKEN =
+            Pattern.compile("\\\\.|\\[\\^?+]?+(?:\\[:\\w++:]|\\\\.|[^]])*+]?|.", Pattern.DOTALL);
 
     private PatternFunctions() {}
 
@@ -34,24 +35,19 @@ final class PatternFunctions {
                         .withParameters(TEXT, TEXT)
                         .withResult(BOOLEAN)
                         .implement(site -> Kernels.specializeOn(site, 1, text -> {
-                            Pattern pattern = compileRegex(text.toString(), ignoresCase ? Pattern.CASE_INSENSITIVE : 0);
-                            return Kernels.mapRows(
-                                    BOOLEAN,
-                                    row -> pattern.matcher(row.getText(0)).find() != isNegated);
+                            Regex regex = new Regex(text.toString(), ignoresCase ? "i" : "");
+                            return Kernels.mapRows(BOOLEAN, row -> regex.hasMatch(row.getText(0)) != isNegated);
                         }));
+                ArrayFunctions.defineQuantifiedMatch(registry, prefix + "~~" + suffix);
+                ArrayFunctions.defineQuantifiedMatch(registry, prefix + "~" + suffix);
             }
         }
-        registry.define("substring")
-                .withParameters(TEXT, TEXT)
-                .withResult(TEXT)
-                .implement(site -> Kernels.specializeOn(site, 1, text -> {
-                    Pattern pattern = compileRegex(
-                            text.toString(), NON_GREEDY.matcher(text.toString()).find() ? 0 : Pattern.LONGEST_MATCH);
-                    return Kernels.mapRows(TEXT, row -> {
-                        Matcher matcher = pattern.matcher(row.getText(0));
-                        return matcher.find() ? matcher.group(Math.min(pattern.groupCount(), 1)) : null;
-                    });
-                }));
+        registry.defineBoxed("similar_to_escape", List.of(TEXT), TEXT, row -> translateSimilarPattern(row.getText(0)));
+        registry.defineBoxed(
+                "similar_to_escape",
+                List.of(TEXT, TEXT),
+                TEXT,
+                row -> translateSimilarPattern(replaceEscape(row.getText(0), row.getText(1))));
         registry.define("like_escape")
                 .withParameters(TEXT, TEXT)
                 .withResult(TEXT)
@@ -74,34 +70,19 @@ final class PatternFunctions {
         return result.toString();
     }
 
-    private static Pattern compileRegex(String regex, int flags) {
-        StringBuilder translated = new StringBuilder();
-        int index = 0;
-        for (Matcher escape = ESCAPE.matcher(regex); escape.find(); index = escape.end()) {
-            translated.append(regex, index, escape.start()).append(translateEscape(escape.group(), regex));
-        }
-        try {
-            return Pattern.compile(translated + regex.substring(index), flags | Pattern.DOTALL);
-        } catch (PatternSyntaxException e) {
-            throw SqlState.INVALID_REGULAR_EXPRESSION.toException(
-                    "invalid regular expression \"%s\": %s", regex, e.getDescription());
-        }
-    }
-
-    private static String translateEscape(String escape, String regex) {
-        return switch (escape) {
-            case "\\y" -> "\\b";
-            case "\\Y" -> "\\B";
-            case "\\Z" -> "\\z";
-            case "\\b" -> "\\x08";
-            case "\\B" -> "\\\\";
-            default -> {
-                if (!escape.matches("\\\\[AdDsSwWnrtfv\\W_]")) {
-                    throw SqlState.FEATURE_NOT_SUPPORTED.toException(
-                            "\"%s\" in regular expression \"%s\" is not supported", escape, regex);
-                }
-                yield escape;
-            }
-        };
+    /** Returns the regular expression of a SIMILAR TO pattern whose escape character is a backslash. */
+    private static String translateSimilarPattern(String pattern) {
+        return SIMILAR_TOKEN
+                .matcher(pattern)
+                .results()
+                .map(token -> switch (token.group()) {
+                    case "%" -> ".*";
+                    case "_" -> ".";
+                    case "(" -> "(?:";
+                    case ".", "^", "$" -> "\\" + token.group();
+                    case "\\" -> "";
+                    default -> token.group();
+                })
+                .collect(Collectors.joining("", "^(?:", ")$"));
     }
 }

@@ -11,6 +11,7 @@ import com.sonmar.common.type.Interval;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The arguments of a call in the current row. The typed accessors require a non-null value. */
@@ -71,5 +72,13 @@ final class Row {
         BinaryVector vector = (BinaryVector) arguments[argument];
         int start = vector.getStart(index);
         return new String(vector.data(), start, vector.getEnd(index) - start, StandardCharsets.UTF_8);
+    }
+
+    /** Returns the elements of a text array that are not null. */
+    List<String> getNonNullTexts(int argument) {
+        return getList(argument).stream()
+                .filter(Objects::nonNull)
+                .map(Object::toString)
+                .toList();
     }
 }

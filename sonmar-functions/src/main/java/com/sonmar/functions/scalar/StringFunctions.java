@@ -213,16 +213,20 @@ final class StringFunctions {
                 : getPrefix(repeat(fill, Math.ceilDiv(length, fill.codePoints().count())), length);
     }
 
-    private static String getPrefix(String text, long characterCount) {
+    static String getPrefix(String text, long characterCount) {
         return text.substring(
                 0, text.offsetByCodePoints(0, Math.clamp(characterCount, 0, text.codePointCount(0, text.length()))));
     }
 
     static String repeat(String text, long count) {
-        if (text.length() * count > MAX_RESULT_LENGTH) {
-            throw SqlState.PROGRAM_LIMIT_EXCEEDED.toException(
-                    "requested length %d exceeds the limit of %d", text.length() * count, MAX_RESULT_LENGTH);
-        }
+        checkResultLength(text.length() * count);
         return text.repeat((int) Math.max(count, 0));
+    }
+
+    static void checkResultLength(long length) {
+        if (length > MAX_RESULT_LENGTH) {
+            throw SqlState.PROGRAM_LIMIT_EXCEEDED.toException(
+                    "requested length %d exceeds the limit of %d", length, MAX_RESULT_LENGTH);
+        }
     }
 }

@@ -2,6 +2,7 @@ package com.sonmar.functions.time;
 
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.type.Interval;
 import com.sonmar.common.type.TypeKind;
 import com.sonmar.functions.numeric.Numerics;
 import java.util.ArrayList;
@@ -16,9 +17,10 @@ import java.util.regex.Pattern;
 /** A template of {@code to_char}, {@code to_timestamp} and {@code to_date}. A pattern that is not implemented is refused. */
 public final class DateTemplate {
     private static final String NUMBER_PATTERNS =
-            "HH24|HH12|HH|MI|MM|MS|US|FF[1-6]|SSSSS?|SS|YYYY|YYY|YY|Y|IYYY|IDDD|IYY|IY|IW|ID|I|DDD|DD|D|WW|W|Q|CC|J";
+            "HH24|HH12|HH|MI|MM|MS|US|FF[1-6]|SSSSS?|SS|YYYY|YYY|YY|Y|IYYY|IDDD|IYY|IY|IW|ID|I|DDD|DD|D|WW|W|Q|CC|J"
+                    + "|TZH|TZM";
     private static final String TEXT_PATTERNS =
-            "MONTH|MON|DAY|DY|[AP]M|[AP]\\.M\\.|AD|BC|A\\.D\\.|B\\.C\\.|TZH|TZM|TZ|OF|RM|FX|Y,YYY";
+            "MONTH|MON|DAY|DY|[AP]M|[AP]\\.M\\.|AD|BC|A\\.D\\.|B\\.C\\.|TZ(?![HM])|OF|RM|FX|Y,YYY";
     private static final Pattern TOKEN = Pattern.compile(
             "(?<fill>FM|fm)?(?:TM|tm)?(?:(?<text>Month|Mon|Day|Dy|" + TEXT_PATTERNS + "|"
                     + TEXT_PATTERNS.toLowerCase(Locale.ROOT) + ")|(?<number>" + NUMBER_PATTERNS + "|"
@@ -83,6 +85,29 @@ public final class DateTemplate {
         return text.toString();
     }
 
+    /** Formats an interval whose fields are not negative. */
+    public String format(Interval interval) {
+        if (interval.months() < 0 || interval.days() < 0 || interval.micros() < 0) {
+            throw SqlState.FEATURE_NOT_SUPPORTED.toException(
+                    "to_char() of the negative interval %s is not supported", DateTimeText.format(interval));
+        }
+        StringBuilder text = new StringBuilder();
+        for (Token token : tokens) {
+            switch (token.key()) {
+                case "" -> text.append(token.spelling());
+                case "YYYY" -> appendNumber(text, token, interval.months() / 12);
+                case "MM" -> appendNumber(text, token, interval.months() % 12);
+                case "DD" -> appendNumber(text, token, interval.days());
+                case "AM", "PM" ->
+                    text.append(applyCase(token, interval.getMicrosOfDay() < Dates.MICROS_PER_DAY / 2 ? "AM" : "PM"));
+                case "HH24", "HH12", "HH", "MI", "SS", "SSSS", "MS", "US" ->
+                    appendNumber(text, token, getNumber(token, 0, interval.micros()));
+                default -> throw createUnsupportedError(token);
+            }
+        }
+        return text.toString();
+    }
+
     /** Returns the date or timestamptz that {@code text} spells. */
     public long parse(TypeKind kind, String text, SqlTimeZone zone) {
         Map<String, Long> fields = new HashMap<>();
@@ -98,6 +123,10 @@ public final class DateTemplate {
             }
             while (index < text.length() && text.charAt(index) == ' ') {
                 index++;
+            }
+            if (token.key().equals("TZH") && index < text.length()) {
+                index += "+-".indexOf(text.charAt(index)) < 0 ? 0 : 1;
+                fields.put("SIGN", text.startsWith("-", index - 1) ? -1L : 1L);
             }
             if (index < text.length()) {
                 index = readField(
@@ -118,12 +147,16 @@ public final class DateTemplate {
             throw SqlState.DATETIME_FIELD_OVERFLOW.toException("date/time field value out of range: \"%s\"", text);
         }
         long day = Dates.checkDate(Dates.toDay(year, month, dayOfMonth));
-        return kind == TypeKind.DATE
-                ? day
-                : zone.toUtc(Dates.toTimestamp(
-                        day,
-                        (hour * 3600 + minute * 60 + second) * Dates.MICROS_PER_SECOND
-                                + fields.getOrDefault("US", 0L)));
+        if (kind == TypeKind.DATE) {
+            return day;
+        }
+        long local = Dates.toTimestamp(
+                day, (hour * 3600 + minute * 60 + second) * Dates.MICROS_PER_SECOND + fields.getOrDefault("US", 0L));
+        long offsetMinutes = fields.getOrDefault("TZH", 0L) * 60 + fields.getOrDefault("TZM", 0L);
+        checkSyntax(offsetMinutes < 16 * 60, text, "TZH");
+        return fields.get("SIGN") instanceof Long sign
+                ? local - sign * offsetMinutes * Dates.MICROS_PER_MINUTE
+                : zone.toUtc(local);
     }
 
     /** Stores the field at {@code start} in {@code fields}, and returns its end. */
@@ -148,7 +181,7 @@ public final class DateTemplate {
                 };
         checkSyntax(number >= 0, text, token.spelling());
         switch (token.key()) {
-            case "YYYY", "MM", "DD", "MI", "SS", "DAY", "DY" -> fields.put(token.key(), number);
+            case "YYYY", "MM", "DD", "MI", "SS", "TZH", "TZM", "DAY", "DY" -> fields.put(token.key(), number);
             case "YY" -> fields.put("YYYY", word.length() > 2 ? number : number + (number < 70 ? 2000 : 1900));
             case "MONTH", "MON" -> fields.put("MM", number + 1);
             case "AM", "PM" -> fields.put("PM", number);
@@ -195,7 +228,7 @@ public final class DateTemplate {
 
     private static int getWidth(Token token) {
         return switch (token.key()) {
-            case "HH24", "HH12" -> 2;
+            case "HH24", "HH12", "TZH", "TZM" -> 2;
             case "ID", "SSSS", "SSSSS" -> 1;
             case "MS" -> 3;
             case "US" -> 6;

@@ -71,6 +71,24 @@ public final class Intervals {
         return create(months, days, Dates.getMicrosOfDay(micros));
     }
 
+    /** Carries 24 hours into a day, and gives the days and the time one sign. */
+    public static Interval justifyHours(Interval interval) {
+        long days = interval.days() + interval.micros() / Dates.MICROS_PER_DAY;
+        long micros = interval.micros() % Dates.MICROS_PER_DAY;
+        long borrowed = Long.signum(days) == -Long.signum(micros) ? Long.signum(days) : 0;
+        return create(interval.months(), days - borrowed, micros + borrowed * Dates.MICROS_PER_DAY);
+    }
+
+    /** Carries 30 days into a month, and gives the months and the days one sign. */
+    public static Interval justifyDays(Interval interval) {
+        long days = interval.months() * 30L + interval.days();
+        return create(days / 30, days % 30, interval.micros());
+    }
+
+    public static Interval justifyInterval(Interval interval) {
+        return justifyDays(justifyHours(create(0, interval.months() * 30L + interval.days(), interval.micros())));
+    }
+
     private static SonmarException createRangeError() {
         return SqlState.DATETIME_FIELD_OVERFLOW.toException("interval out of range");
     }

@@ -4,10 +4,13 @@ import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.functions.format.CopyOptions;
 import com.sonmar.pgwire.Client;
+import com.sonmar.pgwire.PreparedStatements;
 import java.io.InputStream;
 
 /** The client of an HTTP query, which has no connection state and no channel for notices or COPY. */
 final class RequestClient implements Client {
+    private final PreparedStatements statements = new PreparedStatements();
+
     @Override
     public int getProcessId() {
         throw toUnsupported("pg_backend_pid()");
@@ -27,12 +30,9 @@ final class RequestClient implements Client {
     }
 
     @Override
-    public void deallocate(String statementName) {
-        throw toUnsupported("DEALLOCATE");
+    public PreparedStatements getPreparedStatements() {
+        return statements;
     }
-
-    @Override
-    public void deallocateAll() {}
 
     private static SonmarException toUnsupported(String feature) {
         return SqlState.FEATURE_NOT_SUPPORTED.toException("%s needs the PostgreSQL protocol", feature);

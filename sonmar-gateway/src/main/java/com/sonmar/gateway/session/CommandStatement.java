@@ -12,6 +12,7 @@ import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Value;
 import com.sonmar.gateway.security.AccountEdits;
 import com.sonmar.pgwire.Client;
+import com.sonmar.pgwire.PreparedStatements;
 import com.sonmar.pgwire.ResultColumn;
 import com.sonmar.pgwire.SessionStatement;
 import com.sonmar.pgwire.SessionStatement.Description;
@@ -85,9 +86,11 @@ record CommandStatement(GatewaySession session, Command command) implements Sess
                 name == null
                         ? complete("CLOSE CURSOR ALL", cursors::closeAll)
                         : complete("CLOSE CURSOR", () -> cursors.closeCursor(name));
-            case Command.DeclareCursor _ -> throw new IllegalStateException("DECLARE is a DeclareStatement");
             case SourceCommand change ->
                 complete(change.getTag(), () -> new SchemaStatements(session).changeSource(change));
+            case Command.Unlisten _ -> new StatementResult.Completion("UNLISTEN");
+            case Command.DeclareCursor _, Command.Prepare _, Command.Execute _ ->
+                throw new IllegalStateException(command + " has a statement class of its own");
             case SchemaCommand change ->
                 complete(change.getTag(), () -> new SchemaStatements(session).runCommand(change));
         };
@@ -182,10 +185,12 @@ record CommandStatement(GatewaySession session, Command command) implements Sess
     }
 
     private StatementResult deallocateStatements(@Nullable String name) {
-        Client client = session.getClient();
-        return name == null
-                ? complete("DEALLOCATE ALL", client::deallocateAll)
-                : complete("DEALLOCATE", () -> client.deallocate(name));
+        PreparedStatements statements = session.getClient().getPreparedStatements();
+        if (name == null) {
+            return complete("DEALLOCATE ALL", statements::removeAll);
+        }
+        statements.getStatement(name);
+        return complete("DEALLOCATE", () -> statements.removeStatement(name));
     }
 
     /** A session has no sequences or temporary tables, and its plans are checked on each use. */
@@ -197,7 +202,7 @@ record CommandStatement(GatewaySession session, Command command) implements Sess
             session.getTransaction().getCursors().closeAll();
             session.getVariables().resetAll();
             session.getVariables().overwriteValue(SessionVariable.LAST_CUT, "");
-            session.getClient().deallocateAll();
+            session.getClient().getPreparedStatements().removeAll();
         }
     }
 

@@ -1,6 +1,7 @@
 package com.sonmar.gateway.session;
 
 import static com.google.common.base.Preconditions.checkState;
+import static com.sonmar.gateway.pgcatalog.PostgresCatalog.DATABASE_NAME;
 
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
@@ -29,8 +30,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The state of one SQL connection or HTTP query. */
 public final class GatewaySession implements Session {
-
-    public static final String DATABASE_NAME = "sonmar";
 
     private final SessionServices services;
     private final User user;
@@ -72,6 +71,8 @@ public final class GatewaySession implements Session {
                 .<SessionStatement>map(statement -> switch (statement) {
                     case Command.DeclareCursor declare ->
                         new DeclareStatement(this, declare, new PlannedStatement(this, declare.query(), sql));
+                    case Command.Prepare prepare -> new PrepareStatement(this, prepare, sql);
+                    case Command.Execute execute -> new ExecuteStatement(this, execute);
                     case Command command -> new CommandStatement(this, command);
                     case DataStatement data -> new PlannedStatement(this, data, sql);
                 })

@@ -21,13 +21,11 @@ import com.sonmar.pgwire.StatementResult;
 import com.sonmar.sql.statement.BoundStatement;
 import com.sonmar.sql.statement.DataStatement;
 import com.sonmar.sql.statement.DataStatement.Kind;
-import com.sonmar.sql.statement.Parameters;
 import com.sonmar.sql.statement.SessionValue;
 import com.sonmar.sql.statement.TableLookup;
 import com.sonmar.sql.syntax.SqlException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -105,7 +103,8 @@ final class PlannedStatement implements SessionStatement {
             throw SqlState.FEATURE_NOT_SUPPORTED.toException("the cut hint is supported only in queries");
         }
         BoundStatement bound = planStatement(session.getCuts().getSharedCut());
-        List<Value> values = collectParameterValues(bound.parameters(), parameters);
+        List<Value> values =
+                createContext(session.getCuts().getSharedCut()).collectParameterValues(bound.parameters(), parameters);
         return new StatementResult.Completion(
                 switch (bound) {
                     case BoundStatement.CreateTable create ->
@@ -177,8 +176,12 @@ final class PlannedStatement implements SessionStatement {
             BoundStatement.Query query, List<Value> parameters, PinnedCut cut, boolean isRestartable) {
         session.getTransaction().startQuery(query.plan());
         session.setLastQueryPlan(query.plan());
-        List<Value> values = collectParameterValues(query.parameters(), parameters);
-        PlanNode plan = new StatementContext(session, cut).bindPlan(query.plan(), values);
+        if (query.parameters().sessionValues().contains(new SessionValue.WriteNonce())) {
+            throw SqlState.FEATURE_NOT_SUPPORTED.toException(
+                    "gen_random_uuid() is supported only in writes, because a query's rerun at its cut must return the same rows");
+        }
+        StatementContext context = createContext(cut);
+        PlanNode plan = context.bindPlan(query.plan(), context.collectParameterValues(query.parameters(), parameters));
         SessionVariables variables = session.getVariables();
         variables.overwriteValue(SessionVariable.LAST_CUT, cut.getCut().toToken());
         QueryOptions options = new QueryOptions(
@@ -207,11 +210,14 @@ final class PlannedStatement implements SessionStatement {
                 : session.getVariables().getValueIfSet(SessionVariable.CUT);
     }
 
+    private StatementContext createContext(PinnedCut cut) {
+        return isRead() && findCutToken() != null
+                ? new StatementContext(session, cut, cut.getCatalog())
+                : StatementContext.createInTransaction(session, cut);
+    }
+
     private BoundStatement planStatement(PinnedCut cut) {
-        boolean isAtGivenCut = isRead() && findCutToken() != null;
-        Catalog catalog = isAtGivenCut
-                ? cut.getCatalog()
-                : session.getTransaction().getSchemaChanges().getCatalog(cut);
+        Catalog catalog = createContext(cut).catalog();
         if (cachedPlan == null || !cachedPlan.catalog().equals(catalog)) {
             TableLookup tables =
                     new CatalogLookup(catalog, session.getServices().systemTables());
@@ -224,32 +230,6 @@ final class PlannedStatement implements SessionStatement {
         }
         StatementPrivileges.checkStatement(cachedPlan.bound(), session.getPermissions());
         return cachedPlan.bound();
-    }
-
-    /** Returns the client's values and then the session's. */
-    private List<Value> collectParameterValues(Parameters parameters, List<Value> clientValues) {
-        List<Value> values =
-                new ArrayList<>(clientValues.subList(0, parameters.types().size()));
-        for (SessionValue value : parameters.sessionValues()) {
-            values.add(
-                    switch (value) {
-                        case SessionValue.UserName _ ->
-                            Value.ofText(session.getUser().name());
-                        case SessionValue.BackendProcessId _ ->
-                            new Value(
-                                    DataType.INTEGER, (long) session.getClient().getProcessId());
-                        case SessionValue.CurrentSetting setting -> getSettingValue(setting);
-                    });
-        }
-        return values;
-    }
-
-    private Value getSettingValue(SessionValue.CurrentSetting setting) {
-        Optional<String> text = session.getVariables().findValue(setting.name());
-        if (text.isEmpty() && !setting.missingAllowed()) {
-            throw SessionVariables.toUnknownNameError(setting.name());
-        }
-        return text.map(Value::ofText).orElse(Value.ofNull(DataType.TEXT));
     }
 
     private static List<ResultColumn> getColumns(BoundStatement.Query query) {

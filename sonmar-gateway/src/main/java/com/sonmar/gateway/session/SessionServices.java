@@ -3,6 +3,7 @@ package com.sonmar.gateway.session;
 import com.sonmar.archive.maintenance.MaintenanceClient;
 import com.sonmar.coordinator.CutResolver;
 import com.sonmar.coordinator.QueryRunner;
+import com.sonmar.gateway.pgcatalog.PostgresCatalog;
 import com.sonmar.gateway.security.Authenticator;
 import com.sonmar.gateway.security.Permissions;
 import com.sonmar.gateway.security.User;
@@ -28,6 +29,7 @@ public record SessionServices(
         MaintenanceClient maintenanceClient,
         StatementMetrics metrics,
         SystemTables systemTables,
+        PostgresCatalog postgresCatalog,
         ClusterSessions sessions,
 
         Authenticator authenticator,

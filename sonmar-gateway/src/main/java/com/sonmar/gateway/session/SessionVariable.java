@@ -30,6 +30,7 @@ enum SessionVariable {
             "notice",
             allowOnly("debug5", "debug4", "debug3", "debug2", "debug1", "debug", "log", "notice", "warning", "error")),
     DATE_STYLE("DateStyle", "ISO, MDY", SessionVariable::parseDateStyle),
+    DEFAULT_TABLE_ACCESS_METHOD("default_table_access_method", "heap", allowOnly("heap")),
     DEFAULT_TRANSACTION_ISOLATION("default_transaction_isolation", "read committed", SessionVariable::parseIsolation),
     DEFAULT_TRANSACTION_READ_ONLY("default_transaction_read_only", "off", SessionVariable::parseBoolean),
     /** Every positive value selects the shortest text that reads back exactly. */
@@ -39,13 +40,18 @@ enum SessionVariable {
     INTEGER_DATETIMES("integer_datetimes", "on", null),
     INTERVAL_STYLE("IntervalStyle", "postgres", allowOnly("postgres")),
     IS_SUPERUSER("is_superuser", "on", null),
+    /** It permits a way of execution, and changes no result. */
+    JIT("jit", "off", SessionVariable::parseBoolean),
     LC_COLLATE("lc_collate", "C", null),
     LC_CTYPE("lc_ctype", "C", null),
     /** No statement waits for a lock, so every value is honored. */
     LOCK_TIMEOUT("lock_timeout", "0", SessionVariable::parseTimeout),
     MAX_IDENTIFIER_LENGTH("max_identifier_length", "63", null),
     MAX_INDEX_KEYS("max_index_keys", "32", null),
-    SEARCH_PATH("search_path", "\"$user\", public", SessionVariable::parseSearchPath),
+    /** No table has a policy, so every value is honored. */
+    ROW_SECURITY("row_security", "on", SessionVariable::parseBoolean),
+    /** PostgreSQL's default starts with "$user", which would make clients take the schema sonmar for visible. */
+    SEARCH_PATH("search_path", "public", SessionVariable::parseSearchPath),
     SERVER_ENCODING("server_encoding", "UTF8", null),
     SERVER_VERSION("server_version", "15.0", null),
     SERVER_VERSION_NUM("server_version_num", "150000", null),
@@ -61,6 +67,8 @@ enum SessionVariable {
     STANDARD_CONFORMING_STRINGS(
             "standard_conforming_strings", "on", value -> allowOnly("on").apply(parseBoolean(value))),
     STATEMENT_TIMEOUT("statement_timeout", "0", SessionVariable::parseTimeout),
+    /** A commit always waits for a quorum, which meets every level. */
+    SYNCHRONOUS_COMMIT("synchronous_commit", "on", allowOnly("on", "off", "local", "remote_write", "remote_apply")),
     TIME_ZONE("TimeZone", "UTC", value -> SqlTimeZone.of(value).getName()),
     TRANSACTION_ISOLATION("transaction_isolation", "read committed", SessionVariable::parseIsolation),
     TRANSACTION_READ_ONLY("transaction_read_only", "off", SessionVariable::parseBoolean);

@@ -2,16 +2,50 @@ package com.sonmar.gateway.session;
 
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Value;
 import com.sonmar.coordinator.PinnedCut;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.execution.plan.Plans;
 import com.sonmar.gateway.system.SystemContext;
+import com.sonmar.metadata.Catalog;
+import com.sonmar.pgwire.SessionActivity;
+import com.sonmar.sql.statement.CatalogMap;
+import com.sonmar.sql.statement.Parameters;
+import com.sonmar.sql.statement.SessionValue;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 
-/** One execution of a statement: its session and its cut. */
-record StatementContext(GatewaySession session, PinnedCut cut) implements SystemContext {
+/** One execution of a statement: its session, its cut, and the catalog against which it is planned. */
+record StatementContext(GatewaySession session, PinnedCut cut, Catalog catalog) implements SystemContext {
+    /** Returns the context of a statement that sees the DDL of its transaction. */
+    static StatementContext createInTransaction(GatewaySession session, PinnedCut cut) {
+        return new StatementContext(
+                session, cut, session.getTransaction().getSchemaChanges().getCatalog(cut));
+    }
+
+    /** Returns the client's values and then the session's. */
+    List<Value> collectParameterValues(Parameters parameters, List<Value> clientValues) {
+        List<Value> values =
+                new ArrayList<>(clientValues.subList(0, parameters.types().size()));
+        for (SessionValue value : parameters.sessionValues()) {
+            values.add(
+                    switch (value) {
+                        case SessionValue.UserName _ -> Value.ofText(getUserName());
+                        case SessionValue.BackendProcessId _ ->
+                            new Value(
+                                    DataType.INTEGER, (long) session.getClient().getProcessId());
+                        case SessionValue.WriteNonce _ ->
+                            Value.ofText(UUID.randomUUID().toString());
+                        case CatalogMap map ->
+                            session.getServices().postgresCatalog().readMap(map, this);
+                    });
+        }
+        return values;
+    }
+
     /** Returns {@code plan} with {@code values} for its parameters and rows for its system tables. */
     PlanNode bindPlan(PlanNode plan, List<Value> values) {
         if (session.getTransaction().getSchemaChanges().getStepCount() > 0) {
@@ -41,5 +75,22 @@ record StatementContext(GatewaySession session, PinnedCut cut) implements System
     @Override
     public Map<String, String> getSettings() {
         return session.getVariables().getAllValues();
+    }
+
+    @Override
+    public Catalog getCatalog() {
+        return catalog;
+    }
+
+    @Override
+    public List<SessionActivity> listSessions() {
+        return session.listSessions().stream()
+                .map(ClusterSessions.GatewayActivity::activity)
+                .toList();
+    }
+
+    @Override
+    public Map<String, Boolean> listCursors() {
+        return session.getTransaction().getCursors().listCursors();
     }
 }

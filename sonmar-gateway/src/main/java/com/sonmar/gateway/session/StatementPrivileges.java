@@ -50,6 +50,7 @@ final class StatementPrivileges {
                     Command.Savepoint _,
                     Command.ReleaseSavepoint _,
                     Command.RollbackToSavepoint _,
+                    Command.Unlisten _,
                     Command.DeclareCursor _,
                     Command.FetchRows _,
                     Command.CloseCursor _,

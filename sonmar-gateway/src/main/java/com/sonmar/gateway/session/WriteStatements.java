@@ -87,6 +87,7 @@ record WriteStatements(GatewaySession session) {
     }
 
     private PlanNode bindPlan(PlanNode plan, List<Value> values) {
-        return new StatementContext(session, session.getCuts().getSharedCut()).bindPlan(plan, values);
+        return StatementContext.createInTransaction(session, session.getCuts().getSharedCut())
+                .bindPlan(plan, values);
     }
 }

@@ -1,6 +1,9 @@
 package com.sonmar.gateway.system;
 
 import com.sonmar.coordinator.PinnedCut;
+import com.sonmar.metadata.Catalog;
+import com.sonmar.pgwire.SessionActivity;
+import java.util.List;
 import java.util.Map;
 
 /** The statement that reads a system table. */
@@ -12,4 +15,13 @@ public interface SystemContext {
 
     /** Returns the session's settings, by name. */
     Map<String, String> getSettings();
+
+    /** Returns the catalog against which the statement is planned, which includes the DDL of its transaction. */
+    Catalog getCatalog();
+
+    /** Returns the sessions of all gateways. Only a superuser sees the statements of other users. */
+    List<SessionActivity> listSessions();
+
+    /** Returns whether each of the session's cursors is declared WITH HOLD, by name. */
+    Map<String, Boolean> listCursors();
 }

@@ -54,17 +54,19 @@ public final class SystemTable<T> {
         return Collections.unmodifiableList(columns);
     }
 
-    PlanNode.Values readRows(SystemContext context) {
-        List<List<Expression>> rows = new ArrayList<>();
-        for (T source : rowSource.apply(context)) {
-            List<Expression> row = new ArrayList<>(columns.size());
-            for (Column column : columns) {
-                Object value = accessors.get(row.size()).apply(source);
-                row.add(new Expression.Constant(new Value(column.type(), toBoxedValue(value, column.type()))));
-            }
-            rows.add(row);
+    /** Returns one constant for each column, so that the cost of rewriting a plan does not grow with the row count. */
+    PlanNode readRows(SystemContext context) {
+        Collection<T> sources = rowSource.apply(context);
+        List<Expression> arrays = new ArrayList<>();
+        for (Column column : columns) {
+            DataType type = DataType.ofArray(column.type());
+            arrays.add(new Expression.Constant(new Value(
+                    type,
+                    toBoxedValue(
+                            sources.stream().map(accessors.get(arrays.size())).toList(), type))));
         }
-        return new PlanNode.Values(columns.stream().map(Column::type).toList(), rows);
+        return new PlanNode.TableFunction(
+                "unnest", arrays, columns.stream().map(Column::type).toList());
     }
 
     private static @Nullable Object toBoxedValue(@Nullable Object value, DataType type) {
@@ -73,7 +75,7 @@ public final class SystemTable<T> {
         }
         return switch (type.kind()) {
             case BOOLEAN -> (Boolean) value ? 1L : 0L;
-            case SMALLINT, INTEGER, BIGINT -> ((Number) value).longValue();
+            case SMALLINT, INTEGER, BIGINT, OID -> ((Number) value).longValue();
             case REAL, DOUBLE -> ((Number) value).doubleValue();
             case TIMESTAMPTZ -> ChronoUnit.MICROS.between(Instant.EPOCH, (Instant) value);
             case INTERVAL -> new Interval(0, 0, TimeUnit.MICROSECONDS.convert((Duration) value));

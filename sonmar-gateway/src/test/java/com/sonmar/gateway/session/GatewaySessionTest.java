@@ -38,6 +38,7 @@ class GatewaySessionTest {
                     null,
                     null,
                     null,
+                    null,
                     Map.of()),
             User.ADMIN,
             Map.of(),

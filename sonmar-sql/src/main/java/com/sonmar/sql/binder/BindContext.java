@@ -11,6 +11,7 @@ import com.sonmar.sql.statement.TableLookup;
 import com.sonmar.sql.syntax.ExpressionNode.Literal;
 import com.sonmar.sql.syntax.FromItem.TableReference;
 import java.util.List;
+import java.util.Objects;
 
 /** The state that all binders of one statement share. */
 final class BindContext {
@@ -21,6 +22,7 @@ final class BindContext {
     private final ParameterTable parameters;
     private final boolean hasShape;
     private final Coercions coercions;
+    private final SqlFunctions sqlFunctions = new SqlFunctions(this);
     private final Placeholders placeholders = new Placeholders();
 
     private final RelationFactory relations = new RelationFactory();
@@ -33,7 +35,7 @@ final class BindContext {
         parameters = new ParameterTable(parameterTypes, statement.parameterCount());
         hasShape = statement.shape() != null;
 
-        coercions = new Coercions(parameters);
+        coercions = new Coercions(parameters, sqlFunctions);
     }
 
     NamedRelations getNamedRelations() {
@@ -42,6 +44,14 @@ final class BindContext {
 
     ParameterTable getParameters() {
         return parameters;
+    }
+
+    SqlFunctions getSqlFunctions() {
+        return sqlFunctions;
+    }
+
+    Expression bindParameter(int index) {
+        return Objects.requireNonNullElseGet(sqlFunctions.findArgument(index), () -> parameters.getParameter(index));
     }
 
     Coercions getCoercions() {

@@ -9,20 +9,28 @@ import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expression.CastContext;
 import com.sonmar.functions.expression.Expression.Constant;
 import com.sonmar.functions.expression.Expressions;
+import com.sonmar.functions.format.TypeOids;
 import com.sonmar.functions.resolve.FunctionResolver;
 import com.sonmar.functions.resolve.ResolvedFunction;
 import com.sonmar.functions.resolve.TypeCoercion;
 import com.sonmar.sql.syntax.SqlException;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /** Applies the function module's typing rules, and infers the types of parameters on the way. */
 final class Coercions {
     static final Expression UNTYPED_NULL = new Constant(Value.ofNull(DataType.UNKNOWN));
 
+    /** The functions that accept any type and use its text. */
+    private static final Pattern TEXT_OUTPUT_FUNCTION = Pattern.compile("concat|concat_ws|format|.*json.*");
+
     private final ParameterTable parameters;
 
-    Coercions(ParameterTable parameters) {
+    private final SqlFunctions sqlFunctions;
+
+    Coercions(ParameterTable parameters, SqlFunctions sqlFunctions) {
+        this.sqlFunctions = sqlFunctions;
         this.parameters = parameters;
     }
 
@@ -31,12 +39,12 @@ final class Coercions {
     }
 
     Expression coerce(Expression operand, DataType target, CastContext context) {
-        return TypeCoercion.coerce(parameters.inferType(operand, target), target, context);
+        return TypeCoercion.coerce(prepareOperand(operand, target), target, context);
     }
 
     /** Converts an argument to the type that a resolver chose for it. */
     Expression convert(Expression argument, DataType target) {
-        return Expressions.cast(parameters.inferType(argument, target), target);
+        return Expressions.cast(prepareOperand(argument, target), target);
     }
 
     List<Expression> convertAll(List<Expression> arguments, List<DataType> targets) {
@@ -46,7 +54,13 @@ final class Coercions {
     }
 
     Expression createCall(String name, List<Expression> arguments) {
-        return createCall(FunctionResolver.resolve(name, getTypes(arguments)), arguments);
+        ResolvedFunction function = FunctionResolver.resolve(name, getTypes(arguments));
+        if (arguments.stream().anyMatch(argument -> argument.type().kind().isOidAlias())
+                && TEXT_OUTPUT_FUNCTION.matcher(name).matches()) {
+            return createCall(
+                    name, arguments.stream().map(this::resolveOidAlias).toList());
+        }
+        return createCall(function, arguments);
     }
 
     Expression createCall(ResolvedFunction function, List<Expression> arguments) {
@@ -105,5 +119,28 @@ final class Coercions {
         return IntStream.range(0, rows.size())
                 .mapToObj(row -> columns.stream().map(column -> column.get(row)).toList())
                 .toList();
+    }
+
+    /** Converts a value of a type such as regclass to the object's name. */
+    Expression resolveOidAlias(Expression expression) {
+        return expression.type().kind().isOidAlias()
+                ? convert(expression, DataType.ofCatalogString(TypeOids.getOid(expression.type()), 0))
+                : expression;
+    }
+
+    /** Infers the type of a parameter, and adds the catalog lookup between an object's name and its OID. */
+    private Expression prepareOperand(Expression operand, DataType target) {
+        DataType source = operand.type();
+        if (target.kind().isOidAlias() && isString(source)) {
+            return sqlFunctions.inlineCall(target + "in", List.of(operand));
+        }
+        if (source.kind().isOidAlias() && isString(target)) {
+            return sqlFunctions.inlineCall(source + "out", List.of(operand));
+        }
+        return parameters.inferType(operand, target);
+    }
+
+    private static boolean isString(DataType type) {
+        return TypeCoercion.canCast(type, DataType.TEXT, CastContext.IMPLICIT);
     }
 }

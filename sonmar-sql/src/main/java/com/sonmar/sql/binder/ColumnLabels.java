@@ -1,10 +1,8 @@
 package com.sonmar.sql.binder;
 
-import static java.util.Objects.requireNonNull;
-
-import com.sonmar.common.type.DataType;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
+import com.sonmar.functions.format.TypeOids;
 import com.sonmar.sql.syntax.ExpressionNode;
 import com.sonmar.sql.syntax.ExpressionNode.ArrayConstructor;
 import com.sonmar.sql.syntax.ExpressionNode.CaseExpression;
@@ -14,7 +12,7 @@ import com.sonmar.sql.syntax.ExpressionNode.FunctionCall;
 import com.sonmar.sql.syntax.ExpressionNode.ScalarSubquery;
 import com.sonmar.sql.syntax.ExpressionNode.Subscript;
 import com.sonmar.sql.syntax.ExpressionNode.TypeCast;
-import java.util.Locale;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses the label of an output column without an alias, by PostgreSQL's rules. */
@@ -28,7 +26,9 @@ final class ColumnLabels {
             return name;
         }
         return switch (node) {
-            case TypeCast cast -> getTypeLabel(cast.type());
+            case TypeCast cast ->
+                TypeOids.getTypeName(Objects.requireNonNullElse(cast.type().elementType(), cast.type()));
+            case FunctionCall call -> getLabel(call.arguments().getFirst(), bound, placeholders);
             case CaseExpression _ -> "case";
             default -> "?column?";
         };
@@ -42,6 +42,10 @@ final class ColumnLabels {
     private static @Nullable String findName(ExpressionNode node, Expression bound, Placeholders placeholders) {
         return switch (node) {
             case ColumnName column -> column.name();
+            case FunctionCall call
+            when call.name().equals(ExpressionNode.SLICE_FUNCTION)
+                    || call.name().equals(ExpressionNode.ROUNDING_FUNCTION) ->
+                findName(call.arguments().getFirst(), bound, placeholders);
             case FunctionCall call -> getFunctionLabel(call);
             case TypeCast cast -> findName(cast.operand(), bound, placeholders);
             case Subscript subscript -> findName(subscript.operand(), bound, placeholders);
@@ -64,18 +68,5 @@ final class ColumnLabels {
                         ? branches.otherwise()
                         : Expressions.getChildren(bound).getFirst(),
                 placeholders);
-    }
-
-    private static String getTypeLabel(DataType type) {
-        return switch (type.kind()) {
-            case BOOLEAN -> "bool";
-            case SMALLINT -> "int2";
-            case INTEGER -> "int4";
-            case BIGINT -> "int8";
-            case REAL -> "float4";
-            case DOUBLE -> "float8";
-            case ARRAY -> getTypeLabel(requireNonNull(type.elementType()));
-            default -> type.kind().name().toLowerCase(Locale.ROOT);
-        };
     }
 }

@@ -6,6 +6,7 @@ import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.TypeKind;
 import com.sonmar.execution.plan.PlanNode;
+import com.sonmar.functions.format.TypeOids;
 import com.sonmar.sql.statement.BoundStatement;
 import com.sonmar.sql.syntax.Identifier;
 import com.sonmar.sql.syntax.SqlException;
@@ -32,7 +33,16 @@ final class CreateTableBinder {
     /** The field of an ingested row that marks a delete. */
     private static final String OPERATION_FIELD = "_op";
 
-    private static final Set<TypeKind> QUERY_ONLY_KINDS = Set.of(TypeKind.INTERVAL, TypeKind.TIME, TypeKind.ARRAY);
+    private static final Set<TypeKind> QUERY_ONLY_KINDS = Set.of(
+            TypeKind.INTERVAL,
+            TypeKind.TIME,
+            TypeKind.ARRAY,
+            TypeKind.JSON,
+            TypeKind.OID,
+            TypeKind.REGCLASS,
+            TypeKind.REGTYPE,
+            TypeKind.REGNAMESPACE,
+            TypeKind.REGROLE);
     private static final Set<TypeKind> INEXACT_KINDS = Set.of(TypeKind.REAL, TypeKind.DOUBLE, TypeKind.JSONB);
     private static final Set<TypeKind> TIME_KINDS = Set.of(TypeKind.DATE, TypeKind.TIMESTAMP, TypeKind.TIMESTAMPTZ);
 
@@ -147,7 +157,7 @@ final class CreateTableBinder {
     }
 
     static void checkColumnType(Identifier name, DataType type) {
-        if (QUERY_ONLY_KINDS.contains(type.kind())) {
+        if (QUERY_ONLY_KINDS.contains(type.kind()) || TypeOids.isCatalogString(type)) {
             throw SqlException.forUnsupported(
                     name.offset(), "storing type " + type + " in column \"" + name.name() + "\"");
         }

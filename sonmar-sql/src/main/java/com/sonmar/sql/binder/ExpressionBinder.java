@@ -117,7 +117,7 @@ final class ExpressionBinder {
     private Expression bindNode(ExpressionNode node) {
         return switch (node) {
             case Literal literal -> context.bindLiteral(literal);
-            case ParameterMarker marker -> context.getParameters().getParameter(marker.number() - 1);
+            case ParameterMarker marker -> context.bindParameter(marker.number() - 1);
             case ColumnName column -> bindColumn(column);
             case Operation operation
             when operation.operands().size() == 2 && operation.operands().getFirst() instanceof RowConstructor ->
@@ -214,8 +214,16 @@ final class ExpressionBinder {
 
     private Expression bindSubscript(Subscript subscript) {
         Expression array = bind(subscript.operand());
-        if (array.type().kind() == TypeKind.JSONB || subscript.operand() instanceof Subscript) {
-            throw SqlException.forUnsupported(subscript.offset(), "a jsonb or multidimensional subscript");
+        if (array.type().kind() == TypeKind.JSONB) {
+            return coercions.createCall(
+                    "#>",
+                    List.of(
+                            array,
+                            coercions.createCall(
+                                    "array", List.of(coercions.convert(bind(subscript.index()), DataType.TEXT)))));
+        }
+        if (subscript.operand() instanceof Subscript) {
+            throw SqlException.forUnsupported(subscript.offset(), "a multidimensional subscript");
         }
         if (array.type().kind() != TypeKind.ARRAY) {
             throw SqlState.DATATYPE_MISMATCH.toException("cannot subscript type %s", array.type());

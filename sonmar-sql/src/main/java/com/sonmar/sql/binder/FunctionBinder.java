@@ -3,6 +3,7 @@ package com.sonmar.sql.binder;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.type.ByteString;
 import com.sonmar.common.type.DataType;
+import com.sonmar.common.type.TypeKind;
 import com.sonmar.common.type.Value;
 import com.sonmar.execution.plan.OuterReferences;
 import com.sonmar.execution.plan.PlanNode;
@@ -12,10 +13,13 @@ import com.sonmar.functions.expression.Expression.Coalesce;
 import com.sonmar.functions.expression.Expression.ColumnReference;
 import com.sonmar.functions.expression.Expression.Constant;
 import com.sonmar.functions.expression.Expressions;
+import com.sonmar.functions.format.TypeOids;
 import com.sonmar.functions.resolve.FunctionResolver;
 import com.sonmar.functions.resolve.TypeCoercion;
 import com.sonmar.sql.binder.Placeholders.RowSet;
+import com.sonmar.sql.statement.CatalogMap;
 import com.sonmar.sql.statement.SessionValue;
+import com.sonmar.sql.syntax.ExpressionNode;
 import com.sonmar.sql.syntax.ExpressionNode.FunctionCall;
 import com.sonmar.sql.syntax.SqlException;
 import java.util.List;
@@ -45,6 +49,9 @@ final class FunctionBinder {
     }
 
     Expression bindCall(FunctionCall call) {
+        if (JsonCalls.rewriteCall(call, binder.getScope()) instanceof ExpressionNode rewritten) {
+            return binder.bind(rewritten);
+        }
         String name = call.name();
         if (call.window() != null) {
             return new WindowBinder(binder, call.window()).bindCall(call);
@@ -76,6 +83,11 @@ final class FunctionBinder {
         if (castType != null && TypeCoercion.canCast(arguments.getFirst().type(), castType, CastContext.EXPLICIT)) {
             return coercions.coerce(arguments.getFirst(), castType, CastContext.EXPLICIT);
         }
+        SqlFunctions functions = context.getSqlFunctions();
+        if (name.equals("lookup") && functions.isInBody()) {
+            return functions.createLookup(
+                    arguments.getFirst(), CatalogMap.valueOf(getConstantText(call, arguments, 1)));
+        }
         return switch (name) {
             case "coalesce", "greatest", "least" -> {
                 if (arguments.isEmpty()) {
@@ -91,12 +103,24 @@ final class FunctionBinder {
                 yield coercions.createCall(
                         FunctionResolver.resolveExtract(field, source.getFirst().type()), source);
             }
-            case "current_setting" -> {
-                checkArgumentCount(call, 1, 2);
-                boolean missingAllowed = arguments.size() == 2 && isConstantTrue(call, arguments.getLast());
-                String setting = getConstantText(call, arguments, 0).toLowerCase(Locale.ROOT);
-                yield parameters.addSessionValue(
-                        new SessionValue.CurrentSetting(setting, missingAllowed), DataType.TEXT);
+            case "pg_typeof" -> {
+                checkArgumentCount(call, 1, 1);
+                Expression type = new Constant(new Value(DataType.of(TypeKind.REGTYPE), (long)
+                        TypeOids.getOid(arguments.getFirst().type())));
+                // An aggregate in the argument must still group the query.
+                yield new Expression.Case(
+                        List.of(new Expression.IsNull(coercions.resolveUnknown(arguments.getFirst()))),
+                        List.of(type),
+                        type);
+            }
+            case "array_to_json" -> coercions.createCall("to_json", arguments);
+            case "json_extract_path", "json_extract_path_text", "jsonb_extract_path", "jsonb_extract_path_text" -> {
+                checkArgumentCount(call, 2, Integer.MAX_VALUE);
+                yield functions.inlineCall(
+                        name,
+                        List.of(
+                                arguments.getFirst(),
+                                coercions.createCall("array", arguments.subList(1, arguments.size()))));
             }
             case "pg_backend_pid" -> {
                 checkArgumentCount(call, 0, 0);
@@ -104,9 +128,13 @@ final class FunctionBinder {
             }
             case "current_user", "current_role", "session_user", "user" ->
                 parameters.addSessionValue(new SessionValue.UserName(), DataType.TEXT);
+            case "write nonce" -> parameters.addSessionValue(new SessionValue.WriteNonce(), DataType.TEXT);
             case "random" -> bindRandom(call);
             case "grouping" -> bindGrouping(arguments);
-            default -> coercions.createCall(name, arguments);
+            default ->
+                SqlFunctions.isDefined(name)
+                        ? functions.inlineCall(name, arguments)
+                        : coercions.createCall(name, arguments);
         };
     }
 
@@ -165,13 +193,6 @@ final class FunctionBinder {
             return text.toString();
         }
         throw SqlException.forUnsupported(call.offset(), call.name() + " with a name that is not a literal");
-    }
-
-    private static boolean isConstantTrue(FunctionCall call, Expression argument) {
-        if (!argument.equals(Expressions.TRUE) && !argument.equals(Expressions.FALSE)) {
-            throw SqlException.forUnsupported(call.offset(), call.name() + " with a flag other than TRUE or FALSE");
-        }
-        return argument.equals(Expressions.TRUE);
     }
 
     private static void checkArgumentCount(FunctionCall call, int min, int max) {

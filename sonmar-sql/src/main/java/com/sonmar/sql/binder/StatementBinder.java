@@ -66,7 +66,11 @@ public final class StatementBinder {
     }
 
     private BoundStatement.Query bindQuery(QueryNode node) {
-        BoundQuery query = new QueryBinder(Environment.of(context)).bindResolved(node);
+        BoundQuery bound = new QueryBinder(Environment.of(context)).bindResolved(node);
+        BoundQuery query = new BoundQuery(
+                bound.input(),
+                bound.names(),
+                Plans.rewriteAll(bound.outputs(), context.getCoercions()::resolveOidAlias));
         List<OutputColumn> columns = IntStream.range(0, query.names().size())
                 .mapToObj(index -> new OutputColumn(
                         query.names().get(index), query.outputs().get(index).type()))

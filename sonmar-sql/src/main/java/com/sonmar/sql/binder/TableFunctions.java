@@ -3,6 +3,7 @@ package com.sonmar.sql.binder;
 import static java.util.Objects.requireNonNull;
 
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.type.ByteString;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.TypeKind;
 import com.sonmar.common.type.Value;
@@ -10,6 +11,7 @@ import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expression.CastContext;
 import com.sonmar.functions.resolve.TypeCoercion;
+import com.sonmar.functions.scalar.Identifiers;
 import com.sonmar.sql.algebra.Relation;
 import com.sonmar.sql.syntax.ExpressionNode.FunctionCall;
 import com.sonmar.sql.syntax.FromItem;
@@ -42,7 +44,18 @@ final class TableFunctions {
             "generate_subscripts",
             "regexp_split_to_table",
             "string_to_table",
+            "json_each",
+            "json_each_text",
+            "pg_get_keywords",
             CUT_OFFSETS);
+    /** The scalar function "NAME rows" returns the rows of each of these as an array. */
+    private static final Set<String> UNNESTED_NAMES = Set.of(
+            "regexp_matches",
+            "json_array_elements",
+            "json_array_elements_text",
+            "json_object_keys",
+            "information_schema._pg_expandarray");
+
     private static final List<String> CUT_OFFSETS_NAMES =
             List.of("table_name", "snapshot_id", "bucket", "archive_offset", "end_offset");
     private static final List<DataType> CUT_OFFSETS_TYPES =
@@ -53,7 +66,7 @@ final class TableFunctions {
     private TableFunctions() {}
 
     static boolean isTableFunction(String name) {
-        return NAMES.contains(name) || JSONB_OUTPUT_TYPES.containsKey(name);
+        return NAMES.contains(name) || UNNESTED_NAMES.contains(name) || JSONB_OUTPUT_TYPES.containsKey(name);
     }
 
     /** Binds a function in FROM. A scalar function gives one row. */
@@ -94,8 +107,12 @@ final class TableFunctions {
     private static List<String> getColumnNames(FromItem.FunctionTable table, int columnCount) {
         return switch (table.call().name()) {
             case CUT_OFFSETS -> CUT_OFFSETS_NAMES;
-            case "jsonb_array_elements", "jsonb_array_elements_text" -> List.of("value");
-            case "jsonb_each", "jsonb_each_text" -> List.of("key", "value");
+            case "jsonb_array_elements",
+                    "jsonb_array_elements_text",
+                    "json_array_elements",
+                    "json_array_elements_text" -> List.of("value");
+            case "jsonb_each", "jsonb_each_text", "json_each", "json_each_text" -> List.of("key", "value");
+            case "pg_get_keywords" -> List.of("word");
             default ->
                 Collections.nCopies(
                         columnCount,
@@ -124,6 +141,28 @@ final class TableFunctions {
                         call,
                         "unnest",
                         List.of(coercions.createCall(call.name().replace("table", "array"), arguments)));
+            case "json_each", "json_each_text" ->
+                resolveSignature(
+                        coercions,
+                        call,
+                        "unnest",
+                        List.of(
+                                coercions.createCall("json_object_keys rows", arguments),
+                                coercions.createCall(call.name() + " rows", arguments)));
+            case "pg_get_keywords" ->
+                resolveSignature(
+                        coercions,
+                        call,
+                        "unnest",
+                        List.of(new Expression.Constant(new Value(
+                                DataType.ofArray(DataType.TEXT),
+                                Identifiers.QUOTED_KEYWORDS.stream()
+                                        .sorted()
+                                        .map(ByteString::ofUtf8)
+                                        .toList()))));
+            case String name
+            when UNNESTED_NAMES.contains(name) ->
+                resolveSignature(coercions, call, "unnest", List.of(coercions.createCall(name + " rows", arguments)));
             default -> resolveSignature(coercions, call, call.name(), arguments);
         };
     }

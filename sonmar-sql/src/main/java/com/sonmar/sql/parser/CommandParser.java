@@ -21,8 +21,8 @@ import java.util.Set;
 
 /** Parses the statements that act on the session. */
 final class CommandParser {
-    private static final Set<String> FIRST_KEYWORDS =
-            Keywords.toSet("set reset show begin start commit end rollback abort deallocate discard savepoint release");
+    private static final Set<String> FIRST_KEYWORDS = Keywords.toSet(
+            "set reset show begin start commit end rollback abort deallocate discard savepoint release unlisten");
 
     private final TokenStream tokens;
 
@@ -51,6 +51,12 @@ final class CommandParser {
             case "rollback", "abort" -> parseTransactionEnd(new Rollback());
             case "savepoint" -> new Command.Savepoint(tokens.parseIdentifier().name());
             case "release" -> new Command.ReleaseSavepoint(parseSavepointName());
+            case "unlisten" -> {
+                if (!tokens.accept("*")) {
+                    tokens.parseIdentifier();
+                }
+                yield new Command.Unlisten();
+            }
             case "deallocate" -> {
                 tokens.accept("prepare");
                 yield new Deallocate(

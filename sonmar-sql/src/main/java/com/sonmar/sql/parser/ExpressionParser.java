@@ -17,6 +17,7 @@ import com.sonmar.sql.syntax.SqlException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Parses operators by precedence climbing, with PostgreSQL's precedence and associativity. */
@@ -118,7 +119,7 @@ final class ExpressionParser {
             case "operator" -> tokens.peek(1).matches("(") ? Precedence.OTHER_OPERATOR : Precedence.NONE;
             case "at" -> tokens.peek(1).matches("time") ? Precedence.TIME_ZONE : Precedence.NONE;
             case "collate" -> Precedence.COLLATE;
-            case "overlaps" -> throw tokens.createUnsupportedError("OVERLAPS");
+            case "overlaps" -> Precedence.PATTERN;
             default -> token.isKeywordIn(PATTERN_KEYWORDS) ? Precedence.PATTERN : Precedence.NONE;
         };
     }
@@ -224,7 +225,29 @@ final class ExpressionParser {
     private ExpressionNode parsePattern(ExpressionNode operand) {
         int offset = tokens.getOffset();
         boolean negated = tokens.accept("not");
-        tokens.refuse("similar", "SIMILAR TO");
+        if (tokens.accept("overlaps")) {
+            if (operand instanceof ExpressionNode.RowConstructor left
+                    && operands.parseOperand() instanceof ExpressionNode.RowConstructor right
+                    && left.fields().size() == right.fields().size()) {
+                return FunctionCall.of(
+                        offset,
+                        "overlaps",
+                        Stream.concat(left.fields().stream(), right.fields().stream())
+                                .toList());
+            }
+            throw tokens.createSyntaxError();
+        }
+        if (tokens.acceptSequence("similar", "to")) {
+            ExpressionNode pattern = parseAbove(Precedence.PATTERN);
+            ExpressionNode regex = FunctionCall.of(
+                    offset,
+                    "similar_to_escape",
+                    tokens.accept("escape") ? List.of(pattern, parseAbove(Precedence.PATTERN)) : List.of(pattern));
+            return new Operation(offset, negated ? "!~" : "~", List.of(operand, regex));
+        }
+        if (tokens.isAt("similar")) {
+            throw tokens.createSyntaxError();
+        }
         if (tokens.accept("between")) {
             boolean symmetric = !tokens.accept("asymmetric") && tokens.accept("symmetric");
             ExpressionNode low = parseAbove(Precedence.NOT);

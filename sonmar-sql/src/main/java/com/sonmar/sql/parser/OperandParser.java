@@ -29,12 +29,17 @@ import com.sonmar.sql.syntax.QueryNode;
 import com.sonmar.sql.syntax.SqlException;
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
 
 /** Parses the operands of operators: literals, names, calls and special syntax, with their casts and subscripts. */
 final class OperandParser {
     private static final int MAX_PARAMETER_NUMBER = 65_535;
+    private static final List<String> INTERVAL_PARAMETERS =
+            List.of("years", "months", "weeks", "days", "hours", "mins", "secs");
+    private static final Set<String> SYSTEM_SCHEMAS = Set.of("pg_catalog", "information_schema", "sonmar");
     private static final Pattern INTEGER = Pattern.compile("\\s*[-+]?\\d+\\s*");
 
     private final TokenStream tokens;
@@ -78,18 +83,53 @@ final class OperandParser {
         ExpressionNode operand = parsePrimary();
         while (true) {
             int offset = tokens.getOffset();
-            if (tokens.accept("::")) {
-                operand = new TypeCast(offset, operand, types.parseType());
+            if (tokens.acceptSequence("::", "regproc") || tokens.acceptSequence("::", "pg_catalog", ".", "regproc")) {
+                // The catalogs hold a function as its unqualified name.
+                operand = FunctionCall.of(offset, "regproc", List.of(operand));
+            } else if (tokens.peek(1).matches("char")
+                    && isVisibleCharacter(operand)
+                    && !tokens.peek(2).matches("(")
+                    && !tokens.peek(2).matches("varying")
+                    && tokens.acceptSequence("::", "char")) {
+                // Only padding would tell char(1) from varchar(1).
+                operand = new TypeCast(offset, operand, DataType.ofVarchar(1));
+            } else if (tokens.accept("::")) {
+                operand = types.parseCast(offset, operand);
             } else if (tokens.accept("[")) {
-                tokens.refuse(":", "an array slice");
-                operand = new Subscript(offset, operand, expressions.parseExpression());
-                tokens.refuse(":", "an array slice");
+                operand = parseSubscript(offset, operand);
                 tokens.expect("]");
+            } else if (tokens.isAt(".")
+                    && (tokens.peek(1).matches("x") || tokens.peek(1).matches("n"))) {
+                tokens.next();
+                operand = FunctionCall.of(offset, "expanded_element." + tokens.parseLabel(), List.of(operand));
             } else {
                 tokens.refuse(".", "field selection");
                 return operand;
             }
         }
+    }
+
+    private ExpressionNode parseSubscript(int offset, ExpressionNode operand) {
+        ExpressionNode first = tokens.isAt(":") ? createInteger(offset, 1) : expressions.parseExpression();
+        if (!tokens.accept(":")) {
+            return new Subscript(offset, operand, first);
+        }
+        ExpressionNode last =
+                tokens.isAt("]") ? createInteger(offset, Integer.MAX_VALUE) : expressions.parseExpression();
+        if (tokens.peek(1).matches("[")) {
+            throw tokens.createUnsupportedError("a multidimensional subscript");
+        }
+        return FunctionCall.of(
+                offset,
+                ExpressionNode.SLICE_FUNCTION,
+                List.of(
+                        operand,
+                        new TypeCast(offset, first, DataType.INTEGER),
+                        new TypeCast(offset, last, DataType.INTEGER)));
+    }
+
+    static ExpressionNode createInteger(int offset, long value) {
+        return new Literal(offset, new Value(DataType.INTEGER, value), Literal.NO_SLOT);
     }
 
     private ExpressionNode parsePrimary() {
@@ -166,6 +206,9 @@ final class OperandParser {
                 if (word.equals("current_schema")) {
                     tokens.acceptSequence("(", ")");
                 }
+                if (word.endsWith("timestamp") && tokens.isAt("(")) {
+                    return types.parseSecondsRounding().apply(FunctionCall.of(offset, word, List.of()));
+                }
                 tokens.refuse("(", word + " with a precision");
                 return FunctionCall.of(offset, word, List.of());
             }
@@ -217,7 +260,7 @@ final class OperandParser {
             case "cast" -> {
                 ExpressionNode operand = expressions.parseExpression();
                 tokens.expect("as");
-                yield new TypeCast(offset, operand, types.parseType());
+                yield types.parseCast(offset, operand);
             }
             case "extract" -> {
                 String field =
@@ -251,9 +294,7 @@ final class OperandParser {
         ExpressionNode start = expressions.parseOptionalClause("from");
         ExpressionNode length = expressions.parseOptionalClause("for");
         if (start == null && length != null) {
-            start = tokens.accept("from")
-                    ? expressions.parseExpression()
-                    : new Literal(offset, new Value(DataType.INTEGER, 1L), Literal.NO_SLOT);
+            start = tokens.accept("from") ? expressions.parseExpression() : createInteger(offset, 1);
         }
         if (start != null) {
             arguments.add(start);
@@ -308,7 +349,9 @@ final class OperandParser {
 
     private static String getTableQualifier(List<String> parts, int offset) {
         FromItem.TableReference table = QueryParser.toTableReference(parts, offset);
-        return table.isInPublicSchema() ? table.name() : String.join(".", parts);
+        return table.isInPublicSchema() || SYSTEM_SCHEMAS.contains(table.schema())
+                ? table.name()
+                : String.join(".", parts);
     }
 
     private ExpressionNode parseTypedLiteral() {
@@ -329,13 +372,14 @@ final class OperandParser {
     private ExpressionNode parseCall(int offset, String name) {
         tokens.expect("(");
         tokens.refuse("variadic", "VARIADIC");
+        if (name.equals("make_interval") && !tokens.isAt(")")) {
+            return parseIntervalFields(offset);
+        }
         boolean star = tokens.accept("*");
         boolean distinct = !star && !tokens.accept("all") && tokens.accept("distinct");
         List<ExpressionNode> arguments =
                 star || (!distinct && tokens.isAt(")")) ? List.of() : expressions.parseExpressionList();
-        if (name.equals("current_setting")) {
-            arguments = arguments.stream().map(shape::pinLiteral).toList();
-        }
+
         List<QueryNode.SortItem> orderBy = arguments.isEmpty() ? List.of() : queries.parseOrderBy();
         tokens.expect(")");
         boolean withinGroup = orderBy.isEmpty() && !distinct && tokens.acceptSequence("within", "group", "(");
@@ -363,7 +407,38 @@ final class OperandParser {
                 new WindowParser(tokens, queries).parseOverClause());
     }
 
+    /** Parses the arguments of {@code make_interval}, which may be named. */
+    private ExpressionNode parseIntervalFields(int offset) {
+        List<ExpressionNode> fields = new ArrayList<>();
+        Set<Integer> givenIndexes = new HashSet<>();
+        do {
+            int index = fields.size();
+            if (tokens.peek(1).matches("=>")) {
+                index = INTERVAL_PARAMETERS.indexOf(tokens.parseLabel());
+                tokens.next();
+            }
+            if (index < 0 || !givenIndexes.add(index)) {
+                throw new SqlException(
+                        SqlState.UNDEFINED_FUNCTION,
+                        offset,
+                        "make_interval takes each of %s at most once",
+                        INTERVAL_PARAMETERS);
+            }
+            while (fields.size() <= index) {
+                fields.add(createInteger(offset, 0));
+            }
+            fields.set(index, expressions.parseExpression());
+        } while (tokens.accept(","));
+        tokens.expect(")");
+        return FunctionCall.of(offset, "make_interval", fields);
+    }
+
     private static Value toUntypedValue(String text) {
         return new Value(DataType.UNKNOWN, ByteString.ofUtf8(text));
+    }
+
+    private static boolean isVisibleCharacter(ExpressionNode node) {
+        return node instanceof Literal literal
+                && String.valueOf(literal.value().object()).matches("\\S");
     }
 }

@@ -1,11 +1,13 @@
 package com.sonmar.sql.parser;
 
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.type.DataType;
 import com.sonmar.sql.statement.Command;
 import com.sonmar.sql.statement.DataStatement;
 import com.sonmar.sql.statement.DataStatement.Kind;
 import com.sonmar.sql.statement.SchemaCommand;
 import com.sonmar.sql.statement.Statement;
+import com.sonmar.sql.syntax.ExpressionNode;
 import com.sonmar.sql.syntax.QueryNode;
 import com.sonmar.sql.syntax.SqlException;
 import com.sonmar.sql.syntax.StatementNode;
@@ -31,9 +33,9 @@ public final class SqlParser {
     private static final Pattern CUT_HINT_START = Pattern.compile("(?i)\\bcut\\b");
     private static final Pattern CUT_HINT = Pattern.compile("(?i)\\bcut\\s*\\(\\s*'((?:[^']++|'')*+)'\\s*\\)");
     private static final Set<String> UNSUPPORTED_STATEMENTS = Keywords.toSet("""
-            alter analyse analyze checkpoint cluster comment do execute grant import listen
-            load lock merge notify prepare reassign refresh reindex revoke security
-            unlisten vacuum""");
+            alter analyse analyze checkpoint cluster comment do grant import listen
+            load lock merge notify reassign refresh reindex revoke security
+            vacuum""");
     private static final Set<String> OBJECT_KEYWORDS = Keywords.toSet("""
             access aggregate cast collation constraint conversion database default domain event extension foreign
             function global group index language local materialized operator or owned policy procedure publication
@@ -62,6 +64,19 @@ public final class SqlParser {
         return new DataStatement(Kind.QUERY, null, 0, queries.parseQuery(queries.parseCommonTables()), null);
     }
 
+    /** Parses an expression whose literals are constants. */
+    public static ExpressionNode parseExpression(String text) {
+        ShapeBuilder shape = new ShapeBuilder();
+        shape.disable();
+        return new QueryParser(new SqlParser(text).tokens, shape)
+                .getExpressionParser()
+                .parseExpression();
+    }
+
+    public static DataType parseType(String text) {
+        return new TypeParser(new SqlParser(text).tokens).parseType();
+    }
+
     private List<Statement> parseStatements() {
         List<Statement> statements = new ArrayList<>();
         int startOffset = 0;
@@ -82,6 +97,14 @@ public final class SqlParser {
         CommandParser commands = new CommandParser(tokens);
         if (commands.isAtCommand()) {
             return commands.parseCommand();
+        }
+        if (tokens.accept("prepare")) {
+            return parsePrepare(startOffset);
+        }
+        if (tokens.accept("execute")) {
+            return new Command.Execute(
+                    tokens.parseIdentifier().name(),
+                    tokens.isAt("(") ? tokens.parseParenthesizedList(this::parseExpressionText) : List.of());
         }
         Command cursorCommand = CursorParser.tryParseCommand(tokens, () -> parseStatement(startOffset));
         if (cursorCommand != null) {
@@ -116,6 +139,24 @@ public final class SqlParser {
         }
         return new DataStatement(
                 kind, cutHint, shape.getParameterCount(), syntax, shape.build(tokens.getTokensSince(startIndex)));
+    }
+
+    private Command parsePrepare(int startOffset) {
+        tokens.refuse("transaction", "two-phase commit");
+        String name = tokens.parseIdentifier().name();
+        List<DataType> types =
+                tokens.isAt("(") ? tokens.parseParenthesizedList(new TypeParser(tokens)::parseType) : List.of();
+        tokens.expect("as");
+        if (!tokens.isAtQuery() && !tokens.peek().isKeywordIn(Set.of("insert", "update", "delete"))) {
+            throw tokens.createSyntaxError();
+        }
+        return new Command.Prepare(name, types, (DataStatement) parseStatement(startOffset));
+    }
+
+    private String parseExpressionText() {
+        int startOffset = tokens.getOffset();
+        new QueryParser(tokens, new ShapeBuilder()).getExpressionParser().parseExpression();
+        return tokens.getTextSince(startOffset);
     }
 
     private StatementNode parseSyntax(QueryParser queries, ShapeBuilder shape) {

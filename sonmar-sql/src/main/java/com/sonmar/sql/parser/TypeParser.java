@@ -4,15 +4,21 @@ import com.sonmar.common.error.SqlState;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.TypeKind;
 import com.sonmar.common.type.Value;
+import com.sonmar.functions.format.TypeOids;
 import com.sonmar.functions.resolve.TypeCoercion;
+import com.sonmar.sql.syntax.ExpressionNode;
 import com.sonmar.sql.syntax.Identifier;
 import com.sonmar.sql.syntax.SqlException;
+import java.util.List;
+import java.util.Locale;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 
 /** Parses type names. */
 final class TypeParser {
     private static final int MAX_NUMERIC_PRECISION = 1000;
     private static final int MAX_VARCHAR_LENGTH = 10_485_760;
+
     private static final int MICROSECOND_PRECISION = 6;
     private static final int REAL_PRECISION_BITS = 24;
     private static final int DOUBLE_PRECISION_BITS = 53;
@@ -21,9 +27,9 @@ final class TypeParser {
             Keywords.toSet("double character char time timestamp timestamptz numeric decimal dec varchar float");
     private static final Set<String> CONTINUATIONS = Set.of("precision", "varying", "with", "without");
     private static final Set<String> UNSUPPORTED_TYPES = Keywords.toSet("""
-            bigserial bit box bpchar char character cid cidr circle daterange inet int2vector int4range int8range json
-            jsonpath line lseg macaddr macaddr8 money name national nchar numrange oid oidvector path pg_lsn point
-            polygon record regclass regconfig regnamespace regoper regproc regprocedure regrole regtype serial serial2
+            bigserial bit box bpchar char character cid cidr circle daterange inet int4range int8range
+            jsonpath line lseg macaddr macaddr8 money national nchar numrange path pg_lsn point
+            polygon record regconfig regoper regproc regprocedure serial serial2
             serial4 serial8 smallserial tid timetz tsquery tsrange tstzrange tsvector varbit xid xml""");
 
     private final TokenStream tokens;
@@ -46,6 +52,27 @@ final class TypeParser {
             }
         }
         return tokens.peek(distance).kind() == Token.Kind.STRING;
+    }
+
+    /** Parses the type of a cast. Only here may a timestamp have a lower precision, to which the value is rounded. */
+    ExpressionNode parseCast(int offset, ExpressionNode operand) {
+        boolean isZoned = tokens.isAt("timestamptz");
+        if (!(isZoned || tokens.isAt("timestamp")) || !tokens.peek(1).matches("(")) {
+            return new ExpressionNode.TypeCast(offset, operand, parseType());
+        }
+        tokens.next();
+        UnaryOperator<ExpressionNode> rounding = parseSecondsRounding();
+        return rounding.apply(new ExpressionNode.TypeCast(
+                offset, operand, isZoned || parseHasTimeZone() ? DataType.TIMESTAMPTZ : DataType.TIMESTAMP));
+    }
+
+    /** Parses a precision in parentheses, and returns the rounding of a timestamp to it. */
+    UnaryOperator<ExpressionNode> parseSecondsRounding() {
+        int precision = parseSingleModifier("seconds precision", 0, Integer.MAX_VALUE);
+        return value -> ExpressionNode.FunctionCall.of(
+                value.offset(),
+                ExpressionNode.ROUNDING_FUNCTION,
+                List.of(value, OperandParser.createInteger(value.offset(), precision)));
     }
 
     DataType parseType() {
@@ -72,6 +99,11 @@ final class TypeParser {
         if (tokens.acceptSequence("character", "varying") || tokens.acceptSequence("char", "varying")) {
             return parseVarcharModifier();
         }
+        if (tokens.peek().kind() == Token.Kind.QUOTED_IDENTIFIER
+                && tokens.peek().text().equals("char")) {
+            tokens.next();
+            return TypeOids.CHAR;
+        }
         Identifier name = tokens.parseIdentifier();
         return switch (name.name()) {
             case "boolean", "bool" -> DataType.BOOLEAN;
@@ -97,6 +129,11 @@ final class TypeParser {
             case "uuid" -> DataType.UUID;
             case "bytea" -> DataType.BYTEA;
             case "jsonb" -> DataType.JSONB;
+            case "json", "oid", "regclass", "regnamespace", "regrole", "regtype" ->
+                DataType.of(TypeKind.valueOf(name.name().toUpperCase(Locale.ROOT)));
+            case "int2vector" -> DataType.ofCatalogVector(DataType.SMALLINT);
+            case "oidvector" -> DataType.ofCatalogVector(DataType.OID);
+            case "name" -> TypeOids.NAME;
             default ->
                 throw UNSUPPORTED_TYPES.contains(name.name())
                         ? SqlException.forUnsupported(name.offset(), "type " + name.name())

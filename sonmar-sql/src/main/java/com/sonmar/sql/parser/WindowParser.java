@@ -33,7 +33,8 @@ final class WindowParser {
     /** Parses the OVER clause if it is present. */
     @Nullable
     WindowNode parseOverClause() {
-        if (!tokens.accept("over")) {
+        // Without a window after it, OVER is the alias of a function in FROM.
+        if (!(tokens.peek(1).matches("(") || tokens.peek(1).isIdentifier()) || !tokens.accept("over")) {
             return null;
         }
         return tokens.isAt("(")

@@ -1,5 +1,7 @@
 package com.sonmar.sql.statement;
 
+import com.sonmar.common.type.DataType;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A statement that needs no planning. Setting names are in lower case; {@code TIME ZONE} is {@code timezone}. */
@@ -22,6 +24,9 @@ public sealed interface Command extends Statement, BoundStatement
                 Command.Savepoint,
                 Command.ReleaseSavepoint,
                 Command.RollbackToSavepoint,
+                Command.Prepare,
+                Command.Execute,
+                Command.Unlisten,
                 Command.DeclareCursor,
                 Command.FetchRows,
                 Command.CloseCursor {
@@ -54,6 +59,14 @@ public sealed interface Command extends Statement, BoundStatement
     record Deallocate(@Nullable String name) implements Command {}
 
     record Discard(DiscardTarget target) implements Command {}
+
+    record Prepare(String name, List<DataType> parameterTypes, DataStatement statement) implements Command {}
+
+    /** {@code arguments} are the texts of expressions. */
+    record Execute(String name, List<String> arguments) implements Command {}
+
+    /** A session listens to no channel, but connection pools send UNLISTEN to reset one. */
+    record Unlisten() implements Command {}
 
     record DeclareCursor(String name, boolean withHold, DataStatement query) implements Command {}
 

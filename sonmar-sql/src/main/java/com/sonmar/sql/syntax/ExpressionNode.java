@@ -8,6 +8,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The syntax tree of an expression. Special syntax that PostgreSQL defines as a function call is a FunctionCall. */
 public sealed interface ExpressionNode {
+    /** The function of {@code array[first:last]}. */
+    String SLICE_FUNCTION = "array slice";
+    /** The function that applies the precision of {@code timestamp(p)}. */
+    String ROUNDING_FUNCTION = "round seconds";
+
     /** Returns the index in the SQL text that errors point to. */
     int offset();
 

@@ -14,16 +14,16 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 
 /** The programs that {@code .ci/run} installs: Chromium on the PATH, and the others in one directory. */
-final class OutsidePrograms {
+public final class OutsidePrograms {
     private static final String DIRECTORY_VARIABLE = "SONMAR_TEST_PROGRAMS";
 
     @Retention(RetentionPolicy.RUNTIME)
     @EnabledIfEnvironmentVariable(named = DIRECTORY_VARIABLE, matches = ".+")
-    @interface Required {}
+    public @interface Required {}
 
     /** A running program, whose output goes to {@code outputFile}. */
-    record Run(Process process, Path outputFile) implements AutoCloseable {
-        String waitForOutput() throws IOException, InterruptedException {
+    public record Run(Process process, Path outputFile) implements AutoCloseable {
+        public String waitForOutput() throws IOException, InterruptedException {
             assertThat(process.waitFor(3, TimeUnit.MINUTES))
                     .as("the program has ended")
                     .isTrue();
@@ -40,10 +40,11 @@ final class OutsidePrograms {
 
     private OutsidePrograms() {}
 
-    static Run startProgram(Path directory, String name, String... arguments) throws IOException {
-        Path outputFile = Files.createTempFile(directory, name, ".log");
+    public static Run startProgram(Path directory, String name, String... arguments) throws IOException {
+        Path outputFile =
+                Files.createTempFile(directory, Path.of(name).getFileName().toString(), ".log");
         ProcessBuilder builder = new ProcessBuilder(Lists.asList(
-                        Path.of(System.getenv(DIRECTORY_VARIABLE), name).toString(), arguments))
+                        Path.of(System.getenv(DIRECTORY_VARIABLE)).resolve(name).toString(), arguments))
                 .directory(directory.toFile())
                 .redirectErrorStream(true)
                 .redirectOutput(outputFile.toFile());
@@ -51,7 +52,7 @@ final class OutsidePrograms {
         return new Run(builder.start(), outputFile);
     }
 
-    static File findOnPath(String name) {
+    public static File findOnPath(String name) {
         return Arrays.stream(System.getenv("PATH").split(File.pathSeparator))
                 .map(directory -> new File(directory, name))
                 .filter(File::canExecute)

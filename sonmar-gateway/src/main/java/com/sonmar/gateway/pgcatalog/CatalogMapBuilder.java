@@ -1,0 +1,136 @@
+package com.sonmar.gateway.pgcatalog;
+
+import static com.sonmar.functions.scalar.Identifiers.quoteIdentifier;
+
+import com.sonmar.archive.SnapshotTotals;
+import com.sonmar.common.schema.Column;
+import com.sonmar.common.type.ByteString;
+import com.sonmar.common.type.DataType;
+import com.sonmar.common.type.Value;
+import com.sonmar.functions.format.TypeOids;
+import com.sonmar.sql.statement.CatalogMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Computes the value of one {@link CatalogMap}. */
+final class CatalogMapBuilder {
+    private static final Map<DataType, String> TYPE_SYNONYMS =
+            Map.of(DataType.INTEGER, "int", DataType.NUMERIC, "decimal", DataType.DOUBLE, "float");
+
+    private final CatalogSnapshot snapshot;
+    private final Map<ByteString, ByteString> entries = new TreeMap<>();
+
+    CatalogMapBuilder(CatalogSnapshot snapshot) {
+        this.snapshot = snapshot;
+    }
+
+    /** A relation or an index. */
+    private record ClassName(long oid, String schema, String name, boolean isVisible) {}
+
+    Value buildValue(CatalogMap map) {
+        switch (map) {
+            case RELATION_OIDS ->
+                streamClassNames().forEach(name -> {
+                    putEntry(name.schema() + "\n" + name.name(), name.oid());
+                    putEntry(name.name(), name.isVisible() ? name.oid() : null);
+                });
+            case RELATION_NAMES ->
+                streamClassNames()
+                        .forEach(name -> putEntry(
+                                name.oid(),
+                                (name.isVisible() ? "" : name.schema() + ".") + quoteIdentifier(name.name())));
+            case RELATION_SIZES -> putSizes();
+            case SCHEMA_OIDS -> ObjectIds.SCHEMAS.forEach(this::putEntry);
+            case SCHEMA_NAMES -> ObjectIds.SCHEMAS.forEach((name, oid) -> putEntry(oid, name));
+            case ROLE_OIDS ->
+                snapshot.streamUsers().forEach(user -> putEntry(user.name(), ObjectIds.forUser(user.id())));
+            case ROLE_NAMES ->
+                snapshot.streamUsers().forEach(user -> putEntry(ObjectIds.forUser(user.id()), user.name()));
+            case TYPE_OIDS -> TypeRows.streamTypes().forEach(this::putTypeNames);
+            case COMMENTS ->
+                snapshot.streamRelations()
+                        .forEach(relation -> relation.comments()
+                                .forEach((column, text) -> putEntry(relation.oid() + "/" + column, text)));
+            case DEFINITIONS -> {
+                snapshot.streamViews().forEach(view -> putEntry(view.oid() + "/view", view.getViewDefinition()));
+                snapshot.streamKeyedTables().forEach(this::putKeyDefinitions);
+            }
+            case PRIVILEGES ->
+                snapshot.streamGrants()
+                        .forEach(grant -> putEntry(
+                                ObjectIds.forUser(grant.user().id()) + "/"
+                                        + grant.relation().oid(),
+                                String.join(",", grant.privileges())));
+            case SUPERUSERS -> snapshot.streamUsers().forEach(user -> putEntry(user.name(), user.superuser()));
+            case SETTINGS ->
+                snapshot.context()
+                        .getSettings()
+                        .forEach((name, value) -> putEntry(name.toLowerCase(Locale.ROOT), value));
+        }
+        return new Value(
+                DataType.ofArray(DataType.TEXT),
+                Stream.concat(entries.keySet().stream(), entries.values().stream())
+                        .toList());
+    }
+
+    private Stream<ClassName> streamClassNames() {
+        return Stream.concat(
+                snapshot.streamKeyedTables()
+                        .map(table -> new ClassName(table.getKeyOid(), table.schema(), table.getKeyName(), true)),
+                snapshot.streamRelations()
+                        .map(relation -> new ClassName(
+                                relation.oid(), relation.schema(), relation.name(), isVisible(relation))));
+    }
+
+    private boolean isVisible(CatalogRelation relation) {
+        return relation.schema()
+                .equals(
+                        snapshot.systemTables()
+                                        .findTable("pg_catalog." + relation.name())
+                                        .isPresent()
+                                ? "pg_catalog"
+                                : CatalogRelation.USER_SCHEMA);
+    }
+
+    private void putSizes() {
+        Map<Long, Long> sizes = snapshot.readStatistics(SnapshotTotals::sizeInBytes);
+        streamClassNames().forEach(name -> putEntry(name.oid(), sizes.getOrDefault(name.oid(), 0L)));
+        long totalSize = sizes.values().stream().mapToLong(Long::longValue).sum();
+        putEntry(ObjectIds.DATABASE, totalSize);
+        putEntry(PostgresCatalog.DATABASE_NAME, totalSize);
+    }
+
+    private void putTypeNames(DataType type) {
+        DataType element = Objects.requireNonNullElse(type.elementType(), type);
+        putEntry(TypeOids.getTypeName(type), TypeOids.getOid(type));
+        for (String name : List.of(
+                element.toString(),
+                TypeOids.getTypeName(element),
+                TYPE_SYNONYMS.getOrDefault(element, element.toString()))) {
+            putEntry(name + (type.elementType() == null ? "" : "[]"), TypeOids.getOid(type));
+        }
+    }
+
+    private void putKeyDefinitions(CatalogRelation table) {
+        putEntry(table.getKeyOid() + "/constraint", table.getKeyDefinition());
+        putEntry(table.getKeyOid() + "/0/false", table.getIndexDefinition("public."));
+        putEntry(table.getKeyOid() + "/0/true", table.getIndexDefinition(""));
+        List<Column> key = table.getKeyColumns();
+        for (int number = 1; number <= key.size(); number++) {
+            putEntry(
+                    table.getKeyOid() + "/" + number + "/true",
+                    quoteIdentifier(key.get(number - 1).name()));
+        }
+    }
+
+    private void putEntry(Object key, @Nullable Object value) {
+        if (value != null) {
+            entries.put(ByteString.ofUtf8(key.toString()), ByteString.ofUtf8(value.toString()));
+        }
+    }
+}

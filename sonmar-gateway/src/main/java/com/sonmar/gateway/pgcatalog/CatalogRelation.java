@@ -1,0 +1,116 @@
+package com.sonmar.gateway.pgcatalog;
+
+import static com.sonmar.functions.scalar.Identifiers.quoteIdentifier;
+
+import com.google.common.base.Splitter;
+import com.sonmar.common.schema.CatalogObject.View;
+import com.sonmar.common.schema.Column;
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.gateway.schema.StagingNames;
+import com.sonmar.gateway.system.SystemTable;
+import com.sonmar.gateway.system.SystemTables;
+import com.sonmar.metadata.Catalog;
+import com.sonmar.metadata.TableEntry;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A table, view or system table, as PostgreSQL's catalogs describe it. A column's number is its ID.
+ *
+ * @param comments by column ID, with 0 for the relation itself
+ */
+record CatalogRelation(
+        long oid,
+        String schema,
+        String name,
+        List<Column> columns,
+        @Nullable TableEntry table,
+        @Nullable View view,
+        Map<Integer, String> comments) {
+    static final String USER_SCHEMA = "public";
+
+    static List<CatalogRelation> listRelations(Catalog catalog, SystemTables systemTables) {
+        List<CatalogRelation> relations = new ArrayList<>();
+        for (SystemTable<?> table : systemTables.getTables()) {
+            List<String> parts = Splitter.on('.').splitToList(table.getQualifiedName());
+            relations.add(new CatalogRelation(
+                    ObjectIds.forSystemTable(parts.getLast(), relations.size()),
+                    parts.getFirst(),
+                    parts.getLast(),
+                    table.getColumns(),
+                    null,
+                    null,
+                    Map.of()));
+        }
+        for (TableEntry entry : catalog.getTables()) {
+            TableDefinition table = entry.definition();
+            if (!StagingNames.isStagingName(table.name())) {
+                relations.add(new CatalogRelation(
+                        ObjectIds.forRelation(table.id()),
+                        USER_SCHEMA,
+                        table.name(),
+                        table.columns(),
+                        entry,
+                        null,
+                        catalog.getComments(table.id())));
+            }
+        }
+        for (View view : catalog.getViews()) {
+            relations.add(new CatalogRelation(
+                    ObjectIds.forRelation(view.id()),
+                    USER_SCHEMA,
+                    view.name(),
+                    view.columns(),
+                    null,
+                    view,
+                    catalog.getComments(view.id())));
+        }
+        return relations;
+    }
+
+    boolean isTable() {
+        return table != null;
+    }
+
+    boolean isKeyed() {
+        return table != null && table.definition().isKeyed();
+    }
+
+    List<Column> getKeyColumns() {
+        return table == null
+                ? List.of()
+                : table.definition().primaryKey().stream().map(columns::get).toList();
+    }
+
+    /** Returns the OID of the primary key, both as a constraint and as an index. */
+    long getKeyOid() {
+        return oid + 1;
+    }
+
+    String getKeyName() {
+        return name + "_pkey";
+    }
+
+    String getKeyDefinition() {
+        return "PRIMARY KEY " + joinKeyColumns();
+    }
+
+    String getIndexDefinition(String schemaPrefix) {
+        return "CREATE UNIQUE INDEX %s ON %s%s USING btree %s"
+                .formatted(quoteIdentifier(getKeyName()), schemaPrefix, quoteIdentifier(name), joinKeyColumns());
+    }
+
+    @Nullable
+    String getViewDefinition() {
+        return view == null ? null : view.sql();
+    }
+
+    private String joinKeyColumns() {
+        return getKeyColumns().stream()
+                .map(column -> quoteIdentifier(column.name()))
+                .collect(Collectors.joining(", ", "(", ")"));
+    }
+}

@@ -1,0 +1,106 @@
+package com.sonmar.gateway.pgcatalog;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.base.Splitter;
+import com.google.common.io.Resources;
+import com.sonmar.archive.Archive;
+import com.sonmar.common.schema.Column;
+import com.sonmar.common.type.Value;
+import com.sonmar.gateway.system.SystemContext;
+import com.sonmar.gateway.system.SystemTable;
+import com.sonmar.gateway.system.SystemTables;
+import com.sonmar.sql.parser.SqlParser;
+import com.sonmar.sql.statement.CatalogMap;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** The schemas {@code pg_catalog} and {@code information_schema}, and the data of the functions that read them. */
+public record PostgresCatalog(SystemTables systemTables, Archive archive) {
+    public static final String DATABASE_NAME = "sonmar";
+
+    private static final Pattern TABLE = Pattern.compile("(\\w+\\.(\\w+)) \\(([^)]+)\\);");
+
+    public void registerTables() {
+        try {
+            TABLE.matcher(Resources.toString(
+                            Resources.getResource(PostgresCatalog.class, "catalog-columns.txt"),
+                            StandardCharsets.UTF_8))
+                    .results()
+                    .forEach(table -> registerTable(
+                            table.group(1),
+                            table.group(2),
+                            Splitter.on(',')
+                                    .trimResults()
+                                    .withKeyValueSeparator(' ')
+                                    .split(table.group(3))));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    public Value readMap(CatalogMap map, SystemContext context) {
+        return new CatalogMapBuilder(new CatalogSnapshot(context, systemTables, archive)).buildValue(map);
+    }
+
+    private void registerTable(String qualifiedName, String name, Map<String, String> typesByColumn) {
+        SystemTable<CatalogRow> table = new SystemTable<>(qualifiedName, context -> {
+            List<CatalogRow> rows = listRows(name, new CatalogSnapshot(context, systemTables, archive))
+                    .toList();
+            checkState(
+                    rows.isEmpty()
+                            || typesByColumn
+                                    .keySet()
+                                    .containsAll(rows.getFirst().getColumnNames()),
+                    "a row of %s sets an unknown column",
+                    qualifiedName);
+            return rows;
+        });
+        typesByColumn.forEach((columnName, type) -> {
+            Column column = new Column(0, columnName, SqlParser.parseType(type), true);
+            table.addColumn(columnName, column.type(), row -> row.getValue(column));
+        });
+        systemTables.register(table);
+    }
+
+    /** The tables that are not named describe objects that Sonmar does not have. */
+    private static Stream<CatalogRow> listRows(String name, CatalogSnapshot snapshot) {
+        return switch (name) {
+            case "pg_attribute" -> RelationRows.listAttributes(snapshot);
+            case "pg_class" -> RelationRows.listClasses(snapshot);
+            case "pg_constraint" -> RelationRows.listConstraints(snapshot);
+            case "pg_description" -> RelationRows.listDescriptions(snapshot);
+            case "pg_index" -> RelationRows.listIndexes(snapshot);
+            case "pg_indexes" -> RelationRows.listIndexDefinitions(snapshot);
+            case "pg_stat_user_tables" -> RelationRows.listTableStatistics(snapshot);
+            case "pg_tables" -> RelationRows.listTables(snapshot);
+            case "pg_views" -> RelationRows.listViews(snapshot);
+            case "pg_type" -> TypeRows.listTypes();
+            case "pg_am" -> ServerRows.listAccessMethods();
+            case "pg_collation" -> ServerRows.listCollations();
+            case "pg_cursors" -> ServerRows.listCursors(snapshot);
+            case "pg_database" -> ServerRows.listDatabases();
+            case "pg_namespace" -> ServerRows.listSchemas();
+            case "pg_roles" -> ServerRows.listRoles(snapshot);
+            case "pg_settings" -> ServerRows.listSettings(snapshot);
+            case "pg_stat_activity" -> ServerRows.listSessions(snapshot);
+            case "pg_tablespace" -> ServerRows.listTablespaces();
+            case "pg_timezone_names" -> ServerRows.listTimeZones(snapshot);
+            case "pg_user" -> ServerRows.listUsers(snapshot);
+            case "columns" -> InformationSchemaRows.listColumns(snapshot);
+            case "constraint_column_usage" -> InformationSchemaRows.listConstraintColumns(snapshot);
+            case "key_column_usage" -> InformationSchemaRows.listKeyColumns(snapshot);
+            case "schemata" -> InformationSchemaRows.listSchemas();
+            case "table_constraints" -> InformationSchemaRows.listConstraints(snapshot);
+            case "table_privileges" -> InformationSchemaRows.listPrivileges(snapshot);
+            case "tables" -> InformationSchemaRows.listTables(snapshot);
+            case "views" -> InformationSchemaRows.listViews(snapshot);
+            default -> Stream.empty();
+        };
+    }
+}

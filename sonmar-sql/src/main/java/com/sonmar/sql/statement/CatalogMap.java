@@ -1,0 +1,29 @@
+package com.sonmar.sql.statement;
+
+/**
+ * A map from text to text that the system information functions read. Its value is a text array of the sorted keys and then
+ * their values, so a plan that calls those functions still depends only on its constants.
+ */
+public enum CatalogMap implements SessionValue {
+    /** By the parts of a name, joined with a newline. */
+    RELATION_OIDS,
+    /** By OID; a name is quoted, and qualified unless it is visible. */
+    RELATION_NAMES,
+    /** In bytes, by OID, and also by name for the database. */
+    RELATION_SIZES,
+    SCHEMA_OIDS,
+    SCHEMA_NAMES,
+    ROLE_OIDS,
+    ROLE_NAMES,
+    TYPE_OIDS,
+    /** By {@code relationOid/columnNumber}. */
+    COMMENTS,
+    /** By {@code oid/view}, {@code oid/constraint} or, for an index, {@code oid/columnNumber/isPretty}. */
+    DEFINITIONS,
+    /** PostgreSQL's privilege names, joined with commas, by {@code roleOid/relationOid}. */
+    PRIVILEGES,
+    /** A boolean, by user name. */
+    SUPERUSERS,
+    /** By lower-case name. */
+    SETTINGS
+}

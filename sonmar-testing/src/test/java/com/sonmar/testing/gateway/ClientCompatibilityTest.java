@@ -1,0 +1,138 @@
+package com.sonmar.testing.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sonmar.testing.TestCluster;
+import com.sonmar.testing.operations.OutsidePrograms;
+import java.net.URISyntaxException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DatabaseMetaData;
+import java.sql.ResultSet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import org.assertj.core.api.SoftAssertions;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs each client against Sonmar and against PostgreSQL, and compares what it observes. */
+class ClientCompatibilityTest {
+    @RegisterExtension
+    static final ComparedServers SERVERS = new ComparedServers();
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void answersStatementsOfDashboardTools() throws Exception {
+        SoftAssertions softly = new SoftAssertions();
+        try (Connection postgres = ComparedServers.openConnection(SERVERS.getPostgresUrl());
+                Connection sonmar = ComparedServers.openConnection(SERVERS.getSonmarUrl())) {
+            for (String sql : StatementOutcome.readScript("tool-queries.sql")) {
+                StatementOutcome expected = StatementOutcome.run(postgres, sql);
+                softly.assertThat(expected.state()).as(sql).isIn(StatementOutcome.SUCCESS, "42P01", "42704");
+                softly.assertThat(StatementOutcome.run(sonmar, sql)).as(sql).isEqualTo(expected);
+            }
+        }
+        softly.assertAll();
+    }
+
+    @Test
+    void hasEveryColumnOfEachCatalog() throws Exception {
+        try (Connection postgres = ComparedServers.openConnection(SERVERS.getPostgresUrl());
+                Connection sonmar = ComparedServers.openConnection(SERVERS.getSonmarUrl())) {
+            List<List<String>> tables = TestCluster.queryRows(
+                    sonmar,
+                    "SELECT oid::regclass FROM pg_class WHERE relnamespace::regnamespace::text IN ('pg_catalog', 'information_schema')");
+            assertThat(tables).hasSizeGreaterThan(50);
+            for (List<String> table : tables) {
+                String sql = "TABLE " + table.getFirst();
+                assertThat(StatementOutcome.run(sonmar, sql).labels())
+                        .as(sql)
+                        .isNotEmpty()
+                        .isEqualTo(StatementOutcome.run(postgres, sql).labels());
+            }
+        }
+    }
+
+    @Test
+    void servesJdbcMetadata() throws Exception {
+        assertThat(SERVERS.compareObservations(url -> {
+                    try (Connection connection = ComparedServers.openConnection(url)) {
+                        DatabaseMetaData metadata = connection.getMetaData();
+                        List<Object> observations = new ArrayList<>(List.of(
+                                connection.getSchema(),
+                                connection.getCatalog(),
+                                metadata.getMaxColumnsInIndex(),
+                                metadata.getMaxTableNameLength(),
+                                metadata.getDefaultTransactionIsolation(),
+                                metadata.getSQLKeywords().contains("ilike"),
+                                connection.createArrayOf("uuid", new UUID[0]).getBaseTypeName()));
+                        for (ResultSet result : List.of(
+                                metadata.getSchemas(null, "p%c"),
+                                metadata.getTables(null, "public", "%", null),
+                                metadata.getTables(null, null, "%", new String[] {"TABLE"}),
+                                metadata.getColumns(null, "public", "%", "%"),
+                                metadata.getPrimaryKeys(null, "public", "Order Lines"),
+                                metadata.getBestRowIdentifier(null, "public", "Order Lines", 0, false),
+                                metadata.getImportedKeys(null, "public", "events"),
+                                metadata.getFunctions(null, "public", "%"),
+                                metadata.getProcedures(null, "public", "%"),
+                                metadata.getUDTs(null, "public", "missing", null))) {
+                            observations.addAll(TestCluster.readRows(result));
+                        }
+                        TestCluster.readRows(metadata.getIndexInfo(null, "public", "Order Lines", false, true))
+                                .forEach(row -> observations.add(row.subList(0, 10)));
+                        TestCluster.readRows(metadata.getTypeInfo()).stream()
+                                .filter(row -> row.getFirst().matches("numeric|timestamptz"))
+                                .forEach(observations::add);
+                        assertThat(TestCluster.readRows(metadata.getCatalogs())).contains(List.of("sonmar"));
+                        assertThat(TestCluster.readRows(metadata.getTablePrivileges(null, "public", "events")))
+                                .anyMatch(row -> row.contains("SELECT"));
+                        return observations.stream().map(Object::toString).collect(Collectors.joining("\n"));
+                    }
+                }))
+                .contains("The buyer's note", "Order Lines_pkey");
+    }
+
+    @Test
+    @OutsidePrograms.Required
+    void servesPsql() throws Exception {
+        assertThat(SERVERS.compareObservations(url -> runProgram(
+                        OutsidePrograms.findOnPath("psql").getPath(),
+                        "--no-psqlrc",
+                        "--file",
+                        findScript("psql-session.sql"),
+                        url)))
+                .contains("PRIMARY KEY, btree", "COPY 4");
+    }
+
+    @Test
+    @OutsidePrograms.Required
+    void servesPythonDriversAndPandas() throws Exception {
+        assertThat(SERVERS.compareObservations(
+                        url -> runProgram("../../test-clients/bin/python", findScript("python_clients.py"), url)))
+                .contains("[1500, 1500, 1000]");
+    }
+
+    @Test
+    @OutsidePrograms.Required
+    void servesNodePostgres() throws Exception {
+        assertThat(SERVERS.compareObservations(url ->
+                        runProgram(OutsidePrograms.findOnPath("node").getPath(), findScript("node-client.js"), url)))
+                .contains("42703");
+    }
+
+    static String findScript(String name) throws URISyntaxException {
+        return Path.of(ClientCompatibilityTest.class.getResource(name).toURI()).toString();
+    }
+
+    private String runProgram(String name, String... arguments) throws Exception {
+        try (OutsidePrograms.Run run = OutsidePrograms.startProgram(directory, name, arguments)) {
+            return run.waitForOutput();
+        }
+    }
+}
