@@ -1,4 +1,7 @@
 package com.sonmar.localcluster;
+import com.google.common.collect.Iterables;
+import java.util.regex.Matcher;
+import java.util.Collections;
 
 import com.sonmar.metadata.Role;
 import com.sun.management.OperatingSystemMXBean;
@@ -29,6 +32,11 @@ final class JvmOptions {
             "-Daws.disableEc2Metadata=true");
     private static final Pattern COLLECTOR_OPTION = Pattern.compile("-XX:\\+Use\\w+GC");
 
+    private static final Pattern MAX_HEAP_OPTION = Pattern.compile("-Xmx(\\d+)([kKmMgG])");
+
+    /** ZGC allocates and relocates in pages of 2 MiB, and runs out of them on a smaller heap that is half empty. */
+    private static final long MIN_ZGC_HEAP_MIB = 512;
+
     private JvmOptions() {}
 
     /** A role's share of the cluster's heap relative to other nodes, the most that it can use, and its tuning. */
@@ -43,8 +51,23 @@ final class JvmOptions {
         if (overrides.stream().anyMatch(COLLECTOR_OPTION.asMatchPredicate())) {
             options.removeIf(COLLECTOR_OPTION.asMatchPredicate());
         }
+        if (getMaxHeapBytes(Iterables.concat(options, overrides)) < MIN_ZGC_HEAP_MIB * MIB) {
+            Collections.replaceAll(options, "-XX:+UseZGC", "-XX:+UseG1GC");
+        }
         options.addAll(overrides);
         return options;
+    }
+
+    private static long getMaxHeapBytes(Iterable<String> options) {
+        long heapBytes = 0;
+        for (String option : options) {
+            Matcher size = MAX_HEAP_OPTION.matcher(option);
+            if (size.matches()) {
+                int exponent = 1 + "kmg".indexOf(size.group(2).toLowerCase(Locale.ROOT));
+                heapBytes = Long.parseLong(size.group(1)) << (10 * exponent);
+            }
+        }
+        return heapBytes;
     }
 
     /** Returns the options for a node on a host of unknown size with {@code hostRoles}. */

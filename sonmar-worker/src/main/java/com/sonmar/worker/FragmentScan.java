@@ -27,7 +27,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 /** Runs one fragment over its splits, on all cores. */
 final class FragmentScan {
     /** More than the cores, because a run first waits for the object store. */
-    private static final int MAX_THREAD_COUNT = 64;
+    private static final int MAX_THREAD_COUNT = ScanScheduler.limitByHeap(64);
     /** Handing a step to another thread costs about as much as scanning a tenth of this many rows. */
     private static final int TAIL_ROWS_PER_STEP = 1 << 18;
 

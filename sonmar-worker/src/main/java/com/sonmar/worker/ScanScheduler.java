@@ -26,7 +26,10 @@ final class ScanScheduler implements AutoCloseable {
     /** A step that runs this long, such as a cross join, stops counting towards the pool's size. */
     private static final Duration OVERLONG_STEP_TIME = Duration.ofMillis(100);
 
-    private static final int MAX_OVERLONG_STEP_COUNT = 1024;
+    private static final int MAX_OVERLONG_STEP_COUNT = limitByHeap(1024);
+
+    /** A thread's fetched chunks and decoded pages, a few MiB, are outside the query memory budget. */
+    private static final long HEAP_BYTES_PER_THREAD = 32 << 20;
 
     private final Set<RankedStep> runningSteps = ConcurrentHashMap.newKeySet();
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
@@ -49,6 +52,11 @@ final class ScanScheduler implements AutoCloseable {
         pool.allowCoreThreadTimeOut(true);
         long periodMillis = OVERLONG_STEP_TIME.toMillis() / 2;
         timer.scheduleWithFixedDelay(() -> resizePool(threadCount), periodMillis, periodMillis, TimeUnit.MILLISECONDS);
+    }
+
+    /** Returns {@code threadCount}, or fewer if the heap is too small for that many threads' buffers. */
+    static int limitByHeap(int threadCount) {
+        return Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_THREAD, 1, threadCount);
     }
 
     private void resizePool(int threadCount) {

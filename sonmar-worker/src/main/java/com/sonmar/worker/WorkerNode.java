@@ -71,7 +71,7 @@ public final class WorkerNode implements RoleService {
     private final SplitReader reader;
     private final FragmentCache cache;
     private final ScanScheduler scheduler =
-            new ScanScheduler(Runtime.getRuntime().availableProcessors());
+            new ScanScheduler(ScanScheduler.limitByHeap(Runtime.getRuntime().availableProcessors()));
     private final ScanResources resources;
     private final ScanRegistry scans = new ScanRegistry();
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
