@@ -1,16 +1,15 @@
 package com.sonmar.archive;
 
-import com.github.benmanes.caffeine.cache.AsyncCache;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.metadata.ArchivePointer;
 import com.sonmar.metadata.TableEntry;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
@@ -19,18 +18,19 @@ import org.apache.iceberg.io.FileIO;
 /** Loads and caches the metadata of all tables' archives. Methods block and are thread-safe. */
 public final class Archive {
     private static final double INDEX_CACHE_FRACTION = 0.15;
-    private static final double SMALL_CACHE_FRACTION = 0.02;
+    private static final double SNAPSHOT_CACHE_FRACTION = 0.05;
+    private static final double COVERAGE_CACHE_FRACTION = 0.02;
 
     private final ObjectStore store;
     private final FileIO fileIo;
-    private final AsyncCache<DecodedObject, ArchiveSnapshot> snapshots =
-            Caches.create(SMALL_CACHE_FRACTION, ArchiveSnapshot::estimateSizeInBytes);
-    private final AsyncCache<String, LogCoverage> coverages = Caches.create(
-            SMALL_CACHE_FRACTION,
+    private final LruCache<DecodedObject, ArchiveSnapshot> snapshots =
+            new LruCache<>(SNAPSHOT_CACHE_FRACTION, ArchiveSnapshot::estimateSizeInBytes);
+    private final LruCache<String, LogCoverage> coverages = new LruCache<>(
+            COVERAGE_CACHE_FRACTION,
             coverage -> Long.BYTES
                     * (coverage.offsets().length + 4L * coverage.positions().size() + 64));
-    private final AsyncCache<DecodedObject, ManifestIndex> indexes =
-            Caches.create(INDEX_CACHE_FRACTION, ManifestIndex::estimateSizeInBytes);
+    private final LruCache<DecodedObject, ManifestIndex> indexes =
+            new LruCache<>(INDEX_CACHE_FRACTION, ManifestIndex::estimateSizeInBytes);
 
     /** Snapshots and manifest indexes refer to columns by index, so each list of columns has its own. */
     private record DecodedObject(String location, List<Column> columns) {}
@@ -44,18 +44,22 @@ public final class Archive {
     public ArchiveSnapshot loadSnapshot(TableEntry entry) {
         ArchivePointer pointer = entry.archive();
         if (pointer == null) {
-            return new ArchiveSnapshot(this, entry.definition(), null);
+            return new ArchiveSnapshot(this, entry.definition(), null, List.of());
         }
         String location = pointer.metadataLocation();
-        return Futures.getResult(snapshots.get(
-                new DecodedObject(location, entry.definition().columns()), _ -> {
+        return Futures.getResult(snapshots.loadValue(
+                new DecodedObject(location, entry.definition().columns()), () -> {
                     TableMetadata metadata = TableMetadataParser.read(fileIo, location);
                     if (metadata.currentSnapshot().snapshotId() != pointer.snapshotId()) {
                         throw SqlState.DATA_CORRUPTED.toException(
                                 "%s has snapshot %d, but the catalog expects %d",
                                 location, metadata.currentSnapshot().snapshotId(), pointer.snapshotId());
                     }
-                    return new ArchiveSnapshot(this, entry.definition(), metadata);
+                    return new ArchiveSnapshot(
+                            this,
+                            entry.definition(),
+                            metadata,
+                            ManifestList.readGroups(metadata.currentSnapshot(), fileIo));
                 }));
     }
 
@@ -66,8 +70,8 @@ public final class Archive {
             return new LogCoverage(
                     entry.startPositions(), new long[entry.definition().bucketCount()]);
         }
-        return Futures.getResult(coverages.get(
-                pointer.offsetsLocation(), location -> JsonFiles.read(store, location, LogCoverage.class)));
+        return Futures.getResult(coverages.loadValue(
+                pointer.offsetsLocation(), () -> JsonFiles.read(store, pointer.offsetsLocation(), LogCoverage.class)));
     }
 
     public ImportLedger loadLedger(TableEntry entry) {
@@ -77,19 +81,10 @@ public final class Archive {
                 .orElse(ImportLedger.EMPTY);
     }
 
-    /** Returns the location of every object that one of {@code entries}, a table's consecutive versions, refers to. */
+    /** Returns the location of every object that one of {@code entries} refers to. */
     public Set<String> findReferencedLocations(List<TableEntry> entries) {
-        Set<String> locations = new HashSet<>();
-        for (TableEntry entry : entries) {
-            if (entry.archive() == null) {
-                continue;
-            }
-            if (locations.isEmpty()) {
-                loadSnapshot(entry).addLocationsTo(locations);
-            } else {
-                loadSnapshot(entry).addNewLocationsTo(locations);
-            }
-        }
+        Set<String> locations = ConcurrentHashMap.newKeySet();
+        entries.forEach(entry -> new SnapshotObjects(this, entry).forEachLocation(locations::add, locations::add));
         return locations;
     }
 
@@ -101,9 +96,20 @@ public final class Archive {
         return fileIo;
     }
 
-    CompletableFuture<ManifestIndex> loadIndex(TableDefinition table, TableMetadata metadata, ManifestFile manifest) {
-        return indexes.get(
-                new DecodedObject(manifest.path(), table.columns()),
-                _ -> ManifestIndex.read(table, metadata, manifest, fileIo));
+    /** Saves the writer of the snapshot at {@code metadataLocation} from decoding its own manifest list. */
+    void cacheSnapshot(TableDefinition table, String metadataLocation, List<FileGroup> groups) {
+        snapshots.putValue(
+                new DecodedObject(metadataLocation, table.columns()),
+                new ArchiveSnapshot(this, table, TableMetadataParser.read(fileIo, metadataLocation), groups));
+    }
+
+    boolean hasIndex(TableDefinition table, ManifestFile manifest) {
+        return indexes.containsKey(new DecodedObject(manifest.path(), table.columns()));
+    }
+
+    Future<ManifestIndex> loadIndex(Manifests manifests, ManifestFile manifest) {
+        return indexes.loadValue(
+                new DecodedObject(manifest.path(), manifests.table().columns()),
+                () -> ManifestIndex.read(manifests, manifest));
     }
 }

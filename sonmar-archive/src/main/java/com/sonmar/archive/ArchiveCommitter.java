@@ -2,7 +2,6 @@ package com.sonmar.archive;
 
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SqlState;
-import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.metadata.ArchivePointer;
 import com.sonmar.metadata.Catalog;
 import com.sonmar.metadata.CatalogStore;
@@ -11,7 +10,6 @@ import com.sonmar.metadata.TableEntry;
 import com.sonmar.metadata.TaskLease;
 import java.time.Duration;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -133,9 +131,10 @@ public final class ArchiveCommitter {
 
     private void checkFilesUnchanged(TableEntry base, TableEntry head, Collection<ArchiveFile> files) {
         if (!files.isEmpty() && !Objects.equals(base.archive(), head.archive())) {
-            Set<ArchiveFile> headFiles =
-                    new HashSet<>(archive.loadSnapshot(head).planFiles(ScanBounds.ALL));
-            checkNoConflict(head, headFiles.containsAll(files), "a file was replaced or got a new deletion vector");
+            checkNoConflict(
+                    head,
+                    archive.loadSnapshot(head).locateFiles(files).size() == files.size(),
+                    "a file was replaced or got a new deletion vector");
         }
     }
 

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  * @param rowCount includes deleted rows
  * @param shard the only shard whose rows a keyed table's file holds; {@link #ANY_SHARD} for an append-only table
  * @param day the UTC day of every row's time, in days since 1970; null if the rows do not share one
+ * @param sortRange the values of {@link StoredColumns#findSortColumn}; empty if the table or the file has none
  */
 public record ArchiveFile(
         String path,
@@ -15,6 +16,7 @@ public record ArchiveFile(
         int rowCount,
         int shard,
         @Nullable Integer day,
+        IntegerRange sortRange,
         @Nullable DeletionVector deletionVector) {
     public static final int ANY_SHARD = -1;
 
@@ -22,7 +24,7 @@ public record ArchiveFile(
         return rowCount - (deletionVector == null ? 0 : deletionVector.cardinality());
     }
 
-    ArchiveFile withDeletionVector(DeletionVector newDeletionVector) {
-        return new ArchiveFile(path, sizeInBytes, rowCount, shard, day, newDeletionVector);
+    public ArchiveFile withDeletionVector(DeletionVector newDeletionVector) {
+        return new ArchiveFile(path, sizeInBytes, rowCount, shard, day, sortRange, newDeletionVector);
     }
 }

@@ -1,23 +1,27 @@
 package com.sonmar.archive;
 
+import static com.sonmar.archive.BinarySearch.findPartitionPoint;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.math.LongMath;
+import com.google.common.collect.Iterables;
 import com.sonmar.common.concurrent.Futures;
+import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.common.schema.TableDefinition;
-import com.sonmar.common.type.DataType;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Deque;
 import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
-import org.apache.iceberg.ManifestFile;
-import org.apache.iceberg.Snapshot;
+import java.util.concurrent.Future;
+import java.util.function.BiConsumer;
+import java.util.function.LongPredicate;
 import org.apache.iceberg.SnapshotSummary;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
@@ -28,46 +32,69 @@ public final class ArchiveSnapshot {
     static final String OFFSETS_PROPERTY = "sonmar.offsets";
     static final String LEDGER_PROPERTY = "sonmar.import-ledger";
     private static final int ESTIMATED_MANIFEST_BYTES = 600;
-    private static final int ESTIMATED_DELETION_VECTOR_BYTES = 64;
     private static final int ESTIMATED_METADATA_BYTES = 16 << 10;
+    private static final int MAX_PRELOADED_GROUP_COUNT = 64;
+
+    /** A planned file takes about 400 bytes with its split, and one plan may take a tenth of the heap. */
+    private static final long MAX_PLANNED_FILE_COUNT = Runtime.getRuntime().maxMemory() / 4000;
 
     private final Archive archive;
     private final TableDefinition table;
+
     /** Null before the table's first commit. */
     private final @Nullable TableMetadata metadata;
 
-    private final List<ManifestFile> dataManifests;
-    private final List<ManifestFile> deleteManifests;
-    private volatile @Nullable Map<String, DeletionVector> deletionVectors;
+    private final List<FileGroup> groups;
+    private final List<List<FileGroup>> groupsBySpec = List.of(new ArrayList<>(), new ArrayList<>());
 
-    ArchiveSnapshot(Archive archive, TableDefinition table, @Nullable TableMetadata metadata) {
+    ArchiveSnapshot(Archive archive, TableDefinition table, @Nullable TableMetadata metadata, List<FileGroup> groups) {
         this.archive = archive;
         this.table = table;
         this.metadata = metadata;
-        dataManifests =
-                metadata == null ? List.of() : metadata.currentSnapshot().dataManifests(archive.getFileIo());
-        deleteManifests =
-                metadata == null ? List.of() : metadata.currentSnapshot().deleteManifests(archive.getFileIo());
+        this.groups = groups;
+        groups.forEach(group ->
+                groupsBySpec.get(group.getDataManifest().partitionSpecId()).add(group));
     }
 
-    /** Returns the files that may have a row within {@code bounds}. It does no I/O once their manifests are indexed. */
+    /**
+     * Returns the files that may have a row within {@code bounds}, or throws SQLSTATE 53200 if they are too many for the
+     * heap. It does no I/O once their manifests are indexed.
+     */
     public List<ArchiveFile> planFiles(ScanBounds bounds) {
-        List<ManifestFile> manifests = dataManifests.stream()
-                .filter(manifest -> overlapsDays(manifest, bounds))
-                .toList();
-        if (manifests.isEmpty()) {
-            return List.of();
-        }
-        List<ManifestIndex> indexes = loadIndexes(manifests);
-        Map<String, DeletionVector> deletionVectorsByPath = loadDeletionVectors();
         List<ArchiveFile> files = new ArrayList<>();
-        for (ManifestIndex index : indexes) {
-            index.findDataFiles(bounds, file -> {
-                DeletionVector deletionVector = deletionVectorsByPath.get(file.path());
-                files.add(deletionVector == null ? file : file.withDeletionVector(deletionVector));
-            });
-        }
+        findFiles(
+                groups.stream().filter(group -> group.overlaps(table, bounds)).toList(),
+                bounds,
+                Long.MAX_VALUE,
+                (_, file) -> {
+                    if (files.size() == MAX_PLANNED_FILE_COUNT) {
+                        throw SqlState.OUT_OF_MEMORY.toException(
+                                "the scan of table \"%s\" selects more than %d archive files, the limit for this node's heap; select a shorter time range",
+                                table.name(), MAX_PLANNED_FILE_COUNT);
+                    }
+                    files.add(file);
+                });
         return files;
+    }
+
+    public List<FileGroup> getGroups() {
+        return groups;
+    }
+
+    /** Returns the files of {@code group} that the snapshot with {@code maxSequenceNumber} already had. */
+    public List<ArchiveFile> listFiles(FileGroup group, long maxSequenceNumber) {
+        List<ArchiveFile> files = new ArrayList<>();
+        findFiles(List.of(group), ScanBounds.ALL, maxSequenceNumber, (_, file) -> files.add(file));
+        return files;
+    }
+
+    /** Returns the number of commits since the table was created or truncated. */
+    public long getSequenceNumber() {
+        return metadata == null ? 0 : metadata.lastSequenceNumber();
+    }
+
+    public TableDefinition getTable() {
+        return table;
     }
 
     /** Returns the number of rows in the data files, deleted ones included. */
@@ -78,15 +105,22 @@ public final class ArchiveSnapshot {
                         requireNonNull(metadata.currentSnapshot().summary().get(SnapshotSummary.TOTAL_RECORDS_PROP)));
     }
 
-    /** Indexes the deletion vectors and the manifests that this snapshot added, ahead of the queries that need them. */
+    /** Indexes, ahead of the queries, this snapshot's new data manifests and the new deletion vectors of indexed ones. */
     public void loadNewManifests() {
-        if (metadata != null) {
-            long snapshotId = metadata.currentSnapshot().snapshotId();
-            loadIndexes(dataManifests.stream()
-                    .filter(manifest -> manifest.snapshotId() == snapshotId)
-                    .toList());
-            loadDeletionVectors();
-        }
+        loadGroups(groups.reversed().stream()
+                .filter(group -> group.getSequenceNumber() == getSequenceNumber())
+                .filter(group -> group.getDataManifest().sequenceNumber() == getSequenceNumber()
+                        || archive.hasIndex(table, group.getDataManifest()))
+                .limit(MAX_PRELOADED_GROUP_COUNT)
+                .toList());
+    }
+
+    /** Indexes the manifests of {@code loadedGroups}, all at once. */
+    public void loadGroups(List<FileGroup> loadedGroups) {
+        loadedGroups.stream()
+                .flatMap(group -> startLoads(group).stream())
+                .toList()
+                .forEach(Futures::getResult);
     }
 
     /** Returns the location of the import ledger, which changes with each import or removal of expired rows, and only then. */
@@ -109,76 +143,90 @@ public final class ArchiveSnapshot {
                                 table, ObjectLocations.getTableLocation(archive.getStore(), clusterId, table.id())));
     }
 
-    /** Adds the location of every object that this snapshot refers to. */
-    void addLocationsTo(Set<String> locations) {
-        addLocationsTo(locations, manifest -> true);
-    }
-
-    /** Adds at least the locations that this snapshot refers to and its parent does not. */
-    void addNewLocationsTo(Set<String> locations) {
-        long snapshotId = requireNonNull(metadata).currentSnapshot().snapshotId();
-        addLocationsTo(locations, manifest -> manifest.snapshotId() == snapshotId && manifest.hasAddedFiles());
-    }
-
-    private void addLocationsTo(Set<String> locations, Predicate<ManifestFile> isIndexed) {
-        Snapshot snapshot = requireNonNull(metadata).currentSnapshot();
-        List<ManifestFile> manifests =
-                Stream.concat(dataManifests.stream(), deleteManifests.stream()).toList();
-        locations.add(metadata.metadataFileLocation());
-        locations.add(snapshot.manifestListLocation());
-        locations.add(requireNonNull(snapshot.summary().get(OFFSETS_PROPERTY)));
-        findLedgerLocation().ifPresent(locations::add);
-        manifests.forEach(manifest -> locations.add(manifest.path()));
-        loadIndexes(manifests.stream().filter(isIndexed).toList()).forEach(index -> index.addLocationsTo(locations));
-    }
-
     @Nullable
     TableMetadata getMetadata() {
         return metadata;
     }
 
+    Manifests getManifests() {
+        return new Manifests(table, requireNonNull(metadata), archive.getFileIo());
+    }
+
+    List<List<FileGroup>> getGroupsBySpec() {
+        return groupsBySpec;
+    }
+
     long estimateSizeInBytes() {
-        long deletionVectorCount = deleteManifests.stream()
-                .mapToLong(manifest -> manifest.addedFilesCount() + manifest.existingFilesCount())
-                .sum();
-        return ESTIMATED_METADATA_BYTES
-                + (long) ESTIMATED_MANIFEST_BYTES * (dataManifests.size() + deleteManifests.size())
-                + ESTIMATED_DELETION_VECTOR_BYTES * deletionVectorCount;
+        return ESTIMATED_METADATA_BYTES + 2L * ESTIMATED_MANIFEST_BYTES * groups.size();
     }
 
-    private boolean overlapsDays(ManifestFile manifest, ScanBounds bounds) {
-        if (!manifest.hasAddedFiles() && !manifest.hasExistingFiles()) {
-            return false;
-        }
-        if (table.timeColumn() == null || manifest.partitionSpecId() != IcebergSchemas.DAY_SPEC_ID) {
-            return true;
-        }
-        ManifestFile.PartitionFieldSummary days = manifest.partitions().getFirst();
-        long firstDay = (Long) IcebergSchemas.decodeBound(DataType.DATE, days.lowerBound());
-        long lastDay = (Long) IcebergSchemas.decodeBound(DataType.DATE, days.upperBound());
-        long unitsPerDay = StoredColumns.getTimeUnitsPerDay(table);
-        return bounds.overlaps(
-                table.timeColumn(),
-                LongMath.saturatedMultiply(firstDay, unitsPerDay),
-                LongMath.saturatedAdd(LongMath.saturatedMultiply(lastDay, unitsPerDay), unitsPerDay));
+    /** Returns the index, within its partition spec, of the last group that does not start after {@code file}, or -1. */
+    int findLastPossibleGroup(ArchiveFile file) {
+        return countLeadingGroups(file, min -> min <= file.sortRange().min()) - 1;
     }
 
-    private Map<String, DeletionVector> loadDeletionVectors() {
-        Map<String, DeletionVector> loaded = deletionVectors;
-        if (loaded == null) {
-            loaded = new HashMap<>();
-            for (ManifestIndex index : loadIndexes(deleteManifests)) {
-                loaded.putAll(index.getDeletionVectors());
+    /** Returns the group index of each of {@code files} that this snapshot has with the same deletion vector. */
+    Map<ArchiveFile, Integer> locateFiles(Collection<ArchiveFile> files) {
+        Map<FileGroup, Integer> possibleGroups = new LinkedHashMap<>();
+        Map<String, ArchiveFile> filesByPath = new HashMap<>();
+        for (ArchiveFile file : files) {
+            filesByPath.put(file.path(), file);
+            int firstIndex = Math.max(
+                    0, countLeadingGroups(file, min -> min < file.sortRange().min()) - 1);
+            for (int index = findLastPossibleGroup(file); index >= firstIndex; index--) {
+                possibleGroups.put(
+                        groupsBySpec.get(IcebergSchemas.getSpecId(file)).get(index), index);
             }
-            deletionVectors = loaded;
         }
-        return loaded;
+        // A table with no sort column may have a file in any group, but mostly changes its last ones.
+        Map<ArchiveFile, Integer> groupIndexes = new HashMap<>();
+        for (List<FileGroup> batch : Iterables.partition(possibleGroups.keySet(), Manifests.PARALLELISM)) {
+            if (groupIndexes.size() < files.size()) {
+                findFiles(batch, ScanBounds.ALL, Long.MAX_VALUE, (group, file) -> {
+                    if (file.equals(filesByPath.get(file.path()))) {
+                        groupIndexes.put(file, requireNonNull(possibleGroups.get(group)));
+                    }
+                });
+            }
+        }
+        return groupIndexes;
     }
 
-    private List<ManifestIndex> loadIndexes(List<ManifestFile> manifests) {
-        List<CompletableFuture<ManifestIndex>> loads = manifests.stream()
-                .map(manifest -> archive.loadIndex(table, requireNonNull(metadata), manifest))
+    /** Returns how many groups of the partition spec of {@code file} have a minimum that satisfies {@code isLeading}. */
+    private int countLeadingGroups(ArchiveFile file, LongPredicate isLeading) {
+        List<FileGroup> specGroups = groupsBySpec.get(IcebergSchemas.getSpecId(file));
+        Column sortColumn = specGroups.isEmpty() ? null : getManifests().findSortColumn();
+        return findPartitionPoint(
+                0,
+                specGroups.size(),
+                index -> isLeading.test(specGroups.get(index).getMinSortValue(sortColumn)));
+    }
+
+    /** Loads a bounded number of groups ahead of the one whose files it passes to {@code consumer}. */
+    private void findFiles(
+            List<FileGroup> selectedGroups,
+            ScanBounds bounds,
+            long maxSequenceNumber,
+            BiConsumer<FileGroup, ArchiveFile> consumer) {
+        Deque<List<Future<ManifestIndex>>> loads = new ArrayDeque<>();
+        Iterator<FileGroup> unloadedGroups = selectedGroups.iterator();
+        for (FileGroup group : selectedGroups) {
+            while (loads.size() < Manifests.PARALLELISM && unloadedGroups.hasNext()) {
+                loads.addLast(startLoads(unloadedGroups.next()));
+            }
+            List<Future<ManifestIndex>> indexes = loads.removeFirst();
+            Map<String, DeletionVector> deletionVectors =
+                    Futures.getResult(indexes.getLast()).getDeletionVectors();
+            Futures.getResult(indexes.getFirst()).findDataFiles(bounds, maxSequenceNumber, file -> {
+                DeletionVector deletionVector = deletionVectors.get(file.path());
+                consumer.accept(group, deletionVector == null ? file : file.withDeletionVector(deletionVector));
+            });
+        }
+    }
+
+    private List<Future<ManifestIndex>> startLoads(FileGroup group) {
+        return group.getManifests().stream()
+                .map(manifest -> archive.loadIndex(getManifests(), manifest))
                 .toList();
-        return loads.stream().map(Futures::getResult).toList();
     }
 }

@@ -1,7 +1,9 @@
 package com.sonmar.archive;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static com.sonmar.archive.BinarySearch.findPartitionPoint;
 
+import com.sonmar.archive.parquet.ColumnStatistics;
 import com.sonmar.archive.parquet.ParquetFileWriter;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.DictionaryVector;
@@ -10,10 +12,12 @@ import com.sonmar.common.batch.Vector;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.TableDefinition;
+import java.nio.IntBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -21,14 +25,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * Buffers rows and writes them as sorted Parquet files. It is used by one thread.
  *
- * <p>Each flush writes one file per day that has enough rows, and one file for all other rows, so that late events and
- * updates of old rows do not give a file per day.
+ * <p>{@link TimePeriod} divides each flush among files.
  */
 public final class DataFileWriter {
     /** The most rows in one file. */
     public static final int MAX_ROW_COUNT = 1 << 21;
 
-    private static final int MIN_DAY_ROW_COUNT = 1 << 14;
+    /** Compaction merges files with fewer rows. */
+    public static final int SMALL_FILE_ROW_COUNT = MAX_ROW_COUNT / 8;
+
     private static final int DAY_ROW_GROUP_SIZE = 1 << 17;
     /** Smaller, since the rows of such a file are sparse in time and a query needs few of them. */
     private static final int MULTI_DAY_ROW_GROUP_SIZE = 1 << 15;
@@ -116,10 +121,11 @@ public final class DataFileWriter {
         bufferedRowCount = 0;
         bufferedBytes = 0;
         flushCount++;
+        Integer sortColumn = StoredColumns.findSortColumn(table);
         if (table.timeColumn() != null) {
             writeByDay(rows, (LongVector) rows.getColumn(table.timeColumn()));
-        } else if (table.isKeyed() && rows.getColumn(table.primaryKey().getFirst()) instanceof LongVector keys) {
-            writeFile(rows, RowSorter.sortRows(keys), null);
+        } else if (sortColumn != null) {
+            writeFile(rows, RowSorter.sortRows((LongVector) rows.getColumn(sortColumn)), null);
         } else {
             writeFile(rows, IntStream.range(0, rows.rowCount()).toArray(), null);
         }
@@ -139,44 +145,44 @@ public final class DataFileWriter {
 
     private void writeByDay(Batch rows, LongVector times) {
         int[] order = RowSorter.sortRows(times);
-        int[] otherRows = new int[order.length];
-        int otherRowCount = 0;
+        List<TimePeriod.DayRows> days = new ArrayList<>();
         for (int start = 0; start < order.length; ) {
             Integer day = getDay(times, order[start]);
-            int end = findDayEnd(times, order, start, day);
-            if (day != null && end - start >= MIN_DAY_ROW_COUNT) {
-                writeFile(rows, Arrays.copyOfRange(order, start, end), day);
+            int end =
+                    findPartitionPoint(start, order.length, index -> Objects.equals(day, getDay(times, order[index])));
+            int denseStart = day == null ? end : findDenseStart(times.values(), order, start, end);
+            if (end - denseStart >= SMALL_FILE_ROW_COUNT) {
+                writeFile(rows, Arrays.copyOfRange(order, denseStart, end), day);
             } else {
-                System.arraycopy(order, start, otherRows, otherRowCount, end - start);
-                otherRowCount += end - start;
+                denseStart = end;
+            }
+            if (denseStart > start) {
+                days.add(new TimePeriod.DayRows(day, start, denseStart - start));
             }
             start = end;
         }
-        if (otherRowCount > 0) {
-            Integer firstDay = getDay(times, otherRows[0]);
-            boolean isOneDay = Objects.equals(firstDay, getDay(times, otherRows[otherRowCount - 1]));
-            writeFile(rows, Arrays.copyOf(otherRows, otherRowCount), isOneDay ? firstDay : null);
+        for (List<TimePeriod.DayRows> fileDays : TimePeriod.planFiles(days)) {
+            IntBuffer fileOrder = IntBuffer.allocate(TimePeriod.countRows(fileDays));
+            fileDays.forEach(day -> fileOrder.put(order, day.firstRow(), day.rowCount()));
+            writeFile(
+                    rows,
+                    fileOrder.array(),
+                    fileDays.size() == 1 ? fileDays.getFirst().day() : null);
         }
     }
 
-    private int findDayEnd(LongVector times, int[] order, int start, @Nullable Integer day) {
-        int low = start + 1;
-        int high = order.length;
-        while (low < high) {
-            int middle = (low + high) >>> 1;
-            if (Objects.equals(day, getDay(times, order[middle]))) {
-                low = middle + 1;
-            } else {
-                high = middle;
-            }
-        }
-        return low;
+    /**
+     * Returns the index after the sparse first rows of a day. They are late events, and with them every file of the day
+     * would overlap all its earlier hours.
+     */
+    private static int findDenseStart(long[] times, int[] order, int start, int end) {
+        long earlyTime = times[order[start + (end - start) / 16]];
+        long minDenseTime = earlyTime - (times[order[end - 1]] - earlyTime);
+        return findPartitionPoint(start, end, index -> times[order[index]] < minDenseTime);
     }
 
     private @Nullable Integer getDay(LongVector times, int row) {
-        return times.isNull(row)
-                ? null
-                : Math.toIntExact(Math.floorDiv(times.values()[row], StoredColumns.getTimeUnitsPerDay(table)));
+        return times.isNull(row) ? null : TimePeriod.toDay(table, times.values()[row]);
     }
 
     private void writeFile(Batch rows, int[] order, @Nullable Integer day) {
@@ -188,11 +194,21 @@ public final class DataFileWriter {
             writer.writeRowGroup(rows.select(rowGroup, rowGroup.length));
         }
         byte[] bytes = writer.finishFile();
-        String location = locations.createDataLocation(shard);
+        String location = locations.getDataLocation(UUID.randomUUID(), shard);
         uploads.add(Caches.IO_EXECUTOR.submit(() -> store.write(location, bytes)));
         files.add(new WrittenFile(
-                new ArchiveFile(location, bytes.length, order.length, shard, day, null),
-                StoredColumns.getColumns(table),
+                new ArchiveFile(
+                        location, bytes.length, order.length, shard, day, getSortRange(writer.getStatistics()), null),
+                columns,
                 writer.getStatistics()));
+    }
+
+    private IntegerRange getSortRange(List<ColumnStatistics> statistics) {
+        Integer column = StoredColumns.findSortColumn(table);
+        return column != null
+                        && statistics.get(column).min() instanceof Long min
+                        && statistics.get(column).max() instanceof Long max
+                ? new IntegerRange(min, max)
+                : IntegerRange.EMPTY;
     }
 }

@@ -11,13 +11,14 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.UUID;
+import org.apache.iceberg.DataFile;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.SortOrder;
 import org.apache.iceberg.TableMetadata;
-import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
+import org.jspecify.annotations.Nullable;
 
 /** Maps table definitions and statistics to Iceberg's. */
 final class IcebergSchemas {
@@ -25,14 +26,8 @@ final class IcebergSchemas {
     static final int UNPARTITIONED_SPEC_ID = 0;
 
     static final int DAY_SPEC_ID = 1;
-    private static final int FORMAT_VERSION = 3;
+    static final int FORMAT_VERSION = 3;
     private static final String NAME_PROPERTY = "sonmar.table-name";
-    /** Small manifests keep a commit cheap: it rewrites each one from which it removes a file. */
-    private static final Map<String, String> PROPERTIES = Map.of(
-            TableProperties.MANIFEST_TARGET_SIZE_BYTES, Integer.toString(512 << 10),
-            TableProperties.MANIFEST_MIN_MERGE_COUNT, "16",
-            TableProperties.METADATA_PREVIOUS_VERSIONS_MAX, "1",
-            TableProperties.COMMIT_NUM_RETRIES, "0");
 
     private IcebergSchemas() {}
 
@@ -43,7 +38,6 @@ final class IcebergSchemas {
                 .assignUUID(UUID.nameUUIDFromBytes(location.getBytes(StandardCharsets.UTF_8))
                         .toString())
                 .setLocation(location)
-                .setProperties(PROPERTIES)
                 .setProperties(Map.of(NAME_PROPERTY, table.name()))
                 .setCurrentSchema(schema, schema.highestFieldId())
                 .setDefaultPartitionSpec(PartitionSpec.unpartitioned())
@@ -118,5 +112,21 @@ final class IcebergSchemas {
         return ParquetTypes.isDecimal(type)
                 ? new BigInteger(bytes).longValueExact()
                 : ParquetTypes.decodeBound(type, bytes);
+    }
+
+    static int getSpecId(ArchiveFile file) {
+        return file.day() == null ? UNPARTITIONED_SPEC_ID : DAY_SPEC_ID;
+    }
+
+    /** Returns the values of {@code column}, which is held as integers, in {@code file}. */
+    static IntegerRange decodeRange(DataFile file, @Nullable Column column) {
+        if (column == null) {
+            return IntegerRange.EMPTY;
+        }
+        ByteBuffer min = file.lowerBounds().get(column.id());
+        ByteBuffer max = file.upperBounds().get(column.id());
+        return min == null || max == null
+                ? IntegerRange.EMPTY
+                : new IntegerRange((Long) decodeBound(column.type(), min), (Long) decodeBound(column.type(), max));
     }
 }

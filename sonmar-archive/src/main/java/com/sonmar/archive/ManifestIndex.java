@@ -4,25 +4,18 @@ import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.Representation;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.ManifestFile;
-import org.apache.iceberg.ManifestFiles;
-import org.apache.iceberg.ManifestReader;
-import org.apache.iceberg.TableMetadata;
-import org.apache.iceberg.io.FileIO;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,11 +23,14 @@ import org.jspecify.annotations.Nullable;
  * columns that are held as integers, and of the primary key.
  */
 final class ManifestIndex {
-    private static final int ESTIMATED_ENTRY_BYTES = 240;
+    private static final int ESTIMATED_ENTRY_BYTES = 280;
+    private static final List<String> DATA_FIELDS =
+            List.of("file_path", "partition", "record_count", "file_size_in_bytes", "lower_bounds", "upper_bounds");
 
     private final List<ArchiveFile> dataFiles = new ArrayList<>();
     private final Map<String, DeletionVector> deletionVectors = new HashMap<>();
     private final Map<Integer, ColumnBounds> boundsByColumn = new HashMap<>();
+    private long[] sequenceNumbers = {};
 
     /** The minimum and the maximum of one column in each file. */
     private sealed interface ColumnBounds {
@@ -74,32 +70,30 @@ final class ManifestIndex {
 
     private ManifestIndex() {}
 
-    static ManifestIndex read(TableDefinition table, TableMetadata metadata, ManifestFile manifest, FileIO io) {
+    static ManifestIndex read(Manifests manifests, ManifestFile manifest) {
         ManifestIndex index = new ManifestIndex();
-        try {
-            if (manifest.content() == ManifestContent.DATA) {
-                try (ManifestReader<DataFile> files = ManifestFiles.read(manifest, io, metadata.specsById())) {
-                    index.addDataFiles(table, manifest.addedFilesCount() + manifest.existingFilesCount(), files);
-                }
-            } else {
-                try (ManifestReader<DeleteFile> files =
-                        ManifestFiles.readDeleteManifest(manifest, io, metadata.specsById())) {
-                    files.forEach(file -> index.deletionVectors.put(
-                            file.referencedDataFile(),
-                            new DeletionVector(
-                                    file.location(),
-                                    file.contentOffset(),
-                                    Math.toIntExact(file.contentSizeInBytes()),
-                                    Math.toIntExact(file.recordCount()))));
-                }
-            }
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+        if (manifest.content() == ManifestContent.DATA) {
+            index.addDataFiles(manifests, manifest);
+        } else {
+            manifests.readFiles(manifest, Manifests.ALL_FIELDS, file -> index.addDeletionVector((DeleteFile) file));
         }
         return index;
     }
 
-    private void addDataFiles(TableDefinition table, int fileCount, Iterable<DataFile> files) {
+    private void addDeletionVector(DeleteFile file) {
+        deletionVectors.put(
+                file.referencedDataFile(),
+                new DeletionVector(
+                        file.location(),
+                        file.contentOffset(),
+                        Math.toIntExact(file.contentSizeInBytes()),
+                        Math.toIntExact(file.recordCount())));
+    }
+
+    private void addDataFiles(Manifests manifests, ManifestFile manifest) {
+        TableDefinition table = manifests.table();
+        int fileCount = manifest.addedFilesCount() + manifest.existingFilesCount();
+        sequenceNumbers = new long[fileCount];
         for (int column = 0; column < table.columns().size(); column++) {
             if (table.getColumnType(column).getRepresentation() == Representation.LONG) {
                 boundsByColumn.put(column, new IntegerBounds(new long[2 * fileCount], new BitSet()));
@@ -107,34 +101,41 @@ final class ManifestIndex {
                 boundsByColumn.put(column, new BoxedBounds(new Object[2 * fileCount]));
             }
         }
-        for (DataFile file : files) {
-            boundsByColumn.forEach((index, bounds) -> {
-                Column column = table.columns().get(index);
-                ByteBuffer min = file.lowerBounds().get(column.id());
-                ByteBuffer max = file.upperBounds().get(column.id());
-                if (min != null && max != null) {
-                    bounds.setBounds(
-                            dataFiles.size(),
-                            IcebergSchemas.decodeBound(column.type(), min),
-                            IcebergSchemas.decodeBound(column.type(), max));
-                }
-            });
-            dataFiles.add(new ArchiveFile(
-                    file.location(),
-                    file.fileSizeInBytes(),
-                    Math.toIntExact(file.recordCount()),
-                    ObjectLocations.parseShard(file.location()),
-                    getDay(file),
-                    null));
-        }
+        Column sortColumn = manifests.findSortColumn();
+        manifests.readFiles(manifest, DATA_FIELDS, file -> addDataFile(table, (DataFile) file, sortColumn));
+    }
+
+    private void addDataFile(TableDefinition table, DataFile file, @Nullable Column sortColumn) {
+        Map<Integer, ByteBuffer> lowerBounds = file.lowerBounds();
+        Map<Integer, ByteBuffer> upperBounds = file.upperBounds();
+        boundsByColumn.forEach((index, bounds) -> {
+            Column column = table.columns().get(index);
+            ByteBuffer min = lowerBounds.get(column.id());
+            ByteBuffer max = upperBounds.get(column.id());
+            if (min != null && max != null) {
+                bounds.setBounds(
+                        dataFiles.size(),
+                        IcebergSchemas.decodeBound(column.type(), min),
+                        IcebergSchemas.decodeBound(column.type(), max));
+            }
+        });
+        sequenceNumbers[dataFiles.size()] = file.fileSequenceNumber();
+        dataFiles.add(new ArchiveFile(
+                file.location(),
+                file.fileSizeInBytes(),
+                Math.toIntExact(file.recordCount()),
+                ObjectLocations.parseShard(file.location()),
+                getDay(file),
+                IcebergSchemas.decodeRange(file, sortColumn),
+                null));
     }
 
     private static @Nullable Integer getDay(ContentFile<?> file) {
         return file.specId() == IcebergSchemas.DAY_SPEC_ID ? file.partition().get(0, Integer.class) : null;
     }
 
-    /** Passes each data file that may have a row within {@code bounds} to {@code consumer}. */
-    void findDataFiles(ScanBounds bounds, Consumer<ArchiveFile> consumer) {
+    /** Passes each data file that may have a row within {@code bounds} to {@code consumer}, unless it was added after {@code maxSequenceNumber}. */
+    void findDataFiles(ScanBounds bounds, long maxSequenceNumber, Consumer<ArchiveFile> consumer) {
         BitSet excludedFiles = new BitSet();
         for (int column : bounds.ranges().keySet()) {
             ColumnBounds columnBounds = boundsByColumn.get(column);
@@ -147,18 +148,15 @@ final class ManifestIndex {
         for (int file = excludedFiles.nextClearBit(0);
                 file < dataFiles.size();
                 file = excludedFiles.nextClearBit(file + 1)) {
-            consumer.accept(dataFiles.get(file));
+            if (sequenceNumbers[file] <= maxSequenceNumber) {
+                consumer.accept(dataFiles.get(file));
+            }
         }
     }
 
     /** Returns the deletion vectors by the path of their data file. */
     Map<String, DeletionVector> getDeletionVectors() {
         return deletionVectors;
-    }
-
-    void addLocationsTo(Set<String> locations) {
-        dataFiles.forEach(file -> locations.add(file.path()));
-        deletionVectors.values().forEach(deletionVector -> locations.add(deletionVector.path()));
     }
 
     long estimateSizeInBytes() {

@@ -1,5 +1,6 @@
 package com.sonmar.archive;
 
+import com.sonmar.metadata.ArchivePointer;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -28,15 +29,29 @@ public record ObjectLocations(String tableLocation, String leaseId) {
         return matcher.find() ? Integer.parseInt(matcher.group(1)) : ArchiveFile.ANY_SHARD;
     }
 
-    String getLocation(String fileName) {
+    /** Returns the sequence number of the snapshot of {@code pointer}, which restarts at a TRUNCATE. */
+    public static long parseSequenceNumber(ArchivePointer pointer) {
+        String fileName = getFileName(pointer.metadataLocation());
+        return Long.parseLong(fileName.substring(0, fileName.indexOf('-')));
+    }
+
+    static String getFileName(String location) {
+        return location.substring(location.lastIndexOf('/') + 1);
+    }
+
+    String createMetadataLocation(long sequenceNumber) {
+        return getLocation("%08d-%s.metadata.json".formatted(sequenceNumber, UUID.randomUUID()));
+    }
+
+    private String getLocation(String fileName) {
         return tableLocation + "/" + leaseId + "/" + fileName;
     }
 
-    String createLocation(String suffix) {
+    public String createLocation(String suffix) {
         return getLocation(UUID.randomUUID() + suffix);
     }
 
-    String createDataLocation(int shard) {
-        return createLocation(shard == ArchiveFile.ANY_SHARD ? ".parquet" : "-shard" + shard + ".parquet");
+    public String getDataLocation(UUID id, int shard) {
+        return getLocation(id + (shard == ArchiveFile.ANY_SHARD ? ".parquet" : "-shard" + shard + ".parquet"));
     }
 }

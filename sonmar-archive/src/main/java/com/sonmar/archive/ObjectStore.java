@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
@@ -136,6 +137,12 @@ public final class ObjectStore implements AutoCloseable {
     /** Returns the locations that start with {@code prefix}, in no particular order. */
     public List<String> list(String prefix) {
         List<String> locations = new ArrayList<>();
+        forEachLocation(prefix, locations::add);
+        return locations;
+    }
+
+    /** Like {@link #list}, with only one page of the listing in memory. */
+    public void forEachLocation(String prefix, Consumer<String> consumer) {
         for (S3Client client : clients) {
             ListObjectsV2Response page = null;
             while (page == null || Boolean.TRUE.equals(page.isTruncated())) {
@@ -145,10 +152,9 @@ public final class ObjectStore implements AutoCloseable {
                         prefix,
                         () -> client.listObjectsV2(request ->
                                 request.bucket(bucket).prefix(toKey(prefix)).continuationToken(token)));
-                page.contents().forEach(object -> locations.add(toLocation(object.key())));
+                page.contents().forEach(object -> consumer.accept(toLocation(object.key())));
             }
         }
-        return locations;
     }
 
     @Override

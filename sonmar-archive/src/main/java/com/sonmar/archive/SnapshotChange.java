@@ -8,6 +8,14 @@ import org.roaringbitmap.RoaringBitmap;
 public sealed interface SnapshotChange {
     List<WrittenFile> addedFiles();
 
+    default List<ArchiveFile> removedFiles() {
+        return List.of();
+    }
+
+    default Map<ArchiveFile, RoaringBitmap> deletedRows() {
+        return Map.of();
+    }
+
     /** Returns whether the table's rows change other than through the log, which needs a barrier. */
     default boolean isContentChange() {
         return this instanceof Import || this instanceof Retention;

@@ -1,33 +1,23 @@
 package com.sonmar.archive;
 
-import com.sonmar.archive.parquet.ColumnStatistics;
-import com.sonmar.common.schema.Column;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.sonmar.common.concurrent.TaskGroup;
 import com.sonmar.metadata.ArchivePointer;
 import com.sonmar.metadata.TableEntry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.UUID;
-import org.apache.iceberg.AppendFiles;
-import org.apache.iceberg.BaseTable;
-import org.apache.iceberg.DataFile;
-import org.apache.iceberg.DataFiles;
+import java.util.concurrent.ConcurrentHashMap;
 import org.apache.iceberg.DeleteFile;
-import org.apache.iceberg.FileFormat;
-import org.apache.iceberg.FileMetadata;
+import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.MetadataColumns;
-import org.apache.iceberg.Metrics;
-import org.apache.iceberg.OverwriteFiles;
-import org.apache.iceberg.PartitionData;
-import org.apache.iceberg.PartitionSpec;
-import org.apache.iceberg.RewriteFiles;
-import org.apache.iceberg.RowDelta;
-import org.apache.iceberg.SnapshotUpdate;
-import org.apache.iceberg.Table;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.SnapshotParser;
+import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.puffin.Blob;
@@ -39,53 +29,87 @@ import org.roaringbitmap.RoaringBitmap;
 
 /** Writes the metadata objects of one new snapshot. They have no effect until the catalog points to them. */
 final class SnapshotWriter {
-    private static final int MANIFEST_WRITE_PARALLELISM = 4;
-
     private final Archive archive;
     private final ObjectLocations locations;
     private final TableEntry parent;
-    private final StagedTableOperations operations;
-    private final Table table;
+    private final ArchiveSnapshot parentSnapshot;
+    private final Manifests manifests;
 
     SnapshotWriter(Archive archive, ObjectLocations locations, TableEntry parent) {
         this.archive = archive;
         this.locations = locations;
         this.parent = parent;
-        TableMetadata metadata = archive.loadSnapshot(parent).getMetadata();
-        operations = new StagedTableOperations(
+        parentSnapshot = archive.loadSnapshot(parent);
+        TableMetadata metadata = parentSnapshot.getMetadata();
+        manifests = new Manifests(
+                parent.definition(),
                 metadata == null
                         ? IcebergSchemas.createMetadata(parent.definition(), locations.tableLocation())
                         : IcebergSchemas.updateMetadata(metadata, parent.definition()),
-                archive.getFileIo(),
-                locations);
-        table = new BaseTable(operations, parent.definition().name(), report -> {});
+                archive.getFileIo());
     }
 
     ArchivePointer writeSnapshot(SnapshotChange change) {
-        SnapshotUpdate<?> update = switch (change) {
-            case SnapshotChange.Tiering tiering when !tiering.deletedRows().isEmpty() -> createRowDelta(tiering);
-            case SnapshotChange.Compaction compaction -> createRewrite(compaction);
-            case SnapshotChange.Retention retention -> createOverwrite(retention);
-            default -> createAppend(change);
-        };
-        // Iceberg does not inherit summary properties, so every snapshot repeats both.
-        String offsetsLocation = writeOffsets(change);
-        update.set(ArchiveSnapshot.OFFSETS_PROPERTY, offsetsLocation);
-        writeLedger(change).ifPresent(location -> update.set(ArchiveSnapshot.LEDGER_PROPERTY, location));
-        update.scanManifestsWith(Caches.IO_EXECUTOR);
-        update.writeManifestsWith(Caches.IO_EXECUTOR, MANIFEST_WRITE_PARALLELISM);
-        update.commit();
+        Map<ArchiveFile, DeleteFile> deletionVectors = writeDeletionVectors(change.deletedRows());
+        GroupRewriter rewriter = new GroupRewriter(parentSnapshot, manifests, locations);
+        rewriter.removeFiles(change.removedFiles());
+        rewriter.setDeletionVectors(deletionVectors);
+        change.addedFiles().forEach(rewriter::addFile);
+        List<FileGroup> groups = rewriter.writeGroups();
+        List<ManifestFile> manifestFiles =
+                groups.stream().flatMap(group -> group.getManifests().stream()).toList();
 
-        // Each catalog version names its own metadata file, so that file needs no snapshot but the current one.
-        TableMetadata.Builder builder = TableMetadata.buildFrom(operations.current());
+        String offsetsLocation = writeOffsets(change);
+        ObjectNode summary = SnapshotTotals.createSummary(
+                        change,
+                        parentSnapshot
+                                .findTotals()
+                                .map(SnapshotTotals::sizeInBytes)
+                                .orElse(0L),
+                        manifestFiles)
+                .put(ManifestList.VERSION_PROPERTY, ManifestList.VERSION)
+                .put(ArchiveSnapshot.OFFSETS_PROPERTY, offsetsLocation);
+        writeLedger(change).ifPresent(location -> summary.put(ArchiveSnapshot.LEDGER_PROPERTY, location));
+        Snapshot snapshot = createSnapshot(summary, ManifestList.assignNumbers(manifestFiles, manifests.metadata()));
+        ManifestList.writeManifests(snapshot, manifestFiles, archive.getFileIo());
+
+        String metadataLocation = locations.createMetadataLocation(snapshot.sequenceNumber());
+        TableMetadataParser.write(createMetadata(snapshot), archive.getFileIo().newOutputFile(metadataLocation));
+        archive.cacheSnapshot(parent.definition(), metadataLocation, groups);
+        return new ArchivePointer(metadataLocation, snapshot.snapshotId(), offsetsLocation);
+    }
+
+    /**
+     * Each catalog version names its own metadata file, so that file needs no history. Iceberg would also reject a history
+     * whose timestamps, from nodes with different clocks, are out of order.
+     */
+    private TableMetadata createMetadata(Snapshot snapshot) {
+        TableMetadata withoutHistory = TableMetadata.buildFrom(manifests.metadata())
+                .setPreviousFileLocation(null)
+                .removeSnapshots(manifests.metadata().snapshots())
+                .build();
+        return TableMetadata.buildFrom(withoutHistory)
+                .setBranchSnapshot(snapshot, SnapshotRef.MAIN_BRANCH)
+                .build();
+    }
+
+    /** Parsing is Iceberg's only public way to create a snapshot. */
+    private Snapshot createSnapshot(ObjectNode summary, long rowIdCount) {
+        TableMetadata metadata = manifests.metadata();
+        ObjectNode json = JsonNodeFactory.instance
+                .objectNode()
+                .put("snapshot-id", manifests.getSnapshotId(metadata.nextSequenceNumber()))
+                .put("sequence-number", metadata.nextSequenceNumber())
+                .put("timestamp-ms", System.currentTimeMillis())
+                .put("schema-id", metadata.currentSchemaId())
+                .put("manifest-list", locations.createLocation(".list.avro"))
+                .put("first-row-id", metadata.nextRowId())
+                .put("added-rows", rowIdCount)
+                .set("summary", summary);
         if (parent.archive() != null) {
-            builder.removeSnapshots(List.of(parent.archive().snapshotId()));
+            json.put("parent-snapshot-id", parent.archive().snapshotId());
         }
-        TableMetadata metadata = builder.build();
-        String metadataLocation = locations.getLocation(
-                "%08d-%s.metadata.json".formatted(metadata.lastSequenceNumber(), UUID.randomUUID()));
-        TableMetadataParser.write(metadata, archive.getFileIo().newOutputFile(metadataLocation));
-        return new ArchivePointer(metadataLocation, metadata.currentSnapshot().snapshotId(), offsetsLocation);
+        return SnapshotParser.fromJson(json.toString());
     }
 
     private String writeOffsets(SnapshotChange change) {
@@ -111,62 +135,30 @@ final class SnapshotWriter {
         return Optional.of(location);
     }
 
-    private AppendFiles createAppend(SnapshotChange change) {
-        AppendFiles append = table.newAppend();
-        change.addedFiles().forEach(file -> append.appendFile(toDataFile(file)));
-        return append;
-    }
-
-    private RewriteFiles createRewrite(SnapshotChange.Compaction compaction) {
-        RewriteFiles rewrite =
-                table.newRewrite().validateFromSnapshot(table.currentSnapshot().snapshotId());
-        compaction.addedFiles().forEach(file -> rewrite.addFile(toDataFile(file)));
-        for (ArchiveFile file : compaction.removedFiles()) {
-            rewrite.deleteFile(createDataFileBuilder(file).build());
-            if (file.deletionVector() != null) {
-                rewrite.deleteFile(toDeleteFile(file, file.deletionVector(), 0));
-            }
+    /** Each deletion vector has its own Puffin file, which can then be deleted as soon as the vector is replaced. */
+    private Map<ArchiveFile, DeleteFile> writeDeletionVectors(Map<ArchiveFile, RoaringBitmap> deletedRows) {
+        Map<ArchiveFile, DeleteFile> deletionVectors = new ConcurrentHashMap<>();
+        try (TaskGroup uploads = new TaskGroup(Manifests.PARALLELISM)) {
+            deletedRows.forEach(
+                    (file, rows) -> uploads.submit(() -> deletionVectors.put(file, writePuffinFile(file, rows))));
+            uploads.awaitCompletion();
         }
-        return rewrite;
+        return deletionVectors;
     }
 
-    /** Iceberg drops the deletion vectors of the removed files. */
-    private OverwriteFiles createOverwrite(SnapshotChange.Retention retention) {
-        OverwriteFiles overwrite = table.newOverwrite();
-        retention.addedFiles().forEach(file -> overwrite.addFile(toDataFile(file)));
-        retention
-                .removedFiles()
-                .forEach(
-                        file -> overwrite.deleteFile(createDataFileBuilder(file).build()));
-        return overwrite;
-    }
-
-    private RowDelta createRowDelta(SnapshotChange.Tiering tiering) {
-        RowDelta delta =
-                table.newRowDelta().validateFromSnapshot(table.currentSnapshot().snapshotId());
-        tiering.addedFiles().forEach(file -> delta.addRows(toDataFile(file)));
+    private DeleteFile writePuffinFile(ArchiveFile file, RoaringBitmap rows) {
         String location = locations.createLocation(".puffin");
-        Map<ArchiveFile, DeletionVector> deletionVectors = new HashMap<>();
-        PuffinWriter writer =
-                Puffin.write(archive.getFileIo().newOutputFile(location)).build();
-        try (writer) {
-            tiering.deletedRows().forEach((file, rows) -> {
-                BlobMetadata blob = writer.write(toBlob(file, rows));
-                deletionVectors.put(
-                        file,
-                        new DeletionVector(
-                                location, blob.offset(), Math.toIntExact(blob.length()), rows.getCardinality()));
-            });
+        try (PuffinWriter writer =
+                Puffin.write(archive.getFileIo().newOutputFile(location)).build()) {
+            BlobMetadata blob = writer.write(toBlob(file, rows));
+            writer.finish();
+            return manifests.toDeleteFile(
+                    file,
+                    new DeletionVector(location, blob.offset(), Math.toIntExact(blob.length()), rows.getCardinality()),
+                    writer.fileSize());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        deletionVectors.forEach((file, deletionVector) -> {
-            delta.addDeletes(toDeleteFile(file, deletionVector, writer.fileSize()));
-            if (file.deletionVector() != null) {
-                delta.removeDeletes(toDeleteFile(file, file.deletionVector(), 0));
-            }
-        });
-        return delta;
     }
 
     private static Blob toBlob(ArchiveFile file, RoaringBitmap rows) {
@@ -179,71 +171,5 @@ final class SnapshotWriter {
                 ByteBuffer.wrap(DeletionVectorCodec.encode(rows)),
                 null,
                 Map.of("referenced-data-file", file.path(), "cardinality", Integer.toString(rows.getCardinality())));
-    }
-
-    /** A removal identifies its target by path and range, so {@code puffinBytes} matters only for an addition. */
-    private DeleteFile toDeleteFile(ArchiveFile file, DeletionVector deletionVector, long puffinBytes) {
-        return FileMetadata.deleteFileBuilder(getSpec(file))
-                .ofPositionDeletes()
-                .withFormat(FileFormat.PUFFIN)
-                .withPath(deletionVector.path())
-                .withPartition(getPartition(file))
-                .withFileSizeInBytes(puffinBytes)
-                .withReferencedDataFile(file.path())
-                .withContentOffset(deletionVector.offset())
-                .withContentSizeInBytes(deletionVector.length())
-                .withRecordCount(deletionVector.cardinality())
-                .build();
-    }
-
-    private DataFile toDataFile(WrittenFile written) {
-        Map<Integer, Long> valueCounts = new HashMap<>();
-        Map<Integer, Long> nullCounts = new HashMap<>();
-        Map<Integer, ByteBuffer> lowerBounds = new HashMap<>();
-        Map<Integer, ByteBuffer> upperBounds = new HashMap<>();
-        List<Column> columns = written.columns();
-        for (int index = 0; index < columns.size(); index++) {
-            Column column = columns.get(index);
-            ColumnStatistics statistics = written.statistics().get(index);
-            valueCounts.put(column.id(), statistics.valueCount());
-            nullCounts.put(column.id(), statistics.nullCount());
-            if (statistics.min() != null && statistics.max() != null) {
-                lowerBounds.put(column.id(), IcebergSchemas.encodeBound(column, statistics.min()));
-                upperBounds.put(column.id(), IcebergSchemas.encodeBound(column, statistics.max()));
-            }
-        }
-        return createDataFileBuilder(written.file())
-                .withMetrics(new Metrics(
-                        (long) written.file().rowCount(),
-                        null,
-                        valueCounts,
-                        nullCounts,
-                        null,
-                        lowerBounds,
-                        upperBounds))
-                .build();
-    }
-
-    private DataFiles.Builder createDataFileBuilder(ArchiveFile file) {
-        return DataFiles.builder(getSpec(file))
-                .withPath(file.path())
-                .withFormat(FileFormat.PARQUET)
-                .withPartition(getPartition(file))
-                .withFileSizeInBytes(file.sizeInBytes())
-                .withRecordCount(file.rowCount());
-    }
-
-    private PartitionSpec getSpec(ArchiveFile file) {
-        return operations
-                .current()
-                .spec(file.day() == null ? IcebergSchemas.UNPARTITIONED_SPEC_ID : IcebergSchemas.DAY_SPEC_ID);
-    }
-
-    private PartitionData getPartition(ArchiveFile file) {
-        PartitionData partition = new PartitionData(getSpec(file).partitionType());
-        if (file.day() != null) {
-            partition.set(0, file.day());
-        }
-        return partition;
     }
 }

@@ -2,15 +2,18 @@ package com.sonmar.archive;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.HiddenColumn;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Interval;
+import com.sonmar.common.type.Representation;
 import com.sonmar.common.type.TypeKind;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The columns of a table's Parquet files and Iceberg schema: its own, then those that hold the hidden columns. */
 public final class StoredColumns {
@@ -30,7 +33,7 @@ public final class StoredColumns {
                 .toList();
     }
 
-    static List<Column> getColumns(TableDefinition table) {
+    public static List<Column> getColumns(TableDefinition table) {
         return getWholeRowColumns(table).stream()
                 .map(index -> getColumn(table, index))
                 .toList();
@@ -53,5 +56,20 @@ public final class StoredColumns {
         return table.getColumnType(requireNonNull(table.timeColumn())).kind() == TypeKind.DATE
                 ? 1
                 : Interval.MICROS_PER_DAY;
+    }
+
+    /** Returns the column that orders rows and files: the time column, or else the first key column if it holds integers. */
+    static @Nullable Integer findSortColumn(TableDefinition table) {
+        return Iterables.getFirst(listBoundedColumns(table), null);
+    }
+
+    /** Returns the columns whose bounds prune whole manifests. */
+    static List<Integer> listBoundedColumns(TableDefinition table) {
+        return Stream.concat(
+                        Stream.ofNullable(table.timeColumn()),
+                        table.primaryKey().stream().limit(1))
+                .filter(column -> table.getColumnType(column).getRepresentation() == Representation.LONG)
+                .distinct()
+                .toList();
     }
 }

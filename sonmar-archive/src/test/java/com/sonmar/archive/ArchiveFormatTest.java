@@ -201,6 +201,16 @@ class ArchiveFormatTest {
     }
 
     @Test
+    void keepsLateRowsOfTheSameDayOutOfALargeFile() {
+        List<List<Object>> rows = new ArrayList<>(createOrders(0, 1000, 100_000));
+        rows.addAll(createOrders(1_000_000, 1_300_000, 1000));
+
+        assertThat(fixture.writeRows(ORDERS, rows, 0))
+                .map(written -> written.file().sortRange())
+                .containsExactly(new IntegerRange(1_000_000_000, 1_299_999_000), new IntegerRange(0, 99_900_000));
+    }
+
+    @Test
     void keepsMetadataBoundedAndReferencesOnlyWhatRetainedSnapshotsNeed() {
         List<TableEntry> entries = new ArrayList<>(List.of(createEntry(ORDERS)));
         for (int round = 0; round < 40; round++) {

@@ -32,6 +32,7 @@ import picocli.CommandLine.Spec;
             ClusterLoadCommands.Load.class,
             ScanCommand.class,
             TpchCommand.class,
+            MetadataCommand.class,
             ChaosCommand.class
         })
 final class BenchCommand {

@@ -1,15 +1,15 @@
 package com.sonmar.localcluster;
-import com.google.common.collect.Iterables;
-import java.util.regex.Matcher;
-import java.util.Collections;
 
+import com.google.common.collect.Iterables;
 import com.sonmar.metadata.Role;
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** The JVM options of each role. */

@@ -3,6 +3,7 @@ package com.sonmar.testing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sonmar.archive.ArchiveFile;
+import com.sonmar.archive.IntegerRange;
 import com.sonmar.coordinator.protocol.WorkerAssignment;
 import com.sonmar.metadata.Member;
 import com.sonmar.metadata.Role;
@@ -46,7 +47,9 @@ class ScanAssignmentTest {
     private static List<Split> createDailyFiles(int fileCount, int rowCount) {
         return IntStream.range(0, fileCount)
                 .<Split>mapToObj(day -> new Split.File(
-                        new ArchiveFile("file-" + day, 1, rowCount, ArchiveFile.ANY_SHARD, day, null), null))
+                        new ArchiveFile(
+                                "file-" + day, 1, rowCount, ArchiveFile.ANY_SHARD, day, IntegerRange.EMPTY, null),
+                        null))
                 .toList();
     }
 }

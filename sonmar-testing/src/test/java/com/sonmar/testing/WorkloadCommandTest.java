@@ -29,6 +29,12 @@ class WorkloadCommandTest {
                 .containsPattern("the table has ([\\d,]+), expected \\1\\R\\d+ rows/s\\R$");
     }
 
+    @Test
+    void metadataBenchmarkVerifiesItsPlans() {
+        assertThat(runCommand("bench metadata --files 30000 --commits 20 --heap 3GiB --set object-store.latency=0"))
+                .containsPattern("commit p99: \\d+ ms\\R$");
+    }
+
     private String runCommand(String command) {
         StringWriter output = new StringWriter();
         int exitStatus = Sonmar.createCommandLine()

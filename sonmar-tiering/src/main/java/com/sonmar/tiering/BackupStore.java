@@ -5,6 +5,7 @@ import com.sonmar.common.error.SqlState;
 import com.sonmar.logoffload.RecordCodec;
 import com.sonmar.metadata.CatalogBackup;
 import com.sonmar.metadata.MetadataClient;
+import com.sonmar.metadata.TableHistory;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * Each cluster's newest catalog backup, in the object store. Expiry deletes nothing that the newest backup refers to,
  * because it first stores one at or above the horizon. Methods block and are thread-safe.
  */
-final class BackupStore {
+public final class BackupStore {
     private final ObjectStore store;
     private final String rootLocation;
 
@@ -27,9 +28,16 @@ final class BackupStore {
     /** The location of a backup, which its cluster and version determine. */
     record Name(String clusterId, long version) {}
 
-    BackupStore(ObjectStore store) {
+    public BackupStore(ObjectStore store) {
         this.store = store;
         rootLocation = store.toLocation("backups/");
+    }
+
+    /** Returns the tables' histories, once no restore can need what is expired in them. */
+    List<TableHistory> readBackedUpHistory(MetadataClient metadata) {
+        List<TableHistory> histories = metadata.getCatalogStore().readHistory();
+        requireBackup(metadata, metadata.getCatalogStore().getCachedHorizon());
+        return histories;
     }
 
     /** Stores the latest catalog unless a backup has at least {@code minVersion}, which must exist. */

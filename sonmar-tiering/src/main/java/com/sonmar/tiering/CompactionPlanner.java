@@ -2,22 +2,23 @@ package com.sonmar.tiering;
 
 import com.sonmar.archive.ArchiveFile;
 import com.sonmar.archive.DataFileWriter;
+import com.sonmar.archive.TimePeriod;
+import com.sonmar.common.schema.TableDefinition;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the files to rewrite. A job's files share a shard and a day, and become one file, or one per day that has
- * gathered enough rows.
+ * Chooses the files to rewrite. A job's files share a shard and a {@link TimePeriod}, and become one file, and one more for
+ * each shorter period that has gathered enough rows.
  */
-enum CompactionPlanner {
+public enum CompactionPlanner {
     /**
      * Merges small files only with others of a similar total size, so that a row is rewritten a logarithmic number of
-     * times, and a day and shard keeps at most about ten small files.
+     * times, and a period and shard keeps at most about ten small files.
      */
     INCREMENTAL {
         @Override
@@ -56,29 +57,30 @@ enum CompactionPlanner {
     private static final int MIN_MERGED_FILE_COUNT = 5;
     private static final int MAX_MERGED_FILE_COUNT = 64;
     private static final int NEGLIGIBLE_ROW_COUNT = 4096;
-    private static final int SMALL_FILE_ROW_COUNT = DataFileWriter.MAX_ROW_COUNT / 8;
+
     private static final long SMALL_FILE_BYTES = 16 << 20;
 
-    private record Partition(int shard, @Nullable Integer day) {}
+    private record Partition(int shard, TimePeriod period) {}
 
     /** Returns how many of the first of {@code ascendingFiles}, which fit in one job, are worth merging. */
     abstract int countMergedFiles(List<ArchiveFile> ascendingFiles);
 
     abstract boolean needsPurge(ArchiveFile file);
 
-    /** Returns disjoint jobs, those with the most files first. */
-    List<List<ArchiveFile>> planJobs(List<ArchiveFile> files) {
+    /** Returns disjoint jobs. */
+    List<List<ArchiveFile>> planJobs(TableDefinition table, List<ArchiveFile> files) {
         Map<Partition, List<ArchiveFile>> smallFiles = files.stream()
-                .filter(file -> file.getLiveRowCount() < SMALL_FILE_ROW_COUNT && file.sizeInBytes() < SMALL_FILE_BYTES)
+                .filter(file -> file.getLiveRowCount() < DataFileWriter.SMALL_FILE_ROW_COUNT
+                        && file.sizeInBytes() < SMALL_FILE_BYTES)
                 .sorted(Comparator.comparingInt(ArchiveFile::getLiveRowCount))
-                .collect(Collectors.groupingBy(file -> new Partition(file.shard(), file.day())));
+                .collect(Collectors.groupingBy(file -> new Partition(file.shard(), TimePeriod.ofFile(table, file))));
         List<List<ArchiveFile>> jobs = new ArrayList<>();
         smallFiles.values().forEach(partitionFiles -> addMergeJobs(partitionFiles, jobs));
         Set<ArchiveFile> mergedFiles = jobs.stream().flatMap(List::stream).collect(Collectors.toSet());
         files.stream()
                 .filter(file -> needsPurge(file) && !mergedFiles.contains(file))
                 .forEach(file -> jobs.add(List.of(file)));
-        jobs.sort(Comparator.<List<ArchiveFile>>comparingInt(List::size).reversed());
+
         return jobs;
     }
 

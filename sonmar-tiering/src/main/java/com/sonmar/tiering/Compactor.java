@@ -8,7 +8,6 @@ import com.sonmar.archive.ObjectLocations;
 import com.sonmar.archive.SnapshotChange;
 import com.sonmar.archive.StoredColumns;
 import com.sonmar.archive.WrittenFile;
-import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.metadata.TableEntry;
 import java.util.ArrayList;
@@ -16,11 +15,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Predicate;
 
 /** Rewrites one table's files in passes of bounded size, without committing them. */
 final class Compactor {
-    private static final int MAX_PASS_FILE_COUNT = 512;
 
     private final TieringContext context;
     private final ObjectLocations locations;
@@ -32,23 +29,11 @@ final class Compactor {
         this.locations = locations;
     }
 
-    /** Rewrites some of the files of {@code base} that satisfy {@code isEligible}. It returns nothing if none needs it. */
-    Optional<SnapshotChange.Compaction> writeChange(
-            TableEntry base, CompactionPlanner planner, Predicate<ArchiveFile> isEligible) {
-        List<ArchiveFile> candidates = context.archive().loadSnapshot(base).planFiles(ScanBounds.ALL).stream()
-                .filter(isEligible.and(file -> !fullPaths.contains(file.path()) || planner.needsPurge(file)))
-                .toList();
-        List<List<ArchiveFile>> jobs = new ArrayList<>();
-        List<ArchiveFile> removedFiles = new ArrayList<>();
-        long remainingRowCount = (long) context.writerPool().getThreadCount() * DataFileWriter.MAX_ROW_COUNT;
-        for (List<ArchiveFile> job : planner.planJobs(candidates)) {
-            if (remainingRowCount <= 0 || removedFiles.size() >= MAX_PASS_FILE_COUNT) {
-                break;
-            }
-            jobs.add(job);
-            removedFiles.addAll(job);
-            remainingRowCount -= CompactionPlanner.countLiveRows(job);
-        }
+    /** Rewrites the files of {@code base} that {@code selector} selects. It returns nothing if there is none. */
+    Optional<SnapshotChange.Compaction> writeChange(TableEntry base, CompactionSelector selector) {
+        List<List<ArchiveFile>> jobs =
+                selector.selectJobs(context.archive().loadSnapshot(base), file -> !fullPaths.contains(file.path()));
+        List<ArchiveFile> removedFiles = jobs.stream().flatMap(List::stream).toList();
         if (jobs.isEmpty()) {
             return Optional.empty();
         }

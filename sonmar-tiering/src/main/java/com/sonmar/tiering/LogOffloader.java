@@ -50,7 +50,8 @@ final class LogOffloader {
         int[] shards = IntStream.range(0, ends.size()).filter(isAssignedShard).toArray();
         if (shards.length > 0) {
             long horizon = context.metadata().getPinRegistry().advanceHorizon();
-            LogRetention retention = new LogRetention(horizon, context.readBackedUpHistory(), context.archive());
+            LogRetention retention = new LogRetention(
+                    horizon, context.backups().readBackedUpHistory(context.metadata()), context.archive());
             // A restore must know the tables and schemas of all offloaded entries.
             context.backUpLatestCatalog();
             try (TaskGroup tasks = new TaskGroup(SHARD_PARALLELISM)) {

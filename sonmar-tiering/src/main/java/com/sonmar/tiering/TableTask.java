@@ -3,14 +3,12 @@ package com.sonmar.tiering;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.sonmar.archive.ArchiveCommitter;
-import com.sonmar.archive.ArchiveFile;
 import com.sonmar.archive.ObjectLocations;
 import com.sonmar.archive.SnapshotChange;
 import com.sonmar.archive.maintenance.MaintenanceRequest;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
-import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.schema.TableOption;
 import com.sonmar.common.settings.Setting;
@@ -28,16 +26,13 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -59,7 +54,8 @@ final class TableTask implements AutoCloseable {
     private final ArchiveCommitter committer;
     private final Compactor compactor;
     private final TableRetention retention;
-    private final Expiry expiry;
+    private final CompactionSelector incrementalSelector;
+    private final ObjectCollector collector;
     private final ReentrantLock writeLock = new ReentrantLock(true);
     private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
     private final Counter tieredRows;
@@ -70,8 +66,8 @@ final class TableTask implements AutoCloseable {
     private long lastTieringCommitNanos = System.nanoTime();
     private volatile long retentionDueNanos = System.nanoTime();
     private volatile long caughtUpNanos = System.nanoTime();
-    /** A new lease starts with a deletion pass, for what the previous lease left uncommitted. */
-    private volatile boolean hasDeletedOrphans;
+    /** A new lease starts with a sweep, for what the previous lease left uncommitted. */
+    private volatile long sweepDueNanos = System.nanoTime();
 
     /** Whether a round that finds no rows commits its positions. */
     private enum EmptyRound {
@@ -95,7 +91,10 @@ final class TableTask implements AutoCloseable {
         committer = new ArchiveCommitter(context.archive(), context.metadata().getCatalogStore(), lease, locations);
         compactor = new Compactor(context, locations);
         retention = new TableRetention(context, locations);
-        expiry = new Expiry(context);
+        incrementalSelector = new CompactionSelector(
+                CompactionPlanner.INCREMENTAL, context.writerPool().getThreadCount());
+        collector = context.createCollector(
+                tableId, () -> runLocked(() -> lease.isHeld() ? Optional.of(lease.getId()) : Optional.empty()));
         idleInterval = Collections.min(List.of(
                 context.settings().get(TieringSettings.IDLE_INTERVAL),
                 context.settings().get(MetadataSettings.CUT_RETENTION)));
@@ -123,8 +122,10 @@ final class TableTask implements AutoCloseable {
                 }));
         executor.execute(
                 new PeriodicJob("Expiry of table " + tableId, TieringNode.getExpiryInterval(context.settings()), () -> {
-                    if (!hasDeletedOrphans || expiry.hasExpiredEntries(tableId)) {
-                        deleteUnreferencedObjects();
+                    if (System.nanoTime() - sweepDueNanos >= 0) {
+                        sweepObjects();
+                    } else {
+                        collector.deleteExpiredObjects();
                     }
                 }));
     }
@@ -161,8 +162,9 @@ final class TableTask implements AutoCloseable {
                 case MaintenanceRequest.Compact _ -> compactFully();
                 case MaintenanceRequest.Expire _ -> {
                     removeExpiredRows();
-                    expiry.expireSharedState();
-                    deleteUnreferencedObjects();
+                    new Expiry(context).expireSharedState();
+                    collector.deleteExpiredObjects();
+                    sweepObjects();
                 }
             }
             return true;
@@ -237,25 +239,20 @@ final class TableTask implements AutoCloseable {
     private void compactIncrementally() {
         boolean hasCompacted = true;
         while (hasCompacted) {
-            hasCompacted = runOnHead(head ->
-                    !head.tieringPaused() && runCompactionPass(head, CompactionPlanner.INCREMENTAL, file -> true));
+            hasCompacted = runOnHead(head -> !head.tieringPaused() && runCompactionPass(head, incrementalSelector));
         }
     }
 
-    /** Rewrites only files that exist now, so that it ends although tiering keeps adding more. */
     private void compactFully() {
-        Set<String> paths = runOnHead(head -> context.archive().loadSnapshot(head).planFiles(ScanBounds.ALL).stream()
-                .map(ArchiveFile::path)
-                .collect(Collectors.toSet()));
-        boolean hasCompacted = true;
-        while (hasCompacted) {
-            hasCompacted = runOnHead(
-                    head -> runCompactionPass(head, CompactionPlanner.FULL, file -> paths.contains(file.path())));
+        CompactionSelector selector = new CompactionSelector(
+                CompactionPlanner.FULL, context.writerPool().getThreadCount());
+        while (!selector.isComplete()) {
+            runOnHead(head -> runCompactionPass(head, selector));
         }
     }
 
-    private boolean runCompactionPass(TableEntry head, CompactionPlanner planner, Predicate<ArchiveFile> isEligible) {
-        Optional<SnapshotChange.Compaction> change = compactor.writeChange(head, planner, isEligible);
+    private boolean runCompactionPass(TableEntry head, CompactionSelector selector) {
+        Optional<SnapshotChange.Compaction> change = compactor.writeChange(head, selector);
         change.ifPresent(compaction -> {
             committer.commitChange(head, compaction);
             compactedFiles.increment(compaction.removedFiles().size());
@@ -279,10 +276,10 @@ final class TableTask implements AutoCloseable {
         return catalog.isPresent();
     }
 
-    private void deleteUnreferencedObjects() {
-        expiry.deleteUnreferencedObjects(
-                tableId, () -> runLocked(() -> lease.isHeld() ? Optional.of(lease.getId()) : Optional.empty()));
-        hasDeletedOrphans = true;
+    private void sweepObjects() {
+        collector.sweepObjects();
+        sweepDueNanos = System.nanoTime()
+                + context.settings().get(TieringSettings.SWEEP_INTERVAL).toNanos();
     }
 
     private TableEntry readHead() {

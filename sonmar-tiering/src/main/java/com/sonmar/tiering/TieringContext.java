@@ -11,9 +11,9 @@ import com.sonmar.keyed.KeyLocator;
 import com.sonmar.log.LogClient;
 import com.sonmar.logoffload.OffloadStore;
 import com.sonmar.metadata.MetadataClient;
-import com.sonmar.metadata.TableHistory;
 import io.micrometer.core.instrument.MeterRegistry;
-import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
 
 /** What the tasks of one tiering node share. */
 record TieringContext(
@@ -33,11 +33,8 @@ record TieringContext(
                 archive.getStore(), metadata.getClusterInfo().clusterId(), tableId);
     }
 
-    /** Returns the tables' histories, once no restore can need what is expired in them. */
-    List<TableHistory> readBackedUpHistory() {
-        List<TableHistory> histories = metadata.getCatalogStore().readHistory();
-        backups.requireBackup(metadata, metadata.getCatalogStore().getCachedHorizon());
-        return histories;
+    ObjectCollector createCollector(long tableId, Supplier<Optional<String>> awaitIdleLease) {
+        return new ObjectCollector(metadata, archive, backups, tableId, awaitIdleLease);
     }
 
     void backUpLatestCatalog() {

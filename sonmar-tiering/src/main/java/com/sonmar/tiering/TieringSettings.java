@@ -45,6 +45,11 @@ public final class TieringSettings {
             "1h",
             "Time between removals of the rows that are older than their table's retention option.");
 
+    public static final Setting<Duration> SWEEP_INTERVAL = Setting.ofDuration(
+            "tiering.sweep-interval",
+            "6h",
+            "Time between listings of all of a table's objects, which delete those of failed commits and imports. A table is also swept when its task starts.");
+
     public static final List<Setting<?>> ALL = List.of(
             INTERVAL,
             IDLE_INTERVAL,
@@ -53,7 +58,8 @@ public final class TieringSettings {
             THREAD_COUNT,
             EXPIRY_INTERVAL,
             OFFLOAD_INTERVAL,
-            RETENTION_INTERVAL);
+            RETENTION_INTERVAL,
+            SWEEP_INTERVAL);
 
     private TieringSettings() {}
 }

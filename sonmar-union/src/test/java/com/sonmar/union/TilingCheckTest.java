@@ -3,13 +3,15 @@ package com.sonmar.union;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sonmar.archive.ArchiveFile;
+import com.sonmar.archive.IntegerRange;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class TilingCheckTest {
     private final LogRange range = new LogRange(3, 10, 20);
     private final Split tail = new Split.Tail(range);
-    private final Split file = new Split.File(new ArchiveFile("s3://b/f", 1000, 50, 3, null, null), range);
+    private final Split file =
+            new Split.File(new ArchiveFile("s3://b/f", 1000, 50, 3, null, IntegerRange.EMPTY, null), range);
     private final TilingCheck check = new TilingCheck(List.of(tail, file));
 
     @Test

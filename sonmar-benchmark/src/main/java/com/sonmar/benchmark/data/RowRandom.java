@@ -1,13 +1,13 @@
 package com.sonmar.benchmark.data;
 
 /** Random numbers that are a pure function of a seed and a row's index. */
-final class RowRandom {
+public final class RowRandom {
     private static final long GOLDEN_RATIO = 0x9e3779b97f4a7c15L;
 
     private RowRandom() {}
 
     /** Returns 64 random bits, by the MurmurHash3 finalizer. Pass the result as {@code seed} to get more. */
-    static long getBits(long seed, long index) {
+    public static long getBits(long seed, long index) {
         long bits = seed + (index + 1) * GOLDEN_RATIO;
         bits = (bits ^ bits >>> 33) * 0xff51afd7ed558ccdL;
         bits = (bits ^ bits >>> 33) * 0xc4ceb9fe1a85ec53L;

@@ -1,0 +1,120 @@
+package com.sonmar.archive;
+
+import com.sonmar.common.concurrent.TaskGroup;
+import com.sonmar.metadata.ArchivePointer;
+import com.sonmar.metadata.TableEntry;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.apache.iceberg.ManifestFile;
+import org.jspecify.annotations.Nullable;
+
+/** Lists the objects that one snapshot refers to, in bounded memory and without filling the cache of manifest indexes. */
+public final class SnapshotObjects {
+    private static final List<String> PATH_FIELD = List.of("file_path");
+
+    /** A compared file takes about 400 bytes with its deletion vector, and all may take a twentieth of the heap. */
+    private static final long MAX_COMPARED_FILE_COUNT = Runtime.getRuntime().maxMemory() / 8000;
+
+    private final ArchiveSnapshot snapshot;
+    private final List<String> rootLocations = new ArrayList<>();
+
+    public SnapshotObjects(Archive archive, TableEntry entry) {
+        snapshot = archive.loadSnapshot(entry);
+        ArchivePointer pointer = entry.archive();
+        if (pointer != null) {
+            rootLocations.add(pointer.metadataLocation());
+            rootLocations.add(pointer.offsetsLocation());
+            rootLocations.add(
+                    snapshot.getManifests().metadata().currentSnapshot().manifestListLocation());
+            snapshot.findLedgerLocation().ifPresent(rootLocations::add);
+        }
+    }
+
+    /** Passes the objects to {@code consumer}, from several threads. It skips a manifest, with its files, if {@code isNewManifest} rejects its location. */
+    public void forEachLocation(Predicate<String> isNewManifest, Consumer<String> consumer) {
+        rootLocations.forEach(consumer);
+        List<ManifestFile> manifests = listManifests(snapshot.getGroups()).stream()
+                .filter(manifest -> isNewManifest.test(manifest.path()))
+                .toList();
+        readLocations(manifests, 0, consumer);
+    }
+
+    /**
+     * Passes the objects that neither {@code successor} nor {@code predecessor} refers to, in batches and from several
+     * threads. An object is in consecutive snapshots, so no snapshot beyond those two refers to one of them either.
+     *
+     * @param predecessor an earlier snapshot since the table's last TRUNCATE
+     * @param successor a later snapshot before its next TRUNCATE
+     * @return false, with nothing passed, if the snapshots differ in too many files to compare in memory
+     */
+    public boolean findExclusiveLocations(
+            @Nullable SnapshotObjects predecessor, SnapshotObjects successor, Consumer<Collection<String>> consumer) {
+        Map<String, FileGroup> newGroups = new LinkedHashMap<>();
+        successor
+                .snapshot
+                .getGroups()
+                .forEach(group -> newGroups.put(group.getDataManifest().path(), group));
+        long minSequenceNumber = predecessor == null ? 0 : predecessor.snapshot.getSequenceNumber() + 1;
+        BiConsumer<List<ManifestFile>, List<ManifestFile>> compareManifests = (oldManifests, newManifests) -> {
+            Set<String> locations = ConcurrentHashMap.newKeySet();
+            readLocations(oldManifests, minSequenceNumber, locations::add);
+            successor.readLocations(newManifests, 0, locations::remove);
+            consumer.accept(locations);
+        };
+        List<FileGroup> oldGroups = new ArrayList<>();
+        List<Runnable> comparisons = new ArrayList<>();
+        for (FileGroup group : snapshot.getGroups()) {
+            FileGroup nextVersion = newGroups.remove(group.getDataManifest().path());
+            ManifestFile deleteManifest = group.getDeleteManifest();
+            if (nextVersion == null) {
+                oldGroups.add(group);
+            } else if (deleteManifest != null && !nextVersion.getId().equals(group.getId())) {
+                comparisons.add(() -> compareManifests.accept(
+                        List.of(deleteManifest),
+                        List.of(nextVersion.getManifests().getLast())));
+            }
+        }
+        if (oldGroups.stream().mapToLong(FileGroup::getFileCount).sum() > MAX_COMPARED_FILE_COUNT) {
+            return false;
+        }
+        try (TaskGroup tasks = new TaskGroup(Manifests.PARALLELISM)) {
+            tasks.submit(() -> compareManifests.accept(listManifests(oldGroups), listManifests(newGroups.values())));
+            comparisons.forEach(tasks::submit);
+            tasks.awaitCompletion();
+        }
+        consumer.accept(rootLocations.stream()
+                .filter(location -> !successor.rootLocations.contains(location)
+                        && (predecessor == null || !predecessor.rootLocations.contains(location)))
+                .toList());
+        return true;
+    }
+
+    private static List<ManifestFile> listManifests(Collection<FileGroup> groups) {
+        return groups.stream().flatMap(group -> group.getManifests().stream()).toList();
+    }
+
+    /** Passes those of {@code manifests} and their files that were added at or after {@code minSequenceNumber}. */
+    private void readLocations(List<ManifestFile> manifests, long minSequenceNumber, Consumer<String> consumer) {
+        try (TaskGroup tasks = new TaskGroup(Manifests.PARALLELISM)) {
+            for (ManifestFile manifest : manifests) {
+                if (manifest.sequenceNumber() >= minSequenceNumber) {
+                    consumer.accept(manifest.path());
+                    tasks.submit(() -> snapshot.getManifests().readFiles(manifest, PATH_FIELD, file -> {
+                        if (file.fileSequenceNumber() >= minSequenceNumber) {
+                            consumer.accept(file.location());
+                        }
+                    }));
+                }
+            }
+            tasks.awaitCompletion();
+        }
+    }
+}
