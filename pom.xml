@@ -38,6 +38,7 @@
     <module>sonmar-local-cluster</module>
     <module>sonmar-benchmark</module>
     <module>sonmar-cli</module>
+    <module>sonmar-distribution</module>
     <module>sonmar-testing</module>
   </modules>
 

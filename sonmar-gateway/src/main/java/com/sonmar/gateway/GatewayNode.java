@@ -16,6 +16,7 @@ import com.sonmar.gateway.security.AccountTables;
 import com.sonmar.gateway.security.Authenticator;
 import com.sonmar.gateway.session.ClusterSessions;
 import com.sonmar.gateway.session.GatewaySession;
+import com.sonmar.gateway.session.QueryTable;
 import com.sonmar.gateway.session.SessionServices;
 import com.sonmar.gateway.session.StatementMetrics;
 import com.sonmar.gateway.system.ClusterTables;
@@ -94,6 +95,7 @@ public final class GatewayNode implements RoleService {
                         "sonmar.metadata_address", joinItems(settings.get(MetadataSettings.SERVERS)),
                         "sonmar.object_store_endpoints", joinItems(settings.get(ArchiveSettings.ENDPOINTS))));
 
+        systemTables.register(QueryTable.createTable(services));
         int maxMessageBytes = getBufferLimit(settings, GatewaySettings.MAX_MESSAGE_SIZE);
         sqlServer = PgwireServer.start(
                 context.getSqlAddress(),

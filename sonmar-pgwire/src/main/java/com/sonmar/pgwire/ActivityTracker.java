@@ -7,9 +7,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Records one session's activity. The session's thread writes it, and any thread reads it. */
 final class ActivityTracker {
-    /** PostgreSQL's default of {@code track_activity_query_size}. */
-    private static final int MAX_QUERY_LENGTH = 1024;
-
     private final long sessionStartMillis = System.currentTimeMillis();
     private String userName = "";
     private String applicationName = "";
@@ -27,7 +24,7 @@ final class ActivityTracker {
     }
 
     synchronized void startQuery(String sql) {
-        query = sql.substring(0, Math.min(sql.length(), MAX_QUERY_LENGTH));
+        query = sql.substring(0, Math.min(sql.length(), SessionActivity.MAX_QUERY_LENGTH));
         stateChangeMillis = System.currentTimeMillis();
         queryStartMillis = stateChangeMillis;
         transactionStartMillis = Objects.requireNonNullElse(transactionStartMillis, queryStartMillis);

@@ -19,6 +19,9 @@ public record SessionActivity(
         long stateChangeMillis,
         String state,
         String query) {
+    /** PostgreSQL's default of {@code track_activity_query_size}. */
+    public static final int MAX_QUERY_LENGTH = 1024;
+
     public SessionActivity withQuery(String text) {
         return new SessionActivity(
                 processId,

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The settings of an {@link EventProducer}, which reads them when it is created. */
 public final class ProducerOptions {
-    int batchBytes = 1 << 20;
+    int batchBytes = 4 << 20;
     int bufferBytes = 32 << 20;
     Duration requestTimeout = Duration.ofSeconds(15);
     Duration deliveryTimeout = Duration.ofMinutes(5);

@@ -61,7 +61,9 @@ public final class HttpApi implements HttpHandler {
         if (path.equals("/v1/query")) {
             requireMethod(exchange, "POST");
             return new HttpReply(
-                    HttpURLConnection.HTTP_OK, HttpReply.JSON, queryEndpoint.runQuery(user, exchange.getRequestBody()));
+                    HttpURLConnection.HTTP_OK,
+                    HttpReply.JSON,
+                    queryEndpoint.runQuery(user, exchange.getRemoteAddress(), exchange.getRequestBody()));
         }
         Matcher eventsPath = EVENTS_PATH.matcher(path);
         if (eventsPath.matches()) {

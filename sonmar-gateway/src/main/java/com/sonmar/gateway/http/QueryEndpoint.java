@@ -19,6 +19,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
+import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Map;
 
@@ -29,12 +30,13 @@ record QueryEndpoint(SessionServices services, HttpApi.Limits limits) {
             .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
             .build();
 
-    byte[] runQuery(User user, InputStream body) throws IOException {
+    byte[] runQuery(User user, InetSocketAddress client, InputStream body) throws IOException {
         JsonNode request = readRequest(body);
         Map<String, String> settings =
                 request.hasNonNull("cut") ? Map.of("sonmar.cut", getText(request, "cut")) : Map.of();
         ByteArrayOutputStream output = new ByteArrayOutputStream();
-        try (GatewaySession session = new GatewaySession(services, user, settings, new RequestClient());
+        try (var _ = services.sessions().trackHttpStatement(user.name(), client, getText(request, "sql"));
+                GatewaySession session = new GatewaySession(services, user, settings, new RequestClient());
                 JsonGenerator json = MAPPER.createGenerator(output)) {
             List<SessionStatement> statements = session.parse(getText(request, "sql"));
             if (statements.size() != 1) {

@@ -1,5 +1,8 @@
 package com.sonmar.gateway.session;
 
+import com.google.common.base.Ascii;
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.gateway.security.Permissions;
 import com.sonmar.metadata.Member;
@@ -11,6 +14,8 @@ import com.sonmar.pgwire.SessionActivity;
 import com.sonmar.rpc.RpcClient;
 import com.sonmar.rpc.RpcMethod;
 import com.sonmar.rpc.RpcServer;
+import java.io.Closeable;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -20,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Lists and cancels the SQL sessions of all gateways. A process ID is random, so any gateway may have it. */
 public final class ClusterSessions {
@@ -33,6 +39,7 @@ public final class ClusterSessions {
 
     private final Membership membership;
     private final RpcClient rpc;
+    private final Multiset<SessionActivity> httpStatements = ConcurrentHashMultiset.create();
 
     public record GatewayActivity(Member gateway, SessionActivity activity) {
         /** The start of a statement whose options may include a password. */
@@ -62,7 +69,11 @@ public final class ClusterSessions {
 
     /** Answers other gateways for the sessions of {@code server}, and forwards the CancelRequests that are for theirs. */
     public void attachServer(PgwireServer server, RpcServer rpcServer) {
-        rpcServer.register(LIST, _ -> runAsync(() -> new SessionList(server.listSessions())));
+        rpcServer.register(
+                LIST,
+                _ -> runAsync(() -> new SessionList(
+                        Stream.concat(server.listSessions().stream(), List.copyOf(httpStatements).stream())
+                                .toList())));
         rpcServer.register(
                 SIGNAL, signal -> runAsync(() -> server.signalSession(signal.processId(), signal.terminates())));
         rpcServer.register(CANCEL, key -> runAsync(() -> server.cancelStatement(key)));
@@ -85,6 +96,25 @@ public final class ClusterSessions {
             }
         });
         return sessions;
+    }
+
+    /** Lists an HTTP request's statement as a session with the process ID 0, until the result is closed. */
+    public Closeable trackHttpStatement(String userName, InetSocketAddress client, String sql) {
+        long nowMillis = System.currentTimeMillis();
+        SessionActivity activity = new SessionActivity(
+                0,
+                userName,
+                "http",
+                client.getHostString(),
+                client.getPort(),
+                nowMillis,
+                nowMillis,
+                nowMillis,
+                nowMillis,
+                "active",
+                Ascii.truncate(sql, SessionActivity.MAX_QUERY_LENGTH, ""));
+        httpStatements.add(activity);
+        return () -> httpStatements.remove(activity);
     }
 
     /** Cancels a session's statement, or ends the session, and returns whether it still existed. */

@@ -5,6 +5,7 @@ import com.sonmar.archive.SnapshotTotals;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.CatalogObject;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.DataType;
 import com.sonmar.coordinator.Coordinator;
@@ -14,6 +15,9 @@ import com.sonmar.metadata.Role;
 import com.sonmar.metadata.TableEntry;
 import com.sonmar.node.NodeReport;
 import com.sonmar.rpc.RpcClient;
+import com.sonmar.union.Cut;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +42,16 @@ public record StorageTables(MetadataClient metadata, RpcClient rpc, Archive arch
     private record SnapshotRow(String tableName, ArchivePointer pointer, SnapshotTotals totals) {}
 
     public void registerTables(SystemTables tables) {
+        tables.register(new SystemTable<>(
+                        "sonmar.saved_cuts",
+                        context -> context.getCut().getCatalog().getSavedCuts())
+                .addColumn("name", DataType.TEXT, CatalogObject.SavedCut::name)
+                .addColumn(
+                        "taken_at",
+                        DataType.TIMESTAMPTZ,
+                        cut -> Instant.EPOCH.plus(cut.timestampMicros(), ChronoUnit.MICROS))
+                .addColumn("catalog_version", DataType.BIGINT, CatalogObject.SavedCut::catalogVersion)
+                .addColumn("token", DataType.TEXT, cut -> Cut.of(cut).toToken()));
         tables.register(new SystemTable<>(
                         "sonmar.tables",
                         context ->

@@ -16,6 +16,8 @@ import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
@@ -25,6 +27,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.postgresql.PGConnection;
 
 /** The system tables, the console and the alert rules, on one cluster. */
 class MonitoringTest {
@@ -77,6 +80,34 @@ class MonitoringTest {
     }
 
     @Test
+    void systemTablesDescribeSavedCutsAndRunningQueries() throws Exception {
+        String token =
+                cluster.queryRows("SELECT sonmar.current_cut()").getFirst().getFirst();
+        cluster.execute("CALL sonmar.save_cut('close', '" + token + "')", "CREATE USER ann");
+        assertThat(cluster.queryRows("SELECT name, token, taken_at <= now() FROM sonmar.saved_cuts"))
+                .containsExactly(List.of("close", token, "t"));
+        String query =
+                "SELECT query FROM sonmar.queries WHERE user_name = 'sonmar' AND pid NOT IN (0, pg_backend_pid())";
+        try (Connection loader = cluster.openConnection();
+                SqlClient ann = new SqlClient(DriverManager.getConnection(cluster.getProcesses()
+                        .getNode(TestCluster.FIRST_GATEWAY)
+                        .getJdbcUrl()
+                        .replace("user=sonmar", "user=ann")))) {
+            loader.unwrap(PGConnection.class)
+                    .getCopyAPI()
+                    .copyIn("COPY sales FROM STDIN; ALTER USER ann PASSWORD 'secret'");
+            assertThat(cluster.queryRows(query)).containsExactly(List.of("COPY sales FROM STDIN; ALTER USER ..."));
+            assertThat(ann.queryValue(query)).isEqualTo("<insufficient privilege>");
+        }
+        assertThat(cluster.sendPost(
+                                TestCluster.FIRST_GATEWAY,
+                                "/v1/query",
+                                "{\"sql\": \"SELECT pid, application_name FROM sonmar.queries\"}")
+                        .body())
+                .contains("[0,\"http\"]");
+    }
+
+    @Test
     void systemTablesDescribeTiersAndSnapshots() throws SQLException {
         assertThat(
                         cluster.queryRows(
@@ -118,7 +149,13 @@ class MonitoringTest {
             browser.waitForText("#dashboard-panels td", "3");
 
             browser.clickLabel("Cluster");
-            browser.waitForText("#cluster-panels", "lag_seconds", "log-3", "versions_behind", "replica_count");
+            browser.waitForText(
+                    "#cluster-panels",
+                    "lag_seconds",
+                    "SELECT pid, user_name",
+                    "log-3",
+                    "versions_behind",
+                    "replica_count");
             assertThat(browser.getTexts("#cluster-panels .error")).isEmpty();
             assertThat(browser.takeLoggedErrors()).isEmpty();
 

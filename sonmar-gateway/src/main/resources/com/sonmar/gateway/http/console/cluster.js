@@ -3,6 +3,8 @@ import {createElement, createErrorMessage, createTable, replaceContent} from './
 
 const QUERIES_BY_TITLE = {
   Tiering: 'SELECT table_name, lag_seconds, archive_rows, tail_rows, paused FROM sonmar.tiering ORDER BY 1',
+  'Running queries': `SELECT pid, user_name, round(greatest(0, extract(epoch FROM now() - started_at)), 1) AS seconds, left(query, 60) AS query
+                      FROM sonmar.queries ORDER BY started_at LIMIT 20`,
   Nodes: `SELECT name, zone, ready, heap_used_bytes / 1048576 AS heap_mib, date_trunc('second', started_at) AS started_at
           FROM sonmar.nodes ORDER BY ready, name`,
   Pins: 'SELECT node_name, catalog_version, versions_behind FROM sonmar.pins ORDER BY 2, 1',
