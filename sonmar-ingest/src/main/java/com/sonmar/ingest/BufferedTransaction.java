@@ -8,12 +8,14 @@ import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.execution.plan.Plans;
+import com.sonmar.union.Cut;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Evaluates and validates each command when it is added, and appends the resulting parts at the commit. */
@@ -48,7 +50,7 @@ final class BufferedTransaction implements WriteTransaction {
                 key == null ? null : new IdempotentRequest(context.log(), command.table(), key, outcome);
         try (CutEvaluator cut =
                 new CutEvaluator(context, command.table(), options.timeZone(), options.userName(), rowLists)) {
-            long rowCount = addCommand(command, options.timeZone(), request, cut);
+            long rowCount = addCommand(command, options, request, cut);
             usable = true;
             return rowCount;
         } catch (SonmarException e) {
@@ -116,8 +118,9 @@ final class BufferedTransaction implements WriteTransaction {
     }
 
     private long addCommand(
-            WriteCommand command, String timeZone, @Nullable IdempotentRequest request, CutEvaluator cut) {
+            WriteCommand command, WriteOptions options, @Nullable IdempotentRequest request, CutEvaluator cut) {
         TableDefinition table = command.table();
+        String timeZone = options.timeZone();
         if (command instanceof WriteCommand.Load load) {
             return addRows(table, request, output -> StatementRows.readInput(load, timeZone, memory, output));
         }
@@ -135,7 +138,16 @@ final class BufferedTransaction implements WriteTransaction {
                         "UPDATE, DELETE or ON CONFLICT with an idempotency key must be the transaction's first write to table \"%s\"",
                         table.name());
             }
-            cut.setCut(request.registerStatement(command, timeZone, cut.getCut()));
+            Optional<Cut> firstCut = request.registerStatement(command, options, cut.getCut());
+            if (firstCut.isEmpty()) {
+                return addCompletedStatement(
+                        table,
+                        request,
+                        SqlState.STATEMENT_COMPLETION_UNKNOWN.toException(
+                                "the first attempt with idempotency key \"%s\" did not complete, and the statement's plan has changed since",
+                                options.idempotencyKey()));
+            }
+            cut.setCut(firstCut.get());
         }
         try {
             return addEvaluatedStatement(command, keyed, timeZone, request, cut);
@@ -143,10 +155,15 @@ final class BufferedTransaction implements WriteTransaction {
             if (request == null || e.getState() != SqlState.SNAPSHOT_TOO_OLD) {
                 throw e;
             }
-            long rowCount = request.findCompletion().orElseThrow(() -> e);
-            addWrite(table, new RegisteredWrite(List.of(), request, _ -> rowCount));
-            return rowCount;
+            return addCompletedStatement(table, request, e);
         }
+    }
+
+    /** Adds a retry that cannot be evaluated again. Throws {@code failure} unless an earlier attempt has completed. */
+    private long addCompletedStatement(TableDefinition table, IdempotentRequest request, SonmarException failure) {
+        long rowCount = request.findCompletion().orElseThrow(() -> failure);
+        addWrite(table, new RegisteredWrite(List.of(), request, _ -> rowCount));
+        return rowCount;
     }
 
     /** Adds rows that are the same in every attempt. {@code source} outputs them validated. */

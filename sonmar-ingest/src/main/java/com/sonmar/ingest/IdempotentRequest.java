@@ -1,9 +1,11 @@
 package com.sonmar.ingest;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import com.google.common.primitives.Bytes;
 import com.sonmar.common.codec.MessageCodec;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SqlState;
@@ -12,8 +14,8 @@ import com.sonmar.log.IdempotentPart;
 import com.sonmar.log.LogClient;
 import com.sonmar.log.RequestRegistration;
 import com.sonmar.union.Cut;
-import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -62,18 +64,22 @@ final class IdempotentRequest {
             byte[] payload = part.getPayload();
             digest.putInt(part.shard()).putInt(payload.length).putBytes(payload);
         }
-        register(digest.hash().asBytes(), null);
+        register(List.of(digest.hash().asBytes()), null);
     }
 
-    /** Registers a statement, and returns the cut of its first attempt. */
-    Cut registerStatement(WriteCommand command, String timeZone, Cut freshCut) {
-        byte[] digest = Hashing.sha256()
-                .newHasher()
-                .putUnencodedChars(timeZone)
-                .putBytes(MessageCodec.encode(command))
-                .hash()
-                .asBytes();
-        return requireNonNull(register(digest, freshCut).cut());
+    /**
+     * Registers a statement, and returns the cut of its first attempt. The result is empty if that attempt had another
+     * plan, as after ALTER TABLE, so that this one cannot build the same parts.
+     */
+    Optional<Cut> registerStatement(WriteCommand command, WriteOptions options, Cut freshCut) {
+        byte[] planDigest = computeDigest(options.timeZone(), MessageCodec.encode(command));
+        String text = options.requestText();
+        byte[] textDigest = text == null ? planDigest : computeDigest(options.timeZone(), text.getBytes(UTF_8));
+        RequestRegistration first = register(List.of(planDigest, textDigest), freshCut);
+        return Bytes.indexOf(first.digest(), planDigest) == 0
+                ? Optional.of(requireNonNull(
+                        MessageCodec.decode(first.context(), Attempt.class).cut()))
+                : Optional.empty();
     }
 
     /** Records the final row count, for retries that arrive after the registered cut has expired. */
@@ -95,11 +101,22 @@ final class IdempotentRequest {
                 Long.class);
     }
 
-    private Attempt register(byte[] digest, @Nullable Cut cut) {
+    private static byte[] computeDigest(String timeZone, byte[] content) {
+        return Hashing.sha256()
+                .newHasher()
+                .putUnencodedChars(timeZone)
+                .putBytes(content)
+                .hash()
+                .asBytes();
+    }
+
+    /** Returns the key's first registration, which must have one of {@code digests}. */
+    private RequestRegistration register(List<byte[]> digests, @Nullable Cut cut) {
         Attempt attempt = new Attempt(FORMAT_VERSION, UUID.randomUUID().toString(), cut);
-        RequestRegistration first = Futures.getResult(
-                log.registerRequest(scopedKey, new RequestRegistration(digest, MessageCodec.encode(attempt))));
-        if (!Arrays.equals(first.digest(), digest)) {
+        RequestRegistration first = Futures.getResult(log.registerRequest(
+                scopedKey,
+                new RequestRegistration(Bytes.concat(digests.toArray(byte[][]::new)), MessageCodec.encode(attempt))));
+        if (digests.stream().allMatch(digest -> Bytes.indexOf(first.digest(), digest) < 0)) {
             throw SqlState.INVALID_PARAMETER_VALUE.toException(
                     "idempotency key \"%s\" was already used for a different write to this table", clientKey);
         }
@@ -112,6 +129,6 @@ final class IdempotentRequest {
                     "idempotency key \"%s\" was registered in format version %d",
                     clientKey, firstAttempt.formatVersion());
         }
-        return firstAttempt;
+        return first;
     }
 }

@@ -118,7 +118,7 @@ final class PlannedStatement implements SessionStatement {
                         new Procedures(session).callProcedure(call, values);
                         yield "CALL";
                     }
-                    default -> new WriteStatements(session).addWrite(bound, values);
+                    default -> new WriteStatements(session).addWrite(statement, bound, values);
                 });
     }
 

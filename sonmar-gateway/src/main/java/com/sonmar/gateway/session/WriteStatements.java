@@ -10,17 +10,20 @@ import com.sonmar.ingest.WriteOptions;
 import com.sonmar.ingest.format.InputFormat;
 import com.sonmar.sql.statement.BoundStatement;
 import com.sonmar.sql.statement.BoundStatement.OnConflict;
+import com.sonmar.sql.statement.DataStatement;
 import java.util.List;
 
 /** Turns INSERT, UPDATE, DELETE and COPY FROM into buffered writes of the session's transaction. */
 record WriteStatements(GatewaySession session) {
     /** Buffers the write, uses up the session's idempotency key, and returns the provisional command tag. */
-    String addWrite(BoundStatement bound, List<Value> values) {
+    String addWrite(DataStatement statement, BoundStatement bound, List<Value> values) {
         SessionVariables variables = session.getVariables();
+        String key = variables.getValueIfSet(SessionVariable.IDEMPOTENCY_KEY);
         WriteOptions options = new WriteOptions(
                 session.getTimeZone(),
-                variables.getValueIfSet(SessionVariable.IDEMPOTENCY_KEY),
-                session.getUser().name());
+                key,
+                session.getUser().name(),
+                key == null ? null : statement.syntax() + " " + values);
         variables.overwriteValue(SessionVariable.IDEMPOTENCY_KEY, "");
         Transaction transaction = session.getTransaction();
         return switch (bound) {
