@@ -17,8 +17,7 @@ import org.junit.jupiter.api.Test;
 
 /** A long history behind an old pin stays within ZooKeeper's limit of 1 MB for a node, a request and a reply. */
 class CatalogGrowthTest extends SingleServerTest {
-    /** The default is enough for a history of more than 1 MB. */
-    private static final int COMMIT_COUNT = Integer.getInteger("catalog.commits", 4000);
+    private static final int COMMIT_COUNT = 10_000;
 
     private static final int MAX_ZNODE_BYTES = 4096;
 

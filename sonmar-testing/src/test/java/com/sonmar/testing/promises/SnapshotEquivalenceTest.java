@@ -92,7 +92,7 @@ class SnapshotEquivalenceTest {
 
     static LongStream listSeeds() {
         Long seed = Long.getLong("sonmar.seed");
-        return seed == null ? LongStream.rangeClosed(1, 2) : LongStream.of(seed);
+        return seed == null ? LongStream.rangeClosed(1, 3) : LongStream.of(seed);
     }
 
     @ParameterizedTest(name = "seed {0}")
