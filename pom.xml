@@ -35,6 +35,7 @@
     <module>sonmar-kafka</module>
     <module>sonmar-producer</module>
     <module>sonmar-gateway</module>
+    <module>sonmar-simulation</module>
     <module>sonmar-local-cluster</module>
     <module>sonmar-benchmark</module>
     <module>sonmar-cli</module>
@@ -46,7 +47,9 @@
     <kafka.version>4.3.1</kafka.version>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <test.arguments/>
     <test.heap>2g</test.heap>
+    <test.log.level>warn</test.log.level>
     <trino.version>483</trino.version>
   </properties>
 
@@ -311,10 +314,10 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
-          <argLine>-Xmx${test.heap} --enable-native-access=ALL-UNNAMED --add-modules=jdk.incubator.vector --add-opens=java.base/java.nio=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+          <argLine>-Xmx${test.heap} ${test.arguments} --enable-native-access=ALL-UNNAMED --add-modules=jdk.incubator.vector --add-opens=java.base/java.nio=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <systemPropertyVariables>
-            <org.slf4j.simpleLogger.defaultLogLevel>warn</org.slf4j.simpleLogger.defaultLogLevel>
+            <org.slf4j.simpleLogger.defaultLogLevel>${test.log.level}</org.slf4j.simpleLogger.defaultLogLevel>
             <org.slf4j.simpleLogger.log.org.apache.curator>off</org.slf4j.simpleLogger.log.org.apache.curator>
             <org.slf4j.simpleLogger.log.org.apache.zookeeper>off</org.slf4j.simpleLogger.log.org.apache.zookeeper>
           </systemPropertyVariables>

@@ -3,7 +3,7 @@ package com.sonmar.common.concurrent;
 import com.sonmar.common.error.SonmarException;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 public final class TaskGroup implements AutoCloseable {
     private final int maxThreadCount;
     private final Deque<Runnable> queue = new ArrayDeque<>();
-    private final Set<Thread> threads = new HashSet<>();
+    private final Set<Thread> threads = new LinkedHashSet<>();
     private @Nullable Throwable failure;
     private boolean isClosed;
 

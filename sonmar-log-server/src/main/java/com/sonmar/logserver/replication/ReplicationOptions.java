@@ -17,10 +17,10 @@ public record ReplicationOptions(
 
     /** Timeouts count ticks, not time, so that a node's own pause does not make it suspect the others. */
     long getFailureTicks() {
-        return failureTimeout.dividedBy(TICK_INTERVAL);
+        return failureTimeout.toMillis() / TICK_INTERVAL.toMillis();
     }
 
     long getRebalanceTicks() {
-        return rebalanceDelay.dividedBy(TICK_INTERVAL);
+        return rebalanceDelay.toMillis() / TICK_INTERVAL.toMillis();
     }
 }

@@ -1,4 +1,4 @@
-package com.sonmar.logserver.simulation;
+package com.sonmar.simulation.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,6 +10,7 @@ import com.sonmar.log.ReadRequest;
 import com.sonmar.log.ReadResult;
 import com.sonmar.log.RequestRegistration;
 import com.sonmar.log.protocol.ShardRecord;
+import com.sonmar.simulation.environment.Scheduler;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -50,7 +51,7 @@ final class Workload {
     private int pendingCount;
     private boolean isStopped;
 
-    Workload(SimulatedCluster cluster, History history) {
+    Workload(LogCluster cluster, History history) {
         scheduler = cluster.scheduler;
         shardCount = cluster.shardCount;
         this.history = history;

@@ -1,4 +1,4 @@
-package com.sonmar.logserver.simulation;
+package com.sonmar.simulation.environment;
 
 import com.sonmar.log.protocol.ShardRecord;
 import com.sonmar.metadata.EpochStore;
@@ -15,8 +15,8 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** Linearizable registers behind the simulated network, so requests, replies and notifications are lost or late. */
-final class SimulatedEpochStore {
-    static final String HOST = "metadata";
+public final class SimulatedEpochStore {
+    public static final String HOST = "metadata";
 
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
@@ -27,16 +27,16 @@ final class SimulatedEpochStore {
     private final Map<Integer, VersionedBytes> values = new HashMap<>();
     private final List<Watcher> watchers = new ArrayList<>();
 
-    SimulatedEpochStore(Scheduler scheduler, SimulatedNetwork network) {
+    public SimulatedEpochStore(Scheduler scheduler, SimulatedNetwork network) {
         this.scheduler = scheduler;
         this.network = network;
     }
 
-    ShardRecord getRecord(int shard) {
+    public ShardRecord getRecord(int shard) {
         return ShardRecord.decode(getValue(shard).data());
     }
 
-    EpochStore connect(SimulatedProcess process) {
+    public EpochStore connect(SimulatedProcess process) {
         return new EpochStore() {
             @Override
             public CompletableFuture<VersionedBytes> read(int shard) {
@@ -74,19 +74,22 @@ final class SimulatedEpochStore {
 
     private void notifyWatcher(Watcher watcher) {
         VersionedBytes value = getValue(watcher.shard());
-        network.transmit(HOST, watcher.process().name, () -> watcher.listener().accept(value));
+        network.transmit(
+                HOST,
+                watcher.process().name,
+                () -> watcher.process().deliver(() -> watcher.listener().accept(value)));
     }
 
     private <T> CompletableFuture<T> call(SimulatedProcess process, Supplier<T> operation) {
         CompletableFuture<T> result = new CompletableFuture<>();
         scheduler.schedule(TIMEOUT, () -> {
             if (!result.isDone()) {
-                result.completeExceptionally(new TimeoutException("simulated metadata timeout"));
+                process.deliver(() -> result.completeExceptionally(new TimeoutException("simulated metadata timeout")));
             }
         });
         network.transmit(process.name, HOST, () -> {
             T value = operation.get();
-            network.transmit(HOST, process.name, () -> result.complete(value));
+            network.transmit(HOST, process.name, () -> process.deliver(() -> result.complete(value)));
         });
         return result;
     }

@@ -1,4 +1,4 @@
-package com.sonmar.logserver.simulation;
+package com.sonmar.simulation.environment;
 
 import com.sonmar.logserver.wal.Disk;
 import java.io.EOFException;
@@ -13,7 +13,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Files in memory, each with the content that reads see and the content that survives a power loss. */
-final class SimulatedDisk implements Disk {
+public final class SimulatedDisk implements Disk {
     private static final int SECTOR_BYTES = 64;
 
     private final Random random;
@@ -22,21 +22,21 @@ final class SimulatedDisk implements Disk {
     private long capacityBytes = Long.MAX_VALUE / 2;
     private @Nullable Runnable nextForceFault;
 
-    SimulatedDisk(Random random) {
+    public SimulatedDisk(Random random) {
         this.random = random;
     }
 
-    void setCapacityBytes(long byteCount) {
+    public void setCapacityBytes(long byteCount) {
         capacityBytes = byteCount;
     }
 
     /** Makes the next force fail, after running {@code fault}; null cancels that. */
-    void setNextForceFault(@Nullable Runnable fault) {
+    public void setNextForceFault(@Nullable Runnable fault) {
         nextForceFault = fault;
     }
 
     /** Keeps a random subset of the sectors that were written and not forced. */
-    void losePower() {
+    public void losePower() {
         cachedFiles.forEach((name, cached) -> {
             byte[] durable = durableFiles.get(name);
             byte[] survivor = Arrays.copyOf(durable, random.nextInt(durable.length, cached.length + 1));
@@ -52,11 +52,11 @@ final class SimulatedDisk implements Disk {
         restoreSnapshot(takeSnapshot());
     }
 
-    Map<String, byte[]> takeSnapshot() {
+    public Map<String, byte[]> takeSnapshot() {
         return new TreeMap<>(durableFiles);
     }
 
-    void restoreSnapshot(Map<String, byte[]> snapshot) {
+    public void restoreSnapshot(Map<String, byte[]> snapshot) {
         cachedFiles.clear();
         durableFiles.clear();
         cachedFiles.putAll(snapshot);
@@ -64,7 +64,7 @@ final class SimulatedDisk implements Disk {
     }
 
     /** Flips one bit in each file, with {@code probability}. */
-    void corruptFiles(double probability) {
+    public void corruptFiles(double probability) {
         durableFiles.forEach((name, durable) -> {
             if (durable.length > 0 && random.nextDouble() < probability) {
                 int offset = random.nextInt(durable.length);
@@ -80,7 +80,7 @@ final class SimulatedDisk implements Disk {
         return corrupt;
     }
 
-    long getUsedBytes() {
+    public long getUsedBytes() {
         return cachedFiles.values().stream()
                 .mapToLong(content -> content.length)
                 .sum();

@@ -1,63 +1,80 @@
-package com.sonmar.logserver.simulation;
+package com.sonmar.simulation.environment;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sonmar.common.concurrent.Futures;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
 
 /** The simulation's clock, event queue and only source of randomness. */
-final class Scheduler {
-    private record Event(long nanos, long sequence, Runnable task) {}
+public final class Scheduler {
+    private record Event(long nanos, long sequence, Runnable task) implements Comparable<Event> {
+        @Override
+        public int compareTo(Event other) {
+            return nanos != other.nanos ? Long.compare(nanos, other.nanos) : Long.compare(sequence, other.sequence);
+        }
+    }
 
-    final Random random;
+    public final Random random;
 
-    private final PriorityQueue<Event> events =
-            new PriorityQueue<>(Comparator.comparingLong(Event::nanos).thenComparingLong(Event::sequence));
+    private final PriorityQueue<Event> events = new PriorityQueue<>();
     private long nowNanos;
     private long eventCount;
 
-    Scheduler(long seed) {
-        // Random's first values are correlated for consecutive seeds.
-        random = new Random(new SplittableRandom(seed).nextLong());
+    public Scheduler(long seed) {
+        this(seed, _ -> {});
     }
 
-    long getNanos() {
+    /** Calls {@code drawObserver} with the number of events so far, on the thread that draws each random number. */
+    public Scheduler(long seed, LongConsumer drawObserver) {
+        // Random's first values are correlated for consecutive seeds.
+        random = new Random(new SplittableRandom(seed).nextLong()) {
+            private static final long serialVersionUID = 1L;
+
+            @Override
+            protected int next(int bits) {
+                drawObserver.accept(eventCount);
+                return super.next(bits);
+            }
+        };
+    }
+
+    public long getNanos() {
         return nowNanos;
     }
 
-    long getEventCount() {
+    public long getEventCount() {
         return eventCount;
     }
 
-    void schedule(Duration delay, Runnable task) {
+    public void schedule(Duration delay, Runnable task) {
         events.add(new Event(nowNanos + delay.toNanos(), eventCount++, task));
     }
 
-    Duration drawDelay(Duration maxDelay) {
+    public Duration drawDelay(Duration maxDelay) {
         return Duration.ofNanos(random.nextLong(maxDelay.toNanos() + 1));
     }
 
-    boolean drawChance(double probability) {
+    public boolean drawChance(double probability) {
         return random.nextDouble() < probability;
     }
 
-    <T> T drawElement(List<T> elements) {
+    public <T> T drawElement(List<T> elements) {
         return elements.get(random.nextInt(elements.size()));
     }
 
-    void runFor(Duration duration) {
+    public void runFor(Duration duration) {
         runUntil(() -> false, duration);
     }
 
     /** Returns whether {@code condition} became true within {@code timeout}. */
-    boolean runUntil(BooleanSupplier condition, Duration timeout) {
+    public boolean runUntil(BooleanSupplier condition, Duration timeout) {
         long endNanos = nowNanos + timeout.toNanos();
         while (!condition.getAsBoolean()) {
             if (events.isEmpty() || events.element().nanos() > endNanos) {
@@ -71,7 +88,7 @@ final class Scheduler {
         return true;
     }
 
-    <T> T getResult(CompletableFuture<T> future) {
+    public <T> T getResult(CompletableFuture<T> future) {
         assertThat(runUntil(future::isDone, Duration.ofMinutes(1)))
                 .as("the call completes")
                 .isTrue();

@@ -1,4 +1,4 @@
-package com.sonmar.logserver.simulation;
+package com.sonmar.simulation.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,10 +1,11 @@
-package com.sonmar.logserver.simulation;
+package com.sonmar.simulation.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sonmar.log.AppendRequest;
 import com.sonmar.log.AppendResult;
+import com.sonmar.log.DataEntry;
 import com.sonmar.log.IdempotentPart;
 import com.sonmar.log.LogClient;
 import com.sonmar.log.ReadRequest;
@@ -13,14 +14,21 @@ import com.sonmar.log.RefusalReason;
 import com.sonmar.log.protocol.Epoch;
 import com.sonmar.log.protocol.Replica;
 import com.sonmar.log.protocol.ShardRecord;
-import com.sonmar.logserver.simulation.SimulatedCluster.LogHost;
+import com.sonmar.logserver.replication.PeerProtocol;
+import com.sonmar.simulation.environment.Scheduler;
+import com.sonmar.simulation.environment.SimulatedEpochStore;
+import com.sonmar.simulation.log.LogCluster.LogHost;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Scripted faults in the simulation. All durations are simulated time. */
 class LogScenarioTest {
@@ -28,7 +36,7 @@ class LogScenarioTest {
     private static final byte[] PAYLOAD = new byte[1000];
 
     private final Scheduler scheduler = new Scheduler(7);
-    private final SimulatedCluster cluster = new SimulatedCluster(scheduler, 3, SHARD_COUNT);
+    private final LogCluster cluster = new LogCluster(scheduler, 3, SHARD_COUNT);
     private final LogClient client = cluster.startClient();
 
     @BeforeEach
@@ -166,12 +174,13 @@ class LogScenarioTest {
         assertThat(countReadableEntries()).isEqualTo(20);
     }
 
-    @Test
-    void waitsForTheOnlyIntactCopyInsteadOfSealingShort() {
+    @ParameterizedTest(name = "empty disk: {0}")
+    @ValueSource(booleans = {true, false})
+    void waitsForTheOnlyIntactCopyInsteadOfSealingShort(boolean isDiskEmpty) {
         Epoch epoch = cluster.epochStore.getRecord(0).epoch();
         LogHost leader = cluster.getLeader(0);
         LogHost follower = cluster.getHost(epoch.getFollowers().getFirst());
-        Map<String, byte[]> oldDisk = follower.disk.takeSnapshot();
+        Map<String, byte[]> oldDisk = isDiskEmpty ? Map.of() : follower.disk.takeSnapshot();
         cluster.network.cutLink(leader.name, epoch.getFollowers().getLast().name(), Duration.ofSeconds(1));
         append(createRequest());
         leader.kill();
@@ -184,6 +193,103 @@ class LogScenarioTest {
         leader.start();
         cluster.waitUntilReady();
         assertThat(countReadableEntries()).isEqualTo(1);
+    }
+
+    @Test
+    void keepsAnEntryThatOnlyTheFollowersFsynced() {
+        LogHost leader = cluster.getLeader(0);
+        leader.setMaxDiskDelay(Duration.ofDays(1));
+        appendEntries(1);
+        listFollowers().forEach(follower -> follower.pause(Duration.ofSeconds(20)));
+        leader.losePower();
+        leader.setMaxDiskDelay(Duration.ZERO);
+        leader.start();
+
+        assertThatThrownBy(this::getEnd).hasMessageContaining("no confirmed leader");
+        cluster.waitUntilReady();
+        assertThat(countReadableEntries()).isEqualTo(1);
+    }
+
+    @Test
+    void keepsEachAcknowledgedEntryThroughConsecutiveFailovers() {
+        for (int entryCount = 1; entryCount <= 6; entryCount++) {
+            appendEntries(1);
+            LogHost leader = cluster.getLeader(0);
+            leader.losePower();
+            scheduler.schedule(Duration.ofMillis(500), leader::start);
+            assertThat(countReadableEntries()).isEqualTo(entryCount);
+        }
+    }
+
+    @Test
+    void deposedLeaderConfirmsNoCutRound() {
+        LogHost leader = cluster.getLeader(0);
+        isolateFromPeersAndMetadata(leader, Duration.ofHours(1));
+        cluster.network.cutLink(SimulatedEpochStore.HOST, "client-0", Duration.ofHours(1));
+        assertThat(scheduler.getResult(cluster.startClient().append(createRequest())))
+                .isEqualTo(new AppendResult.Committed(0, 1));
+        cluster.network.cutLink("client-0", cluster.getLeader(0).name, Duration.ofHours(1));
+
+        assertThatThrownBy(this::getEnd).hasMessageContaining("no confirmed leader");
+    }
+
+    @Test
+    void keepsAnEntryWhenASecondDiskIsLostAfterAStalledClaim() {
+        LogHost leader = cluster.getLeader(0);
+        List<LogHost> followers = listFollowers();
+        cluster.network.cutLink(leader.name, followers.getLast().name, Duration.ofMillis(50));
+        appendEntries(1);
+        runOnFenceReply(
+                _ -> true, fence -> cluster.getHost(fence.record().claimant()).pause(Duration.ofSeconds(10)));
+
+        for (LogHost holder : List.of(leader, followers.getFirst())) {
+            holder.wipeDisk();
+            holder.start();
+            assertThat(scheduler.runUntil(holder::isReady, Duration.ofMinutes(1)))
+                    .isTrue();
+        }
+        assertThat(cluster.getClaimCounts()).containsKey("stalled_claim");
+        assertThat(countReadableEntries()).isEqualTo(1);
+    }
+
+    @Test
+    void endsRecoveryWhenTheOnlyCopyOfTheLongestLogIsLost() {
+        LogHost leader = cluster.getLeader(0);
+        LogHost follower = listFollowers().getFirst();
+        listFollowers().forEach(other -> cluster.network.cutLink(leader.name, other.name, Duration.ofMillis(20)));
+        CompletableFuture<AppendResult> call = client.append(createRequest());
+        scheduler.runFor(Duration.ofMillis(20));
+        runOnFenceReply(reply -> reply.acceptedEnd() == 1, _ -> leader.wipeDisk());
+        follower.kill();
+        follower.start();
+        assertThat(scheduler.runUntil(() -> !leader.isRunning(), Duration.ofSeconds(1)))
+                .isTrue();
+        leader.start();
+
+        cluster.waitUntilReady();
+        assertThat(cluster.epochStore.getRecord(0).epoch().startPosition()).isZero();
+        assertThat(scheduler.getResult(call)).isEqualTo(new AppendResult.Committed(0, 1));
+    }
+
+    @Test
+    void returningLeaderDoesNotServeItsUncommittedEntry() {
+        LogHost leader = cluster.getLeader(0);
+        LogClient crashingClient = cluster.startClient();
+        scheduler.runFor(Duration.ofSeconds(1));
+        isolateFromPeersAndMetadata(leader, Duration.ofSeconds(10));
+        CompletableFuture<AppendResult> call = crashingClient.append(AppendRequest.of(0, 1, 0, new byte[] {1}, 1));
+        scheduler.runFor(Duration.ofMillis(100));
+        assertThat(call).isNotDone();
+        cluster.clientProcesses.getLast().crash();
+        assertThat(append(createRequest())).isEqualTo(new AppendResult.Committed(0, 1));
+
+        assertThat(scheduler.runUntil(() -> cluster.getLeader(0) == leader, Duration.ofMinutes(1)))
+                .isTrue();
+        assertThat(scheduler
+                        .getResult(client.read(new ReadRequest(0, 0, null, 5000, Duration.ZERO)))
+                        .entries())
+                .extracting(DataEntry::payload)
+                .containsExactly(PAYLOAD);
     }
 
     @Test
@@ -219,7 +325,7 @@ class LogScenarioTest {
         AppendResult original = append(request);
         scheduler.getResult(client.writeBarrier(5));
         for (int round = 0; round < 3; round++) {
-            append(AppendRequest.of(0, 1, 5, new byte[2 * SimulatedCluster.SEGMENT_BYTES], 1));
+            append(AppendRequest.of(0, 1, 5, new byte[2 * LogCluster.SEGMENT_BYTES], 1));
             scheduler.getResult(client.trim(0, getEnd()));
             scheduler.runFor(Duration.ofSeconds(1));
             cluster.hosts.forEach(LogHost::losePower);
@@ -366,6 +472,31 @@ class LogScenarioTest {
         for (int index = 0; index < count; index++) {
             assertThat(append(createRequest())).isInstanceOf(AppendResult.Committed.class);
         }
+    }
+
+    private List<LogHost> listFollowers() {
+        return cluster.epochStore.getRecord(0).epoch().getFollowers().stream()
+                .map(cluster::getHost)
+                .toList();
+    }
+
+    private void isolateFromPeersAndMetadata(LogHost host, Duration duration) {
+        Stream.concat(cluster.listHostNames().stream(), Stream.of(SimulatedEpochStore.HOST))
+                .filter(other -> !other.equals(host.name))
+                .forEach(other -> {
+                    cluster.network.cutLink(host.name, other, duration);
+                    cluster.network.cutLink(other, host.name, duration);
+                });
+    }
+
+    /** Runs {@code action} once, just after a matching reply has been sent. */
+    private void runOnFenceReply(Predicate<PeerProtocol.FenceReply> condition, Consumer<PeerProtocol.Fence> action) {
+        cluster.network.setReplyObserver((request, reply) -> {
+            if (request instanceof PeerProtocol.Fence fence && condition.test((PeerProtocol.FenceReply) reply)) {
+                cluster.network.setReplyObserver((_, _) -> {});
+                scheduler.schedule(Duration.ZERO, () -> action.accept(fence));
+            }
+        });
     }
 
     private long getEnd() {

@@ -1,6 +1,9 @@
-package com.sonmar.logserver.simulation;
+package com.sonmar.simulation.log;
 
-import com.sonmar.logserver.simulation.SimulatedCluster.LogHost;
+import com.sonmar.simulation.environment.Scheduler;
+import com.sonmar.simulation.environment.SimulatedEpochStore;
+import com.sonmar.simulation.environment.SimulatedNetwork;
+import com.sonmar.simulation.log.LogCluster.LogHost;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -9,12 +12,12 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** Injects random, overlapping faults. The only limit is the fault model's: one damaged disk until its node is ready. */
-final class FaultInjector {
-    static final Duration MAX_FAULT_DURATION = Duration.ofSeconds(5);
+public final class LogFaultInjector {
+    public static final Duration MAX_FAULT_DURATION = Duration.ofSeconds(5);
 
     private static final Duration MAX_FAULT_GAP = Duration.ofSeconds(4);
 
-    private final SimulatedCluster cluster;
+    private final LogCluster cluster;
     private final Scheduler scheduler;
     private final double duplicationRate;
     private final Map<String, Map<String, byte[]>> snapshotsByHost = new HashMap<>();
@@ -41,14 +44,14 @@ final class FaultInjector {
     private boolean hasLatentCorruption;
     private boolean isStopped;
 
-    FaultInjector(SimulatedCluster cluster, double duplicationRate) {
+    public LogFaultInjector(LogCluster cluster, double duplicationRate) {
         this.cluster = cluster;
         this.duplicationRate = duplicationRate;
         scheduler = cluster.scheduler;
         cluster.hosts.forEach(host -> snapshotsByHost.put(host.name, host.disk.takeSnapshot()));
     }
 
-    void injectFaults() {
+    public void injectFaults() {
         if (isStopped) {
             return;
         }
@@ -64,7 +67,7 @@ final class FaultInjector {
     }
 
     /** Every fault ends by itself within {@link #MAX_FAULT_DURATION}. */
-    void stop() {
+    public void stop() {
         isStopped = true;
         cluster.hosts.forEach(host -> host.disk.setNextForceFault(null));
     }
@@ -116,7 +119,7 @@ final class FaultInjector {
 
     /** It leaves room for the identity file of a node that starts meanwhile. */
     private void fillDisk(LogHost host) {
-        host.disk.setCapacityBytes(host.disk.getUsedBytes() + scheduler.random.nextInt(SimulatedCluster.SEGMENT_BYTES));
+        host.disk.setCapacityBytes(host.disk.getUsedBytes() + scheduler.random.nextInt(LogCluster.SEGMENT_BYTES));
         scheduler.schedule(drawDuration(), () -> host.disk.setCapacityBytes(Long.MAX_VALUE / 2));
     }
 

@@ -1,4 +1,4 @@
-package com.sonmar.logserver.simulation;
+package com.sonmar.simulation.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,6 +15,11 @@ import com.sonmar.metadata.ClusterInfo;
 import com.sonmar.metadata.Member;
 import com.sonmar.metadata.Role;
 import com.sonmar.rpc.NodeAddress;
+import com.sonmar.simulation.environment.Scheduler;
+import com.sonmar.simulation.environment.SimulatedDisk;
+import com.sonmar.simulation.environment.SimulatedEpochStore;
+import com.sonmar.simulation.environment.SimulatedNetwork;
+import com.sonmar.simulation.environment.SimulatedProcess;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -29,8 +34,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** The production log servers and clients on a simulated clock, network, metadata store and disks. */
-final class SimulatedCluster {
-    static final int SEGMENT_BYTES = 4 << 10;
+public final class LogCluster {
+    public static final int SEGMENT_BYTES = 4 << 10;
 
     private static final Settings SETTINGS = new Settings(Map.of(
             LogServerSettings.SEGMENT_SIZE.key(), SEGMENT_BYTES + "B",
@@ -40,16 +45,16 @@ final class SimulatedCluster {
             LogServerSettings.REBALANCE_DELAY.key(), "4s",
             LogSettings.REQUEST_TIMEOUT.key(), "8s"));
 
-    final Scheduler scheduler;
-    final SimulatedNetwork network;
-    final SimulatedEpochStore epochStore;
-    final int shardCount;
-    final List<LogHost> hosts = new ArrayList<>();
-    final List<SimulatedProcess> clientProcesses = new ArrayList<>();
+    public final Scheduler scheduler;
+    public final SimulatedNetwork network;
+    public final SimulatedEpochStore epochStore;
+    public final int shardCount;
+    public final List<LogHost> hosts = new ArrayList<>();
+    public final List<SimulatedProcess> clientProcesses = new ArrayList<>();
 
     private final MeterRegistry meters = new SimpleMeterRegistry();
 
-    SimulatedCluster(Scheduler scheduler, int nodeCount, int shardCount) {
+    public LogCluster(Scheduler scheduler, int nodeCount, int shardCount) {
         this.scheduler = scheduler;
         this.shardCount = shardCount;
         network = new SimulatedNetwork(scheduler);
@@ -59,14 +64,14 @@ final class SimulatedCluster {
         }
     }
 
-    LogHost addHost() {
+    public LogHost addHost() {
         LogHost host = new LogHost("log-" + hosts.size(), "zone-" + hosts.size() % 3);
         hosts.add(host);
         host.start();
         return host;
     }
 
-    LogClient startClient() {
+    public LogClient startClient() {
         SimulatedProcess process = new SimulatedProcess("client-" + clientProcesses.size(), scheduler);
         clientProcesses.add(process);
         return new RemoteLogClient(
@@ -78,33 +83,37 @@ final class SimulatedCluster {
                 SETTINGS);
     }
 
-    boolean isReady() {
+    public boolean isReady() {
         return hosts.stream().allMatch(LogHost::isReady);
     }
 
-    void waitUntilReady() {
+    public void waitUntilReady() {
         assertThat(scheduler.runUntil(this::isReady, Duration.ofMinutes(1)))
                 .as(() -> "every node becomes ready; records: " + getRecords())
                 .isTrue();
     }
 
-    List<ShardRecord> getRecords() {
+    public List<ShardRecord> getRecords() {
         return IntStream.range(0, shardCount).mapToObj(epochStore::getRecord).toList();
     }
 
-    LogHost getHost(Replica replica) {
+    public LogHost getHost(Replica replica) {
         return hosts.stream()
                 .filter(host -> host.name.equals(replica.name()))
                 .findFirst()
                 .orElseThrow();
     }
 
-    LogHost getLeader(int shard) {
+    public List<String> listHostNames() {
+        return hosts.stream().map(host -> host.name).toList();
+    }
+
+    public LogHost getLeader(int shard) {
         return getHost(epochStore.getRecord(shard).epoch().getLeader());
     }
 
     /** Returns the number of claims by their reason. */
-    Map<String, Double> getClaimCounts() {
+    public Map<String, Double> getClaimCounts() {
         return meters.find("sonmar.log.claims").counters().stream()
                 .collect(Collectors.toMap(counter -> counter.getId().getTag("reason"), Counter::count));
     }
@@ -114,7 +123,7 @@ final class SimulatedCluster {
     }
 
     /** A machine, whose disk outlives its processes. */
-    final class LogHost {
+    public final class LogHost {
         final String name;
         final SimulatedDisk disk = new SimulatedDisk(scheduler.random);
 

@@ -1,4 +1,4 @@
-package com.sonmar.logserver.simulation;
+package com.sonmar.simulation.log;
 
 import com.sonmar.log.AppendRequest;
 import com.sonmar.log.AppendResult;

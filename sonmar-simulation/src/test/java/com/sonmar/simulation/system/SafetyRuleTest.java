@@ -1,0 +1,162 @@
+package com.sonmar.simulation.system;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import com.google.common.base.Splitter;
+import com.sonmar.logserver.replication.PeerProtocol;
+import com.sonmar.simulation.agent.MethodReplacement;
+import com.sonmar.simulation.environment.Seeds;
+import com.sonmar.simulation.log.LogSimulation;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongFunction;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Removes one safety rule at a time from the production code, and requires a simulation to notice. */
+class SafetyRuleTest {
+    private static final int MAX_LOG_SEED_COUNT = 5000;
+    private static final int MAX_SYSTEM_SEED_COUNT = 200;
+    private static final LongFunction<?> LOG = LogSimulation::runSeed;
+    private static final LongFunction<?> SYSTEM = SystemSimulation::runSeed;
+
+    /**
+     * @param method the class, relative to {@code com.sonmar}, and the method that implements the rule
+     * @param replacement the method's body without the rule, as in {@link MethodReplacement#install}
+     * @param expectedViolation a pattern in the message of the checker
+     */
+    record SafetyRule(
+            String name,
+            LongFunction<?> simulation,
+            String method,
+            Function<Object[], Object> replacement,
+            String expectedViolation) {
+        int getSeedCount() {
+            return simulation == LOG ? MAX_LOG_SEED_COUNT : simulation == SYSTEM ? MAX_SYSTEM_SEED_COUNT : 1;
+        }
+
+        /** Throws only the expected violation. Without the rule, a seed may also end at one of the product's own assertions. */
+        boolean runSeed(long seed) {
+            Throwable failure = catchThrowable(() -> simulation.apply(seed));
+            if (failure != null
+                    && Pattern.compile(expectedViolation)
+                            .matcher(failure.toString())
+                            .find()) {
+                throw new AssertionError(failure.getMessage(), failure);
+            }
+            return true;
+        }
+
+        @Override
+        public String toString() {
+            return name;
+        }
+    }
+
+    static Stream<SafetyRule> listRules() {
+        return Stream.of(
+                new SafetyRule(
+                        "a seal waits for a holder of every acknowledged entry",
+                        LOG,
+                        "logserver.replication.SealQuorum#isSatisfied",
+                        arguments -> ((List<?>) arguments[1]).size() >= 2,
+                        "P1"),
+                new SafetyRule(
+                        "a fence reports accepted entries that are not fsynced",
+                        LOG,
+                        "logserver.replication.PeerProtocol$FenceReply#acceptedEnd",
+                        arguments -> ((PeerProtocol.FenceReply) arguments[0]).durableEnd(),
+                        "P1"),
+                new SafetyRule(
+                        "an acknowledgement waits for the commit",
+                        LOG,
+                        "logserver.replication.CommitTracker#awaitCommit",
+                        _ -> CompletableFuture.completedFuture(null),
+                        "P1"),
+                new SafetyRule(
+                        "a fenced follower neither stores nor confirms",
+                        LOG,
+                        "logserver.replication.Shard#isUnfencedFollower",
+                        _ -> true,
+                        "P1"),
+                new SafetyRule(
+                        "a leader deduplicates retries",
+                        SYSTEM,
+                        "logserver.replication.ChainHistory#findRecord",
+                        _ -> null,
+                        "P2"),
+                new SafetyRule(
+                        "an update conflicts with a change of its key",
+                        SYSTEM,
+                        "logserver.replication.ConflictWindow#hasConflict",
+                        _ -> false,
+                        "P1"),
+                new SafetyRule(
+                        "a cut uses the highest barrier version",
+                        SYSTEM,
+                        "log.CutRound#getMaxBarrierVersion",
+                        _ -> 0,
+                        "P1|P3"),
+                new SafetyRule(
+                        "a commit is checked against the head",
+                        toSimulation(SystemScenarioTest::commitWithALostReplyIsNotRepeatedAfterAnImport),
+                        "archive.ArchiveCommitter#checkApplicable",
+                        _ -> null,
+                        "P2|planned twice"),
+                new SafetyRule(
+                        "expiry stops at an open pin",
+                        toSimulation(SystemScenarioTest::slowQueryOutlastsCompactionAndExpiry),
+                        "metadata.zookeeper.HorizonAdvancer#findOldestPin",
+                        _ -> Long.MAX_VALUE,
+                        "trimmed|expired|could not read"),
+                new SafetyRule(
+                        "retention counts from the end of a pin",
+                        SYSTEM,
+                        "metadata.zookeeper.HorizonAdvancer#findOldestEndedPin",
+                        _ -> Long.MAX_VALUE,
+                        "P4"),
+                new SafetyRule(
+                        "expiry keeps the files of a held lease",
+                        SYSTEM,
+                        "metadata.zookeeper.ZooKeeperTaskLeases#readLeaseIds",
+                        _ -> Set.of(),
+                        "P4|UNDEFINED_FILE"),
+                new SafetyRule(
+                        "a logged change supersedes an archived row",
+                        SYSTEM,
+                        "keyed.FileSupersession#markRows",
+                        _ -> null,
+                        "P3"),
+                new SafetyRule(
+                        "a cached aggregate serves no earlier cut",
+                        SYSTEM,
+                        "incremental.feed.Version#isAtOrBefore",
+                        _ -> true,
+                        "P2"));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listRules")
+    void simulationFailsWithoutTheRule(SafetyRule rule) throws ClassNotFoundException {
+        List<String> names = Splitter.on('#').splitToList(rule.method());
+        try (var _ = MethodReplacement.install(
+                Class.forName("com.sonmar." + names.getFirst()), names.getLast(), rule.replacement())) {
+            assertThatThrownBy(() -> Seeds.runSeeds(0, rule.getSeedCount(), rule::runSeed))
+                    .hasMessageFindingMatch(rule.expectedViolation());
+        }
+    }
+
+    /** For an interleaving that is too rare under random faults. */
+    private static LongFunction<?> toSimulation(Consumer<SystemScenarioTest> scenario) {
+        return _ -> {
+            scenario.accept(new SystemScenarioTest());
+            return true;
+        };
+    }
+}

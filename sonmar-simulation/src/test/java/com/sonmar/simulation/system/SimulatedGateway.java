@@ -1,0 +1,131 @@
+package com.sonmar.simulation.system;
+
+import com.google.common.base.Defaults;
+import com.google.common.reflect.Reflection;
+import com.sonmar.archive.Archive;
+import com.sonmar.archive.ObjectStore;
+import com.sonmar.archive.maintenance.MaintenanceClient;
+import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.BatchStream;
+import com.sonmar.coordinator.Coordinator;
+import com.sonmar.execution.memory.MemoryPool;
+import com.sonmar.gateway.pgcatalog.PostgresCatalog;
+import com.sonmar.gateway.security.Authenticator;
+import com.sonmar.gateway.session.ClusterSessions;
+import com.sonmar.gateway.session.GatewaySession;
+import com.sonmar.gateway.session.SessionServices;
+import com.sonmar.gateway.session.StatementMetrics;
+import com.sonmar.gateway.system.SystemTables;
+import com.sonmar.ingest.LogWriteService;
+import com.sonmar.kafka.SourceCatalog;
+import com.sonmar.log.client.RemoteLogClient;
+import com.sonmar.metadata.Catalog;
+import com.sonmar.metadata.MetadataClient;
+import com.sonmar.node.NodeContext;
+import com.sonmar.pgwire.Client;
+import com.sonmar.pgwire.StatementResult;
+import com.sonmar.sql.Planner;
+import com.sonmar.tiering.importer.ImportResult;
+import com.sonmar.tiering.importer.Importer;
+import com.sonmar.union.Cut;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/** A gateway's sessions, planner, read path and write path, without its servers. */
+final class SimulatedGateway implements AutoCloseable {
+    private final NodeContext context;
+    private final RemoteLogClient log;
+    private final ObjectStore store;
+    private final Coordinator coordinator;
+    private final SessionServices services;
+
+    /**
+     * The result of a query whose columns are all integers.
+     *
+     * @param catalog the version that {@code cut} names
+     */
+    record QueryResult(List<List<Long>> rows, Cut cut, Catalog catalog) {}
+
+    SimulatedGateway(NodeContext context) {
+        this.context = context;
+        MetadataClient metadata = context.metadata();
+        log = RemoteLogClient.start(context.rpcClient(), metadata, context.settings());
+        store = new ObjectStore(context.settings());
+        Archive archive = new Archive(store);
+        SystemTables systemTables = new SystemTables();
+        coordinator = Coordinator.start(
+                metadata,
+                context.rpcClient(),
+                log,
+                archive,
+                MemoryPool.create(context.settings(), context.dataDirectory()),
+                context.settings());
+        services = new SessionServices(
+                new Planner(),
+                coordinator.getCutResolver(),
+                coordinator.getQueryRunner(),
+                new LogWriteService(
+                        log, coordinator.getCutResolver(), coordinator.getQueryRunner(), context.settings()),
+                metadata.getCatalogStore(),
+                new MaintenanceClient(context.rpcClient(), metadata),
+                new StatementMetrics(context.meterRegistry()),
+                systemTables,
+                new PostgresCatalog(systemTables, archive),
+                new ClusterSessions(metadata.getMembership(), context.rpcClient()),
+                new Authenticator(metadata.getCatalogStore(), coordinator.getCutResolver(), context.settings()),
+                new SourceCatalog(
+                        metadata.getCatalogStore(), metadata.getRegisterStore(), coordinator.getCutResolver()),
+                Map.of());
+    }
+
+    /** Runs a statement that returns no rows, and returns its command tag. */
+    String execute(Map<String, String> sessionSettings, String sql) {
+        try (GatewaySession session = openSession(sessionSettings)) {
+            var completion =
+                    (StatementResult.Completion) session.parse(sql).getFirst().execute(List.of());
+            return session.hasWriteGroup() ? session.commitWriteGroup().getFirst() : completion.tag();
+        }
+    }
+
+    QueryResult query(Map<String, String> sessionSettings, String sql) {
+        try (GatewaySession session = openSession(sessionSettings);
+                BatchStream batches =
+                        ((StatementResult.Rows) session.parse(sql).getFirst().execute(List.of())).batches()) {
+            Cut cut = Cut.parseToken(session.getLastCutToken());
+            Catalog catalog = services.catalogStore().getVersion(cut.catalogVersion());
+            List<List<Long>> rows = new ArrayList<>();
+            for (Batch batch : batches.readAll()) {
+                rows.addAll(toRows(batch));
+            }
+            return new QueryResult(rows, cut, catalog);
+        }
+    }
+
+    /** Runs the importer with this process's clients, so that the gateway's faults are also the importer's. */
+    ImportResult importFiles(String table, List<Path> paths) {
+        return new Importer(context.metadata(), log, store, _ -> {}).importFiles(table, paths);
+    }
+
+    static List<List<Long>> toRows(Batch batch) {
+        return IntStream.range(0, batch.rowCount())
+                .mapToObj(row -> batch.columns().stream()
+                        .map(column -> (Long) column.getObject(row))
+                        .toList())
+                .toList();
+    }
+
+    @Override
+    public void close() {
+        coordinator.close();
+        log.close();
+    }
+
+    private GatewaySession openSession(Map<String, String> sessionSettings) {
+        Client client =
+                Reflection.newProxy(Client.class, (_, method, _) -> Defaults.defaultValue(method.getReturnType()));
+        return new GatewaySession(services, services.authenticator().getUser("sonmar"), sessionSettings, client);
+    }
+}
