@@ -1,4 +1,5 @@
 package com.sonmar.execution;
+import org.jspecify.annotations.Nullable;
 
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.Vector;
@@ -60,7 +61,7 @@ final class AggregateExecutor {
         List<Relation> passResults = Lists.mapConcurrently(
                 List.copyOf(passes.entrySet()),
                 pass -> pass.getKey().isEmpty()
-                        ? mergePartials(input, keys, pass.getValue())
+                        ? mergePartials(input, keys, pass.getValue(), null)
                         : aggregateDistinctValues(input, keys, pass.getKey().getFirst(), pass.getValue()));
         if (passResults.size() == 1) {
             return passResults.getFirst();
@@ -79,13 +80,18 @@ final class AggregateExecutor {
         return Relation.of(new Batch(columns, results.getFirst().rowCount()), getResultTypes(keys, calls));
     }
 
-    /** Returns each distinct value of {@code keys} with its row count. */
+    /** Like {@link #executeAggregate}, but may omit the groups beyond {@code limit}. */
+Relation executeLimitedAggregate(Relation input, List<Expression> keys, List<AggregateCall> calls, FragmentOutput.GroupLimit limit) {
+return input.branches().size() == 1 && calls.stream().allMatch(call -> findGroupedArgument(call).isEmpty()) ? mergePartials(input, keys, calls, limit) : executeAggregate(input, keys, calls);
+}
+
+/** Returns each distinct value of {@code keys} with its row count. */
     Relation countRows(Relation input, List<Expression> keys) {
-        return mergePartials(input, keys, List.of(COUNT_ROWS));
+        return mergePartials(input, keys, List.of(COUNT_ROWS), null);
     }
 
     /** Returns the keys and then the results of {@code calls}, ordered by key. */
-    private Relation mergePartials(Relation input, List<Expression> keys, List<AggregateCall> calls) {
+    private Relation mergePartials(Relation input, List<Expression> keys, List<AggregateCall> calls, FragmentOutput.@Nullable GroupLimit limit) {
         ConditionalSums sums = new ConditionalSums(input, calls, context);
         List<AggregateCall> parts = sums.getParts().stream()
                 .map(call -> narrowArgument(sums.getInput(), call))
@@ -94,7 +100,7 @@ final class AggregateExecutor {
         SpillingGroupTable table = new SpillingGroupTable(keyTypes, parts, budget);
         Shuffle states = runner.shuffleBranches(
                 sums.getInput(),
-                branch -> createPartialAggregate(branch, keys, parts),
+                branch -> createPartialAggregate(branch, keys, parts, sums.getParts().equals(calls) ? limit : null),
                 new Partitioning(
                         table.getStateTypes(),
                         IntStream.range(0, keys.size()).boxed().toList()),
@@ -127,10 +133,10 @@ final class AggregateExecutor {
         return runner.collectRows(groups, TopNBuffer.UNLIMITED);
     }
 
-    private FragmentOutput createPartialAggregate(Pipeline branch, List<Expression> keys, List<AggregateCall> calls) {
+    private FragmentOutput createPartialAggregate(Pipeline branch, List<Expression> keys, List<AggregateCall> calls, FragmentOutput.@Nullable GroupLimit limit) {
         return new FragmentOutput.PartialAggregate(
                 Plans.rewriteAll(keys, key -> branch.bindExpression(key, context)),
-                Plans.rewriteCalls(calls, expression -> branch.bindExpression(expression, context)));
+                Plans.rewriteCalls(calls, expression -> branch.bindExpression(expression, context)), limit);
     }
 
     /** Lets a sum read a narrow decimal rather than its cast to the unconstrained type, which is boxed. */
@@ -170,7 +176,7 @@ final class AggregateExecutor {
                 distinctCalls.add(new AggregateCall(call.function(), arguments, false, null, call.type()));
             }
         }
-        Relation groups = mergePartials(valueCounts, references.subList(0, keys.size()), distinctCalls);
+        Relation groups = mergePartials(valueCounts, references.subList(0, keys.size()), distinctCalls, null);
         if (distinctCalls.size() == calls.size()) {
             return groups;
         }

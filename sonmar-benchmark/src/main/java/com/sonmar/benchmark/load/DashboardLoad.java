@@ -1,4 +1,7 @@
 package com.sonmar.benchmark.load;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import com.google.common.util.concurrent.Uninterruptibles;
 
 import com.sonmar.benchmark.data.Dataset;
 import com.sonmar.benchmark.data.Micros;
@@ -70,7 +73,30 @@ public final class DashboardLoad {
         return (int) Math.ceil(queryRate * Micros.toSeconds(REFRESH_MICROS) / PanelGenerator.PANELS_PER_DASHBOARD);
     }
 
-    /** Sends from now until the end of {@code interval}, and returns when every query has ended or timed out. */
+    /**
+     * Opens the dashboards on a cold target. Each sends a refresh only after its previous one has ended, as a browser does.
+     * Returns when every dashboard has had two, or at {@code deadlineMicros}.
+     */
+public void openDashboards(long hourShiftSeconds, long deadlineMicros) {
+long start = Micros.readClock();
+CountDownLatch remaining = new CountDownLatch(dashboards.size());
+try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+for (int index = 0; index < dashboards.size(); index++) {
+List<PanelInstance> dashboard = dashboards.get(index);
+long firstDueTime = start + index * REFRESH_MICROS / dashboards.size();
+threads.execute(() -> {
+long dueTime = firstDueTime;
+for (int refreshCount = 1; !Uninterruptibles.awaitUninterruptibly(remaining, dueTime - Micros.readClock(), TimeUnit.MICROSECONDS); refreshCount++) {
+loadPanels(dashboard, hourShiftSeconds, deadlineMicros);
+if (refreshCount == 2) { remaining.countDown(); }
+dueTime += Math.ceilDiv(Micros.readClock() - dueTime, REFRESH_MICROS) * REFRESH_MICROS;
+}
+});
+}
+}
+}
+
+/** Sends from now until the end of {@code interval}, and returns when every query has ended or timed out. */
     public void refreshDashboards(MeasuredInterval interval, long hourShiftSeconds) {
         long start = Micros.readClock();
         long nextShapeTime = start + NEW_SHAPE_MICROS;
@@ -92,8 +118,7 @@ public final class DashboardLoad {
                 boolean isMeasured = interval.containsTime(dueTime);
                 List<CompletableFuture<OptionalLong>> panels = new ArrayList<>();
                 for (PanelInstance instance : dashboard) {
-                    // Dashboard tools state times in milliseconds.
-                    Query query = new Query(instance.panel(), dueTime / 1000 * 1000, hourShiftSeconds);
+                    Query query = createQuery(instance, dueTime, hourShiftSeconds);
                     List<Latencies> distributions = listDistributions(instance.panel());
                     panels.add(CompletableFuture.supplyAsync(
                             () -> runPanel(query, dueTime, isMeasured ? distributions : List.of()), threads));
@@ -128,7 +153,21 @@ public final class DashboardLoad {
         return sentShapes.size();
     }
 
-    private List<Latencies> listDistributions(Panel panel) {
+    private void loadPanels(List<PanelInstance> dashboard, long hourShiftSeconds, long deadlineMicros) {
+long time = Micros.readClock();
+try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+dashboard.forEach(instance -> threads.execute(() -> {
+try { client.runQuery(createQuery(instance, time, hourShiftSeconds), deadlineMicros); } catch (RuntimeException e) { results.failures.recordFailure(e); }
+}));
+}
+}
+
+/** Dashboard tools state times in milliseconds. */
+private static Query createQuery(PanelInstance instance, long timeMicros, long hourShiftSeconds) {
+return new Query(instance.panel(), timeMicros / 1000 * 1000, hourShiftSeconds);
+}
+
+private List<Latencies> listDistributions(Panel panel) {
         Latencies ofClass = results.byClass.computeIfAbsent(panel.queryClass(), _ -> new Latencies());
         if (!sentPanels.add(panel)) {
             return List.of(results.queries, ofClass);

@@ -79,7 +79,10 @@ public final class GroupTable {
         return new Batch(columns, groupCount);
     }
 
-    public int getGroupCount() {
+    /** Returns one aggregate's results, in the order of {@link #getStates}. */
+public Vector getResults(int aggregateIndex) { return accumulators.get(aggregateIndex).getResults(); }
+
+public int getGroupCount() {
         return groupCount;
     }
 

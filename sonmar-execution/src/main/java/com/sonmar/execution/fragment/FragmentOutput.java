@@ -1,4 +1,5 @@
 package com.sonmar.execution.fragment;
+import org.jspecify.annotations.Nullable;
 
 import com.sonmar.execution.plan.AggregateCall;
 import com.sonmar.execution.plan.SortKey;
@@ -20,7 +21,13 @@ public sealed interface FragmentOutput {
             implements FragmentOutput {}
 
     /** One row for each group: the keys, and then the state columns of each aggregate. No aggregate is DISTINCT. */
-    record PartialAggregate(List<Expression> groupKeys, List<AggregateCall> aggregates) implements FragmentOutput {}
+record PartialAggregate(List<Expression> groupKeys, List<AggregateCall> aggregates, @Nullable GroupLimit limit) implements FragmentOutput {}
+
+/**
+     * The query needs only the first {@code count} groups by {@code key}, which indexes the aggregates' results, and the ties
+     * of the last one. Whoever aggregates the whole input may omit the others.
+     */
+record GroupLimit(SortKey key, long count) {}
 
     /**
      * Several aggregations of one scan, each separately for some of the disjoint, ordered time slices from {@code starts} to
