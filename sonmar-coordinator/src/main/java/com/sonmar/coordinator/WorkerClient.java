@@ -53,14 +53,14 @@ final class WorkerClient {
     private final Duration workerTimeout;
     private final Duration retryTimeout;
 
-    private final int cacheWorkerCount;
+    private final WorkerAssignment.CacheLayout cacheLayout;
 
     WorkerClient(RpcClient rpc, Membership membership, Settings settings) {
         this.rpc = rpc;
         workerTimeout = settings.get(CoordinatorSettings.WORKER_TIMEOUT);
         retryTimeout = settings.get(CoordinatorSettings.RETRY_TIMEOUT);
 
-        cacheWorkerCount = settings.get(CoordinatorSettings.CACHE_WORKERS);
+        cacheLayout = new WorkerAssignment.CacheLayout(settings.get(CoordinatorSettings.CACHE_WORKERS), settings.get(CoordinatorSettings.CACHE_REPLICAS));
         directory = new WorkerDirectory(membership, retryTimeout);
     }
 
@@ -167,7 +167,7 @@ final class WorkerClient {
     @Nullable
     BatchStream readCache(CacheRequest request, MemoryBudget budget) {
         ScanOutput result = retryOnWorkers(
-                assignment -> assignment.findCacheOwner(request.fragment(), cacheWorkerCount, directory::isAvailable),
+                assignment -> assignment.findCacheOwner(request.fragment(), cacheLayout, directory::isAvailable, directory::isAlive),
                 (worker, attempt) ->
                         readPages(worker, WorkerProtocol.READ_CACHE, request, request.scanId(), attempt, budget));
         return List.of(new SplitReceipt.WholeTable(request.positions())).equals(result.receipts())
@@ -235,8 +235,9 @@ final class WorkerClient {
     }
 
     private <Q, R> R call(Member worker, RpcMethod<Q, R> method, Q request, Attempt attempt) {
-        return Futures.getResult(
-                rpc.call(worker.rpcAddress(), method, request, workerTimeout.multipliedBy(attempt.getBackoffFactor())));
+        R reply = Futures.getResult(rpc.call(worker.rpcAddress(), method, request, workerTimeout.multipliedBy(attempt.getBackoffFactor())));
+directory.recordReply(worker);
+return reply;
     }
 
     /** Throws {@code failure} unless another attempt may succeed. */

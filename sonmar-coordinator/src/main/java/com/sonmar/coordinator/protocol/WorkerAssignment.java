@@ -1,4 +1,6 @@
 package com.sonmar.coordinator.protocol;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.LongStream;
 
 import com.sonmar.archive.ArchiveFile;
 import com.sonmar.common.batch.VectorHashes;
@@ -98,15 +100,19 @@ public final class WorkerAssignment {
         return isAvailable.test(owner) ? owner : findByHash(rotatedPartition, scanPool, isAvailable);
     }
 
-    /** Returns the worker whose cache serves a fragment. Fragments that can share a cube read the same columns. */
-    public Member findCacheOwner(Fragment fragment, int ownerCount, Predicate<Member> isAvailable) {
-        int first = Math.floorMod(fragment.table().id(), servingGroup.size());
-        List<Member> owners = IntStream.range(0, Math.min(ownerCount, servingGroup.size()))
-                .mapToObj(index -> servingGroup.get((first + index) % servingGroup.size()))
-                .toList();
-        int key = Set.copyOf(fragment.columns()).hashCode();
-        return findByHash(key, owners.stream().anyMatch(isAvailable) ? owners : servingGroup, isAvailable);
-    }
+/** A table's cache has {@code replicaCount} copies, each divided among {@code partitionCount} workers. */
+public record CacheLayout(int partitionCount, int replicaCount) {}
+
+/**
+     * Returns a worker whose cache serves a fragment. Fragments that can share a cube read the same columns. A worker with
+     * a cold cache is chosen only if no replica is alive.
+     */
+public Member findCacheOwner(Fragment fragment, CacheLayout layout, Predicate<Member> isAvailable, Predicate<Member> isAlive) {
+int key = (int) fragment.columns().stream().mapToLong(VectorHashes::hashLong).sum();
+long first = fragment.table().id() + Math.floorMod(key, layout.partitionCount());
+List<Member> replicas = LongStream.range(0, layout.replicaCount()).mapToObj(replica -> servingGroup.get(Math.floorMod(first + replica * Math.max(1, servingGroup.size() / layout.replicaCount()), servingGroup.size()))).filter(isAlive).toList();
+return replicas.isEmpty() ? findByHash((int) first, servingGroup, isAvailable) : findByHash(ThreadLocalRandom.current().nextInt(), replicas, isAvailable);
+}
 
     private static Member findByHash(int key, List<Member> candidates, Predicate<Member> isAvailable) {
         Member best = candidates.getFirst();

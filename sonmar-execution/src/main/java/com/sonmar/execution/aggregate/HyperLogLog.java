@@ -1,4 +1,7 @@
 package com.sonmar.execution.aggregate;
+import java.lang.invoke.VarHandle;
+import java.lang.invoke.MethodHandles;
+import java.nio.ByteOrder;
 
 import com.google.common.io.ByteArrayDataOutput;
 import com.sonmar.common.batch.LongVector;
@@ -17,6 +20,9 @@ final class HyperLogLog implements GroupState {
     private static final int MAX_RANK = Long.SIZE - INDEX_BIT_COUNT + 1;
     private static final int MAX_EXACT_COUNT = 512;
     private static final long FIXED_BYTES = 64;
+private static final int SPARSE_REGISTER_BYTES = Short.BYTES + Byte.BYTES;
+private static final long HIGH_BITS = 0x8080808080808080L;
+private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
     /** Sorted; in use while there are no registers. */
     private long[] hashes = {};
@@ -31,30 +37,46 @@ final class HyperLogLog implements GroupState {
 
     @Override
     public void mergeState(ByteBuffer input) {
-        if (input.remaining() < REGISTER_COUNT) {
-            while (input.hasRemaining()) {
-                addHash(input.getLong());
-            }
-            return;
-        }
-        allocateRegisters();
-        byte[] otherRegisters = new byte[REGISTER_COUNT];
-        input.get(otherRegisters);
-        for (int index = 0; index < REGISTER_COUNT; index++) {
-            registers[index] = (byte) Math.max(registers[index], otherRegisters[index]);
-        }
-    }
+        if (input.remaining() == REGISTER_COUNT) {
+allocateRegisters();
+mergeRegisters(registers, input.array(), input.arrayOffset() + input.position());
+} else if (input.remaining() % Long.BYTES == 0) {
+while (input.hasRemaining()) { addHash(input.getLong()); }
+} else {
+allocateRegisters();
+while (input.remaining() >= SPARSE_REGISTER_BYTES) {
+int index = input.getShort();
+registers[index] = (byte) Math.max(registers[index], input.get());
+}
+}
+}
 
-    /** Writes either the registers or the hashes, which are always shorter. */
-    @Override
-    public void writeState(ByteArrayDataOutput output) {
-        output.write(registers);
-        for (int i = 0; i < hashCount; i++) {
-            output.writeLong(hashes[i]);
-        }
-    }
+/** Takes the maximum of 8 registers at once. Each is below 128, so no subtraction borrows from its neighbor. */
+private static void mergeRegisters(byte[] target, byte[] source, int sourceOffset) {
+for (int index = 0; index < REGISTER_COUNT; index += Long.BYTES) {
+long left = (long) LONGS.get(target, index);
+long right = (long) LONGS.get(source, sourceOffset + index);
+long leftMask = ((((left | HIGH_BITS) - right) & HIGH_BITS) >>> (Byte.SIZE - 1)) * 0xFF;
+LONGS.set(target, index, (left & leftMask) | (right & ~leftMask));
+}
+}
 
-    @Override
+/** Writes all registers; or the hashes, which are shorter; or the nonzero registers, padded to a length that hashes cannot have. */
+@Override
+public void writeState(ByteArrayDataOutput output) {
+for (int i = 0; i < hashCount; i++) { output.writeLong(hashes[i]); }
+if (registers.length == 0) { return; }
+ByteBuffer sparse = ByteBuffer.allocate(REGISTER_COUNT / 2);
+for (int index = 0; index < REGISTER_COUNT; index++) {
+if (registers[index] != 0) {
+if (sparse.remaining() <= SPARSE_REGISTER_BYTES) { output.write(registers); return; }
+sparse.putShort((short) index).put(registers[index]);
+}
+}
+output.write(sparse.array(), 0, sparse.position() + (sparse.position() % Long.BYTES == 0 ? 1 : 0));
+}
+
+@Override
     public Object getResult() {
         if (registers.length == 0) {
             return (long) hashCount;

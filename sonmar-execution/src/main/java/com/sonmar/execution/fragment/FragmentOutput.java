@@ -42,6 +42,7 @@ record GroupLimit(SortKey key, long count) {}
     /**
      * @param columns the input columns that the expressions index
      * @param slices ascending indexes
+     * @param maxTableBytes a slice whose table exceeds this has, instead of states, one row with the complement of its tag
      */
     record SlicedAggregation(
             List<Integer> columns,
@@ -49,5 +50,5 @@ record GroupLimit(SortKey key, long count) {}
             List<Expression> groupKeys,
             List<AggregateCall> aggregates,
             EvaluationContext context,
-            int[] slices) {}
+            int[] slices, long maxTableBytes) {}
 }

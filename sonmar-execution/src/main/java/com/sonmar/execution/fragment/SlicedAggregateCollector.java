@@ -195,6 +195,7 @@ final class SlicedAggregateCollector implements OutputCollector {
         private final Deque<Table> idleTables = new ConcurrentLinkedDeque<>();
         private volatile boolean hasTable;
         private volatile boolean hasRows;
+private volatile boolean isOversized;
 
         Cell(Member member, long tag) {
             this.member = member;
@@ -206,7 +207,8 @@ final class SlicedAggregateCollector implements OutputCollector {
         }
 
         void addRows(List<Batch> input) {
-            hasTable = true;
+            if (isOversized) { return; }
+hasTable = true;
             Table table = Objects.requireNonNullElseGet(
                     idleTables.pollFirst(),
                     () -> new Table(member.aggregator().createTable(), budget.createReservation()));
@@ -218,11 +220,17 @@ final class SlicedAggregateCollector implements OutputCollector {
                     hasRows = true;
                 }
             }
-            table.memory().resize(table.groups().getSizeInBytes());
+            long sizeInBytes = table.groups().getSizeInBytes();
+table.memory().resize(sizeInBytes);
             idleTables.addFirst(table);
-        }
+if (isOversized || sizeInBytes > member.definition().maxTableBytes()) {
+isOversized = true;
+for (Table idle = idleTables.poll(); idle != null; idle = idleTables.poll()) { idle.memory().close(); }
+}
+}
 
         void emitStates() {
+if (isOversized) { batches.add(Batch.of(LongVector.of(new long[] {~tag}))); }
             for (Table table = idleTables.pollLast(); table != null; table = idleTables.pollLast()) {
                 Batch states = table.groups().getStates();
                 if (states.rowCount() <= MAX_MERGED_GROUP_COUNT && !idleTables.isEmpty()) {

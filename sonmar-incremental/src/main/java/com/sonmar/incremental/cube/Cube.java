@@ -19,9 +19,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The nodes of one cube definition, by time slice. A missing node is computed once, in the background. Thread-safe. */
 final class Cube {
-    /** Larger nodes are not merged into a parent, because a lookup in each of them costs less than the merge. */
-    private static final int MAX_MERGED_GROUP_COUNT = 6_000_000;
-
     /** The number of slices after the head whose nodes are created while they are still empty. */
     static final int FUTURE_SLICE_COUNT = 3;
 
@@ -104,8 +101,8 @@ final class Cube {
 
     /** Returns whether a slice costs less from its children, or theirs, than from a scan. */
     boolean hasChildren(Slice slice) {
-        List<Slice> children = SliceLevels.listChildren(slice);
-        return !children.isEmpty()
+        if (aggregator.getSizeLimits().isOversized(slice)) { return true; }
+List<Slice> children = SliceLevels.listChildren(slice); return !children.isEmpty()
                 && 2
                                 * children.stream()
                                         .filter(child -> nodes.containsKey(child) || hasEnds(child))
@@ -116,7 +113,7 @@ final class Cube {
     /** Starts to merge a slice's node from its children, if all of them are ready and small enough. */
     void mergeChildren(Slice slice, long windowStart, Version version) {
         List<SliceNode<StateRun>> children = new ArrayList<>();
-        long groupCount = 0;
+        long childrenBytes = 0;
         for (Slice child : SliceLevels.listChildren(slice)) {
             SliceNode<StateRun> node = findNode(child);
             StateRun base = node == null ? null : node.findBase();
@@ -124,13 +121,12 @@ final class Cube {
                 return;
             }
             children.add(node);
-            groupCount += base.getRowCount();
+            childrenBytes += base.getSizeInBytes();
         }
         NodeContent content = new NodeContent(version, null);
-        if (groupCount <= MAX_MERGED_GROUP_COUNT
-                && children.stream().allMatch(child -> content.addCubeNode(child) != null)) {
-            computeNode(slice, windowStart, content);
-        }
+        if (aggregator.getSizeLimits().isWorthMerging(childrenBytes)
+                && children.stream().allMatch(child -> content.addCubeNode(child) != null)) { long inputBytes = childrenBytes;
+computeNode(slice, windowStart, content).whenLoaded(parent -> aggregator.getSizeLimits().recordMerge(inputBytes, parent.getSizeInBytes())); }
     }
 
     /** Returns whether the first and the last child of a slice have nodes. */

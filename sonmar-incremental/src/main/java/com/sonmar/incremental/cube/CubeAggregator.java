@@ -28,7 +28,8 @@ final class CubeAggregator implements Layers<StateRun> {
     private final TableDefinition table;
     private final @Nullable Lookup lookup;
     private final CubeDefinition definition;
-    private final RowFilter filter;
+    private final NodeSizeLimits sizeLimits;
+private final RowFilter filter;
     private final PartialAggregator aggregator;
     private final List<DataType> columnTypes;
     private final List<DataType> stateTypes;
@@ -36,7 +37,7 @@ final class CubeAggregator implements Layers<StateRun> {
 
     /** @param lookup that of a typical query */
     CubeAggregator(TableDefinition table, CubeDefinition definition, @Nullable Lookup lookup) {
-        this.lookup = lookup;
+        this.lookup = lookup; sizeLimits = new NodeSizeLimits(lookup != null);
         this.table = table;
         this.definition = definition;
         filter = ExpressionCompiler.compileFilter(definition.filter(), definition.createContext());
@@ -51,7 +52,9 @@ final class CubeAggregator implements Layers<StateRun> {
         return definition;
     }
 
-    List<DataType> getStateTypes() {
+    NodeSizeLimits getSizeLimits() { return sizeLimits; }
+
+List<DataType> getStateTypes() {
         return stateTypes;
     }
 

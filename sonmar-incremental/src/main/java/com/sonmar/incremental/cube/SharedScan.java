@@ -1,4 +1,6 @@
 package com.sonmar.incremental.cube;
+import com.sonmar.incremental.time.SliceLevels;
+import java.util.Collections;
 
 import com.google.common.collect.Lists;
 import com.sonmar.common.batch.Batch;
@@ -33,7 +35,8 @@ final class SharedScan {
     /** Up to this many slices are scanned at once. Of more, a sample first shows how large their states are. */
     private static final int MAX_UNSAMPLED_SLICE_COUNT = 3;
 
-    private static final int MAX_SLICE_COUNT = 128;
+    private static final int MAX_SMALL_REQUEST_COUNT = 16;
+private static final int MAX_SLICE_COUNT = 128;
     private static final int MAX_CONCURRENT_SCANS = 16;
 
     /** A node cannot start at an older version, which the feed would release before the node is refreshed. */
@@ -112,35 +115,36 @@ final class SharedScan {
 
     private void scanLevel(List<Request> requests, TaskGroup tasks) {
         List<List<Request>> bySlice = new ArrayList<>(groupRequests(requests, Request::slice));
-        if (bySlice.size() <= MAX_UNSAMPLED_SLICE_COUNT) {
-            scanRequests(requests);
-            return;
-        }
-        bySlice.sort(Comparator.comparingLong(group -> group.getFirst().slice().start()));
-        // Recent slices are usually the densest, but the last few may lie in the future.
-        long sliceBytes = scanRequests(bySlice.remove(Math.max(bySlice.size() / 2, bySlice.size() - 8)));
-        int sliceCount = Math.clamp(TARGET_OUTPUT_BYTES / (sliceBytes + 1), 1, MAX_SLICE_COUNT);
-        for (List<List<Request>> part : Lists.partition(bySlice, sliceCount)) {
-            List<Request> partRequests = part.stream().flatMap(List::stream).toList();
-            int permitCount = sliceBytes * part.size() > TARGET_OUTPUT_BYTES / 2 ? 1 : 0;
-            tasks.submit(() -> {
-                largeScanPermits.acquireUninterruptibly(permitCount);
-                try {
-                    scanRequests(partRequests);
-                } finally {
-                    largeScanPermits.release(permitCount);
-                }
-            });
-        }
-    }
+        Slice first = requests.getFirst().slice();
+boolean mayBeLarge = requests.size() > MAX_SMALL_REQUEST_COUNT && first.isBounded() && first.getLength() > SliceLevels.HEAD_LENGTH;
+if (!mayBeLarge && bySlice.size() <= MAX_UNSAMPLED_SLICE_COUNT) { scanRequests(requests); return; }
+bySlice.sort(Comparator.comparingLong(group -> group.getFirst().slice().start()));
+// The slice that most cubes need is usually the densest; among equals, the latest is.
+List<Request> sample = Collections.max(bySlice.reversed(), Comparator.comparingInt(List::size));
+bySlice.remove(sample);
+long requestBytes = scanWithPermit(sample, mayBeLarge) / sample.size();
+long sliceBytes = requestBytes * requests.size() / (bySlice.size() + 1);
+int sliceCount = Math.clamp(TARGET_OUTPUT_BYTES / (sliceBytes + 1), 1, MAX_SLICE_COUNT);
+for (List<List<Request>> part : Lists.partition(bySlice, sliceCount)) {
+List<Request> partRequests = part.stream().flatMap(List::stream).toList();
+tasks.submit(() -> scanWithPermit(partRequests, requestBytes * partRequests.size() > TARGET_OUTPUT_BYTES / 4));
+}
+}
 
-    /** Returns the size of the scan's output. A failure that some requests may have caused is narrowed down to them. */
+private long scanWithPermit(List<Request> requests, boolean isLarge) {
+int permitCount = isLarge ? 1 : 0;
+if (isLarge) { largeScanPermits.acquireUninterruptibly(); }
+try { return scanRequests(requests); } finally { largeScanPermits.release(permitCount); }
+}
+
+/** Returns the size of the scan's output. A failure that some requests may have caused is narrowed down to them. */
     private long scanRequests(List<Request> requests) {
         try {
             return completeRequests(requests);
         } catch (SonmarException e) {
             List<List<Request>> bySlice = groupRequests(requests, Request::slice);
-            List<List<Request>> groups = e.getState() == SqlState.OUT_OF_MEMORY && bySlice.size() > 1
+            LOGGER.debug("A scan of {} slices failed: {}", requests.size(), e.getMessage());
+List<List<Request>> groups = e.getState() == SqlState.OUT_OF_MEMORY && bySlice.size() > 1
                     ? bySlice
                     : groupRequests(requests, Request::cube);
             if (!Cube.isCausedByDefinition(e) || groups.size() == 1) {
@@ -164,7 +168,7 @@ final class SharedScan {
         List<SliceScans.CubeSlices> cubes = byCube.stream()
                 .map(group -> new SliceScans.CubeSlices(
                         group.getFirst().cube().getDefinition(),
-                        group.stream().map(Request::slice).toList()))
+                        group.stream().map(Request::slice).toList(), group.getFirst().cube().getSizeLimits().getMaxTableBytes(slices.getFirst())))
                 .toList();
         List<Batch> batches = source.runFragment(
                 SliceScans.createCubeFragment(source.getDefinition(), cubes, slices), version.getPositions());
@@ -174,7 +178,10 @@ final class SharedScan {
         for (int cube = 0; cube < byCube.size(); cube++) {
             for (Request request : byCube.get(cube)) {
                 long tag = (long) cube * slices.size() + slices.indexOf(request.slice());
-                request.base().complete(request.cube().mergeBatches(batchesByTag.getOrDefault(tag, List.of())));
+                if (batchesByTag.containsKey(~tag)) {
+request.cube().getSizeLimits().markOversized(request.slice());
+request.base().completeExceptionally(OutdatedCuts.createError(request.slice() + " has to be scanned in parts"));
+} else { request.base().complete(request.cube().mergeBatches(batchesByTag.getOrDefault(tag, List.of()))); }
             }
         }
         return batches.stream().mapToLong(Batch::getSizeInBytes).sum();

@@ -23,7 +23,7 @@ final class SliceLoader {
 
     /** Bounds the memory of the tables that large scans fill. */
     private final Semaphore largeScanPermits =
-            new Semaphore(Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 2, 8), true);
+            new Semaphore(Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 2, 4), true);
 
     /** The start times of the running scans, oldest first. */
     private final List<Long> runningNanos = new ArrayList<>();

@@ -25,7 +25,7 @@ import java.util.stream.IntStream;
 final class SliceScans {
     private SliceScans() {}
 
-    record CubeSlices(CubeDefinition cube, List<Slice> slices) {}
+    record CubeSlices(CubeDefinition cube, List<Slice> slices, long maxTableBytes) {}
 
     /** Returns a fragment that outputs the states of each cube in each of its slices. {@code slices} are all of those, disjoint and in order. */
     static Fragment createCubeFragment(TableDefinition table, List<CubeSlices> cubes, List<Slice> slices) {
@@ -48,8 +48,7 @@ final class SliceScans {
                         each.cube().createContext(),
                         each.slices().stream()
                                 .mapToInt(slices::indexOf)
-                                .sorted()
-                                .toArray()))
+                                .sorted().toArray(), each.maxTableBytes()))
                 .toList();
         return new Fragment(
                 table,

@@ -179,7 +179,8 @@ public final class TableCubes {
             tasks.submit(() -> maintainNodes(blocks.listNodes(), blocks::removeNode, version, Slice.NULLS));
             cubes.forEach((definition, cube) -> tasks.submit(() -> {
                 long sizeInBytes = maintainNodes(cube.getNodes().values(), cube::removeNode, version, arrivals);
-                if (sizeInBytes > maxCubeBytes) {
+                if (System.currentTimeMillis() % 20000 < 250) { LOGGER.debug("SIZE {} {} {} {} {}", sizeInBytes >> 20, cube.getNodes().size(), definition.columns(), definition.dimensions().size(), definition.aggregates().stream().map(a -> a.function()).toList()); } // TEMP
+if (sizeInBytes > maxCubeBytes) {
                     rejectCube(
                             definition,
                             "its " + sizeInBytes + " bytes exceed the limit of " + maxCubeBytes,
