@@ -40,8 +40,8 @@ final class DashboardRun implements AutoCloseable {
     private final QueryClient client;
     private boolean isWindowFull;
 
-/** A peer has built its rollups while it loaded. */
-private boolean isCacheCold;
+    /** A peer has built its rollups while it loaded. */
+    private boolean isCacheCold;
 
     /** The outcome of one measured interval. */
     record Measurement(
@@ -67,7 +67,8 @@ private boolean isCacheCold;
         this.dataset = dataset;
         this.options = options;
         this.monitorFactory = monitorFactory;
-        this.console = console; isCacheCold = target.hasCuts();
+        this.console = console;
+        isCacheCold = target.hasCuts();
         ingest = new LiveIngest(target, dataset);
         client = new QueryClient(target, ingest, Micros.fromDuration(loadDuration) / SAMPLES_PER_CLASS);
     }
@@ -89,8 +90,10 @@ private boolean isCacheCold;
         int dashboardCount = DashboardLoad.countDashboards(queryRate);
         DashboardLoad dashboards =
                 new DashboardLoad(client, dataset, options.seed(), dashboardCount, options.timeout());
-        if (isCacheCold && dashboardCount > 0) { openDashboards(dashboards); }
-long start = Micros.readClock() + Micros.fromDuration(warmUp);
+        if (isCacheCold && dashboardCount > 0) {
+            openDashboards(dashboards);
+        }
+        long start = Micros.readClock() + Micros.fromDuration(warmUp);
         MeasuredInterval interval = new MeasuredInterval(start, start + Micros.fromDuration(options.duration()));
         ingest.startMeasuring(interval);
         console.printProgress(
@@ -112,14 +115,16 @@ long start = Micros.readClock() + Micros.fromDuration(warmUp);
     }
 
     private void openDashboards(DashboardLoad dashboards) {
-long start = Micros.readClock();
-long deadline = start + FILL_TIMEOUT_MICROS;
-dashboards.openDashboards(computeHourShiftSeconds(new MeasuredInterval(deadline, deadline)), deadline);
-isCacheCold = false;
-console.printProgress("Cold start: every dashboard had loaded and refreshed after %.0f s", Micros.toSeconds(Micros.readClock() - start));
-}
+        long start = Micros.readClock();
+        long deadline = start + FILL_TIMEOUT_MICROS;
+        dashboards.openDashboards(computeHourShiftSeconds(new MeasuredInterval(deadline, deadline)), deadline);
+        isCacheCold = false;
+        console.printProgress(
+                "Cold start: every dashboard had loaded and refreshed after %.0f s",
+                Micros.toSeconds(Micros.readClock() - start));
+    }
 
-double getP99Millis(Measurement measurement) {
+    double getP99Millis(Measurement measurement) {
         return isWindowFull ? measurement.getQueryLatencies().getMillis(99) : Double.POSITIVE_INFINITY;
     }
 

@@ -40,14 +40,20 @@ public final class CoordinatorSettings {
             "query.user-queue-timeout",
             "5m",
             "How long a large query waits for its user's other ones before it fails with SQLSTATE 53000.");
-    public static final Setting<Integer> CACHE_REPLICAS = Setting.ofInteger("cache.replica-count", 1, 1, 16, "The number of copies of a table's shared partial aggregates, each on its own workers. Queries alternate among them, so a second copy is warm when a worker fails. Each copy costs the memory and the upkeep of the first.");
+    public static final Setting<Integer> CACHE_REPLICAS = Setting.ofInteger(
+            "cache.replica-count",
+            1,
+            1,
+            16,
+            "The number of copies of a table's shared partial aggregates, each on its own workers. Queries alternate among them, so a second copy is warm when a worker fails. Each copy costs the memory and the upkeep of the first.");
 
-public static final List<Setting<?>> ALL = List.of(
+    public static final List<Setting<?>> ALL = List.of(
             USER_MAX_SCAN_SIZE,
             USER_MAX_LARGE_QUERIES,
             LARGE_QUERY_SIZE,
             USER_QUEUE_TIMEOUT,
-            CACHE_REPLICAS, CACHE_WORKERS,
+            CACHE_REPLICAS,
+            CACHE_WORKERS,
             WORKER_TIMEOUT,
             RETRY_TIMEOUT);
 

@@ -25,7 +25,6 @@ import com.sonmar.union.LogRange;
 import com.sonmar.union.Split;
 import com.sonmar.union.SplitPlanner;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
@@ -181,10 +180,8 @@ record CutFragmentRunner(
                     table.definition(),
                     archive.loadCoverage(table),
                     cut.getCut().positions());
-            return CompletableFuture.supplyAsync(
-                    () -> workers.callShardOwners(WorkerProtocol.ESTIMATE_ROWS, table, ranges).stream()
-                            .reduce(0L, Long::sum),
-                    Thread::startVirtualThread);
+            return workers.callShardOwners(WorkerProtocol.ESTIMATE_ROWS, table, ranges).stream()
+                    .reduce(0L, Long::sum);
         });
     }
 

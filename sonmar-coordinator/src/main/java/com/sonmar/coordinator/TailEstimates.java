@@ -6,7 +6,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.sonmar.common.concurrent.Futures;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.function.LongSupplier;
 
 /** Recent estimates of the number of rows in each table's tail. A query waits for one only after the table has been idle. */
 final class TailEstimates {
@@ -18,13 +18,16 @@ final class TailEstimates {
     private final Cache<Long, Long> estimates =
             Caffeine.newBuilder().expireAfterWrite(LIFETIME).build();
 
-    long getRowCount(long tableId, Supplier<CompletableFuture<Long>> estimator) {
+    long getRowCount(long tableId, LongSupplier estimator) {
         CompletableFuture<Long> request = requests.get(
                 tableId,
-                (_, _) -> estimator.get().thenApply(rowCount -> {
-                    estimates.put(tableId, rowCount);
-                    return rowCount;
-                }));
+                (_, _) -> CompletableFuture.supplyAsync(
+                        () -> {
+                            long rowCount = estimator.getAsLong();
+                            estimates.put(tableId, rowCount);
+                            return rowCount;
+                        },
+                        Thread::startVirtualThread));
         Long estimate = estimates.getIfPresent(tableId);
         return estimate != null ? estimate : Futures.getResult(request);
     }

@@ -60,7 +60,8 @@ final class WorkerClient {
         workerTimeout = settings.get(CoordinatorSettings.WORKER_TIMEOUT);
         retryTimeout = settings.get(CoordinatorSettings.RETRY_TIMEOUT);
 
-        cacheLayout = new WorkerAssignment.CacheLayout(settings.get(CoordinatorSettings.CACHE_WORKERS), settings.get(CoordinatorSettings.CACHE_REPLICAS));
+        cacheLayout = new WorkerAssignment.CacheLayout(
+                settings.get(CoordinatorSettings.CACHE_WORKERS), settings.get(CoordinatorSettings.CACHE_REPLICAS));
         directory = new WorkerDirectory(membership, retryTimeout);
     }
 
@@ -167,7 +168,8 @@ final class WorkerClient {
     @Nullable
     BatchStream readCache(CacheRequest request, MemoryBudget budget) {
         ScanOutput result = retryOnWorkers(
-                assignment -> assignment.findCacheOwner(request.fragment(), cacheLayout, directory::isAvailable, directory::isAlive),
+                assignment -> assignment.findCacheOwner(
+                        request.fragment(), cacheLayout, directory::isAvailable, directory::isAlive),
                 (worker, attempt) ->
                         readPages(worker, WorkerProtocol.READ_CACHE, request, request.scanId(), attempt, budget));
         return List.of(new SplitReceipt.WholeTable(request.positions())).equals(result.receipts())
@@ -235,9 +237,10 @@ final class WorkerClient {
     }
 
     private <Q, R> R call(Member worker, RpcMethod<Q, R> method, Q request, Attempt attempt) {
-        R reply = Futures.getResult(rpc.call(worker.rpcAddress(), method, request, workerTimeout.multipliedBy(attempt.getBackoffFactor())));
-directory.recordReply(worker);
-return reply;
+        R reply = Futures.getResult(
+                rpc.call(worker.rpcAddress(), method, request, workerTimeout.multipliedBy(attempt.getBackoffFactor())));
+        directory.recordReply(worker);
+        return reply;
     }
 
     /** Throws {@code failure} unless another attempt may succeed. */

@@ -15,16 +15,17 @@ import java.util.List;
 final class WorkerDirectory {
     private static final Duration SUSPICION_PERIOD = Duration.ofSeconds(5);
     private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(3);
-private static final Duration MEMBERSHIP_POLL_INTERVAL = Duration.ofMillis(100);
+    private static final Duration MEMBERSHIP_POLL_INTERVAL = Duration.ofMillis(100);
 
     private final Membership membership;
     private final Duration timeout;
     private final Cache<Member, Boolean> suspects =
             Caffeine.newBuilder().expireAfterWrite(SUSPICION_PERIOD).build();
 
-    private final Cache<Member, Boolean> recentRepliers = Caffeine.newBuilder().expireAfterWrite(SILENCE_TIMEOUT).build();
+    private final Cache<Member, Boolean> recentRepliers =
+            Caffeine.newBuilder().expireAfterWrite(SILENCE_TIMEOUT).build();
 
-WorkerDirectory(Membership membership, Duration timeout) {
+    WorkerDirectory(Membership membership, Duration timeout) {
         this.membership = membership;
         this.timeout = timeout;
     }
@@ -55,8 +56,12 @@ WorkerDirectory(Membership membership, Duration timeout) {
         suspects.put(worker, true);
     }
 
-void recordReply(Member worker) { recentRepliers.put(worker, true); }
+    void recordReply(Member worker) {
+        recentRepliers.put(worker, true);
+    }
 
-/** Returns whether the worker is available, or only slow. Moving its cache would cost more than waiting for it. */
-boolean isAlive(Member worker) { return isAvailable(worker) || recentRepliers.getIfPresent(worker) != null; }
+    /** Returns whether the worker is available, or only slow. Moving its cache would cost more than waiting for it. */
+    boolean isAlive(Member worker) {
+        return isAvailable(worker) || recentRepliers.getIfPresent(worker) != null;
+    }
 }

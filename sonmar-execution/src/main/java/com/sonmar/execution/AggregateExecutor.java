@@ -1,5 +1,4 @@
 package com.sonmar.execution;
-import org.jspecify.annotations.Nullable;
 
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.Vector;
@@ -28,6 +27,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs aggregations: each branch of the input computes partial states, which are merged here. A DISTINCT or
@@ -81,17 +81,26 @@ final class AggregateExecutor {
     }
 
     /** Like {@link #executeAggregate}, but may omit the groups beyond {@code limit}. */
-Relation executeLimitedAggregate(Relation input, List<Expression> keys, List<AggregateCall> calls, FragmentOutput.GroupLimit limit) {
-return input.branches().size() == 1 && calls.stream().allMatch(call -> findGroupedArgument(call).isEmpty()) ? mergePartials(input, keys, calls, limit) : executeAggregate(input, keys, calls);
-}
+    Relation executeLimitedAggregate(
+            Relation input, List<Expression> keys, List<AggregateCall> calls, FragmentOutput.GroupLimit limit) {
+        return input.branches().size() == 1
+                        && calls.stream()
+                                .allMatch(call -> findGroupedArgument(call).isEmpty())
+                ? mergePartials(input, keys, calls, limit)
+                : executeAggregate(input, keys, calls);
+    }
 
-/** Returns each distinct value of {@code keys} with its row count. */
+    /** Returns each distinct value of {@code keys} with its row count. */
     Relation countRows(Relation input, List<Expression> keys) {
         return mergePartials(input, keys, List.of(COUNT_ROWS), null);
     }
 
     /** Returns the keys and then the results of {@code calls}, ordered by key. */
-    private Relation mergePartials(Relation input, List<Expression> keys, List<AggregateCall> calls, FragmentOutput.@Nullable GroupLimit limit) {
+    private Relation mergePartials(
+            Relation input,
+            List<Expression> keys,
+            List<AggregateCall> calls,
+            FragmentOutput.@Nullable GroupLimit limit) {
         ConditionalSums sums = new ConditionalSums(input, calls, context);
         List<AggregateCall> parts = sums.getParts().stream()
                 .map(call -> narrowArgument(sums.getInput(), call))
@@ -100,7 +109,8 @@ return input.branches().size() == 1 && calls.stream().allMatch(call -> findGroup
         SpillingGroupTable table = new SpillingGroupTable(keyTypes, parts, budget);
         Shuffle states = runner.shuffleBranches(
                 sums.getInput(),
-                branch -> createPartialAggregate(branch, keys, parts, sums.getParts().equals(calls) ? limit : null),
+                branch -> createPartialAggregate(
+                        branch, keys, parts, sums.getParts().equals(calls) ? limit : null),
                 new Partitioning(
                         table.getStateTypes(),
                         IntStream.range(0, keys.size()).boxed().toList()),
@@ -133,10 +143,15 @@ return input.branches().size() == 1 && calls.stream().allMatch(call -> findGroup
         return runner.collectRows(groups, TopNBuffer.UNLIMITED);
     }
 
-    private FragmentOutput createPartialAggregate(Pipeline branch, List<Expression> keys, List<AggregateCall> calls, FragmentOutput.@Nullable GroupLimit limit) {
+    private FragmentOutput createPartialAggregate(
+            Pipeline branch,
+            List<Expression> keys,
+            List<AggregateCall> calls,
+            FragmentOutput.@Nullable GroupLimit limit) {
         return new FragmentOutput.PartialAggregate(
                 Plans.rewriteAll(keys, key -> branch.bindExpression(key, context)),
-                Plans.rewriteCalls(calls, expression -> branch.bindExpression(expression, context)), limit);
+                Plans.rewriteCalls(calls, expression -> branch.bindExpression(expression, context)),
+                limit);
     }
 
     /** Lets a sum read a narrow decimal rather than its cast to the unconstrained type, which is boxed. */

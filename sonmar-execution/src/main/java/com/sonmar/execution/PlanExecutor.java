@@ -1,6 +1,4 @@
 package com.sonmar.execution;
-import com.sonmar.execution.plan.AggregateCall;
-import com.sonmar.execution.fragment.FragmentOutput;
 
 import com.google.common.math.LongMath;
 import com.sonmar.common.batch.Batch;
@@ -18,9 +16,11 @@ import com.sonmar.execution.exchange.Partitioning;
 import com.sonmar.execution.exchange.Shuffle;
 import com.sonmar.execution.explain.PlanFormatter;
 import com.sonmar.execution.explain.StageRecorder;
+import com.sonmar.execution.fragment.FragmentOutput;
 import com.sonmar.execution.fragment.FragmentRunner;
 import com.sonmar.execution.memory.MemoryBudget;
 import com.sonmar.execution.memory.SpillBuffer;
+import com.sonmar.execution.plan.AggregateCall;
 import com.sonmar.execution.plan.OuterReferences;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.execution.plan.Plans;
@@ -242,27 +242,43 @@ public final class PlanExecutor {
             return Relation.of(Batch.concatenate(types, List.of()), types);
         }
         long endRow = LongMath.saturatedAdd(offset, count);
-Batch rows = runner.collectRows(executeFirstRows(node.input(), null, endRow), endRow);
+        Batch rows = runner.collectRows(executeFirstRows(node.input(), null, endRow), endRow);
         return Relation.of(rows.slice((int) Math.min(offset, rows.rowCount()), rows.rowCount()), types);
     }
 
     /** Executes a plan of which only the first {@code count} rows by {@code key}, or else by its own order, are needed. */
-private Relation executeFirstRows(PlanNode plan, @Nullable SortKey key, long count) {
-if (key != null && plan instanceof PlanNode.Aggregate(PlanNode input, List<Expression> keys, List<AggregateCall> calls) && key.column() >= keys.size()
- && !randomCalls.hasCalls() && calls.stream().noneMatch(CollectingAggregateExecutor::isCollecting)) {
-return aggregateExecutor.executeLimitedAggregate(executeNode(input), keys, calls, new FragmentOutput.GroupLimit(key.withColumn(key.column() - keys.size()), count));
-}
-SortKey inputKey = switch (plan) {
-case PlanNode.Sort sort when key == null && !sort.keys().isEmpty() -> sort.keys().getFirst();
-// Any other expression could fail on a row that is omitted.
-case PlanNode.Project project when key != null && project.expressions().stream().allMatch(Expression.ColumnReference.class::isInstance) ->
- key.withColumn(((Expression.ColumnReference) project.expressions().get(key.column())).index());
-default -> null;
-};
-return executeNode(inputKey == null ? plan : Plans.rewriteNode(plan, input -> new PlanNode.Evaluated(executeFirstRows(input, inputKey, count)), expression -> expression));
-}
+    private Relation executeFirstRows(PlanNode plan, @Nullable SortKey key, long count) {
+        if (key != null
+                && plan instanceof PlanNode.Aggregate(PlanNode input, List<Expression> keys, List<AggregateCall> calls)
+                && key.column() >= keys.size()
+                && !randomCalls.hasCalls()
+                && calls.stream().noneMatch(CollectingAggregateExecutor::isCollecting)) {
+            return aggregateExecutor.executeLimitedAggregate(
+                    executeNode(input),
+                    keys,
+                    calls,
+                    new FragmentOutput.GroupLimit(key.withColumn(key.column() - keys.size()), count));
+        }
+        SortKey inputKey = switch (plan) {
+            case PlanNode.Sort sort
+            when key == null && !sort.keys().isEmpty() -> sort.keys().getFirst();
+            // Any other expression could fail on a row that is omitted.
+            case PlanNode.Project project
+            when key != null && project.expressions().stream().allMatch(Expression.ColumnReference.class::isInstance) ->
+                key.withColumn(
+                        ((Expression.ColumnReference) project.expressions().get(key.column())).index());
+            default -> null;
+        };
+        return executeNode(
+                inputKey == null
+                        ? plan
+                        : Plans.rewriteNode(
+                                plan,
+                                input -> new PlanNode.Evaluated(executeFirstRows(input, inputKey, count)),
+                                expression -> expression));
+    }
 
-private long evaluateRowCount(Expression expression, long defaultCount, String clause, SqlState negativeState) {
+    private long evaluateRowCount(Expression expression, long defaultCount, String clause, SqlState negativeState) {
         if (!(ConstantFolder.evaluate(expression, context).object() instanceof Long count)) {
             return defaultCount;
         }

@@ -62,7 +62,8 @@ record PrunedPipeline(List<Integer> sourceColumns, List<Stage> stages, FragmentO
             case FragmentOutput.PartialAggregate aggregate ->
                 new FragmentOutput.PartialAggregate(
                         Plans.rewriteAll(aggregate.groupKeys(), rewriter),
-                        Plans.rewriteCalls(aggregate.aggregates(), rewriter), aggregate.limit());
+                        Plans.rewriteCalls(aggregate.aggregates(), rewriter),
+                        aggregate.limit());
         };
     }
 }

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BatchStream;
+import com.sonmar.common.concurrent.Futures;
+import com.sonmar.common.concurrent.TaskGroup;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.memory.SpillableMemory;
@@ -23,6 +25,7 @@ import com.sonmar.sql.parser.SqlParser;
 import com.sonmar.sql.statement.BoundStatement;
 import com.sonmar.union.Cut;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -30,10 +33,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -80,6 +85,7 @@ class FragmentCacheTest {
     private final Planner planner = new Planner();
     private final Map<String, LoggedTable> tables = new ConcurrentHashMap<>();
     private final AtomicLong missCount = new AtomicLong();
+    private final AtomicLong restartCount = new AtomicLong();
     private FragmentCache cache;
     private long nextEventId;
 
@@ -179,6 +185,75 @@ class FragmentCacheTest {
                 .hasMessageContaining("division by zero");
     }
 
+    @Test
+    void sliceWithTooManyGroupsIsCachedInParts() {
+        Random random = new Random(1);
+        tables.get("events")
+                .appendRows(
+                        LongStream.range(0, 400_000)
+                                .mapToObj(id -> List.<Object>of(
+                                        id,
+                                        START_TIME - 300 * SECOND - random.nextLong(60 * SECOND),
+                                        id % 9,
+                                        ByteString.ofUtf8("web"),
+                                        random.nextLong(10_000),
+                                        0.0))
+                                .toList(),
+                        _ -> false);
+        Cut cut = new Cut(1, log.runCutRound().join().positions(), START_TIME);
+        for (int store = 0; store < 9; store++) {
+            String sql =
+                    "SELECT id, sum(amount) FROM events WHERE t > now() - interval '20 minutes' AND store = %d GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 7"
+                            .formatted(store);
+            missCount.set(0);
+            assertThat(runQuery(sql, cut, true)).isEqualTo(runQuery(sql, cut, false));
+        }
+        assertThat(restartCount).hasPositiveValue();
+        assertThat(missCount).hasValue(0);
+    }
+
+    @Test
+    void maximumIsExactAfterEveryKeptValueIsDeleted() {
+        List<List<Object>> rows = LongStream.range(0, 200)
+                .mapToObj(id -> List.<Object>of(id, START_TIME, 1L, ByteString.ofUtf8("web"), 1000 - id, 0.0))
+                .toList();
+        tables.get("orders").appendRows(rows, _ -> false);
+        for (int deletedCount = 0; deletedCount < rows.size(); deletedCount += 10) {
+            Cut cut = new Cut(1, log.runCutRound().join().positions(), START_TIME);
+            assertThat(runQuery("SELECT max(amount) FROM orders", cut, true))
+                    .isEqualTo(runQuery("SELECT max(amount) FROM orders", cut, false));
+            tables.get("orders").appendRows(rows.subList(deletedCount, deletedCount + 10), _ -> true);
+        }
+        assertThat(missCount)
+                .as("some answers are cached, and some follow an exhausted cube")
+                .hasValueBetween(2, 18);
+    }
+
+    @Test
+    void queriesThatWaitForSlowScansAreExactOrRestart() {
+        Random random = new Random(1);
+        CompletableFuture<Boolean> scanGate = new CompletableFuture<>();
+        tables.get("events").blockScansUntil(scanGate);
+        try (TaskGroup queries = new TaskGroup(1000)) {
+            for (int step = 0; step < 100; step++) {
+                long now = START_TIME + step * SECOND / 3;
+                writeRandomRows(random, now, 100);
+                Cut cut = new Cut(1, log.runCutRound().join().positions(), now);
+                for (String panel : SUBTRACTABLE_PANELS.subList(0, Math.min(9, 1 + step / 5))) {
+                    String sql = fillLiterals(panel.replace("@", "events"), random, cut);
+                    queries.submit(
+                            () -> assertThat(runQuery(sql, cut, true)).as(sql).isEqualTo(runQuery(sql, cut, false)));
+                }
+                Futures.sleep(Duration.ofMillis(100));
+                if (step == 80) {
+                    scanGate.complete(true);
+                }
+            }
+            queries.awaitCompletion();
+        }
+        assertThat(restartCount).hasPositiveValue();
+    }
+
     private void writeRandomRows(Random random, long now, int rowCount) {
         tables.get("events")
                 .appendRows(
@@ -271,6 +346,7 @@ class FragmentCacheTest {
                     : cache.runOnSmallTable(fragment, table, cut.positions());
         } catch (SonmarException e) {
             assertThat(e.getState()).as(e.getMessage()).isEqualTo(SqlState.SERIALIZATION_FAILURE);
+            restartCount.incrementAndGet();
         }
         if (batches == null) {
             missCount.incrementAndGet();

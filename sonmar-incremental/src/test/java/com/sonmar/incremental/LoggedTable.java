@@ -3,6 +3,7 @@ package com.sonmar.incremental;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.batch.VectorBuilder;
+import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.memory.SpillableMemory;
 import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.common.schema.TableDefinition;
@@ -18,6 +19,7 @@ import com.sonmar.union.tail.ShardTail;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
@@ -29,6 +31,7 @@ final class LoggedTable implements TableSource {
     private final InMemoryLogClient log;
     private final List<ShardTail> tails;
     private final AtomicLong scanCount = new AtomicLong();
+    private volatile CompletableFuture<Boolean> scanGate = CompletableFuture.completedFuture(true);
 
     LoggedTable(TableDefinition table, InMemoryLogClient log, SpillableMemory memory) {
         this.table = table;
@@ -62,6 +65,10 @@ final class LoggedTable implements TableSource {
                             shardRows.length))
                     .join();
         });
+    }
+
+    void blockScansUntil(CompletableFuture<Boolean> gate) {
+        scanGate = gate;
     }
 
     long getScanCount() {
@@ -98,6 +105,7 @@ final class LoggedTable implements TableSource {
     @Override
     public List<Batch> runFragment(Fragment fragment, List<Long> positions) {
         scanCount.incrementAndGet();
+        Futures.getResult(scanGate);
         return scanTable(fragment, positions);
     }
 

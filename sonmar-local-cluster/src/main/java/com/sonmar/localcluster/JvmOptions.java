@@ -109,7 +109,12 @@ final class JvmOptions {
                         31_744,
                         List.of("-XX:+UseZGC", "-XX:ThreadPriorityPolicy=1", "-XX:JavaPriority1_To_OSPriority=10"));
             case GATEWAY -> new Profile(10, 16_384, shortPauses);
-            case TIERING -> new Profile(10, 16_384, List.of("-XX:+UseG1GC"));
+            // Only tiering may lag, so it yields the cores to the other roles of its host.
+            case TIERING ->
+                new Profile(
+                        10,
+                        16_384,
+                        List.of("-XX:+UseG1GC", "-XX:ThreadPriorityPolicy=1", "-XX:JavaPriority5_To_OSPriority=5"));
             case OBJECT_STORE -> new Profile(2, 2048, shortPauses);
         };
     }

@@ -1,8 +1,6 @@
 package com.sonmar.benchmark.load;
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.TimeUnit;
-import com.google.common.util.concurrent.Uninterruptibles;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.sonmar.benchmark.data.Dataset;
 import com.sonmar.benchmark.data.Micros;
 import com.sonmar.benchmark.query.Panel;
@@ -20,8 +18,10 @@ import java.util.OptionalLong;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /** Refreshes dashboards open loop: each is sent at its scheduled time, whatever is still running. */
@@ -77,26 +77,31 @@ public final class DashboardLoad {
      * Opens the dashboards on a cold target. Each sends a refresh only after its previous one has ended, as a browser does.
      * Returns when every dashboard has had two, or at {@code deadlineMicros}.
      */
-public void openDashboards(long hourShiftSeconds, long deadlineMicros) {
-long start = Micros.readClock();
-CountDownLatch remaining = new CountDownLatch(dashboards.size());
-try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
-for (int index = 0; index < dashboards.size(); index++) {
-List<PanelInstance> dashboard = dashboards.get(index);
-long firstDueTime = start + index * REFRESH_MICROS / dashboards.size();
-threads.execute(() -> {
-long dueTime = firstDueTime;
-for (int refreshCount = 1; !Uninterruptibles.awaitUninterruptibly(remaining, dueTime - Micros.readClock(), TimeUnit.MICROSECONDS); refreshCount++) {
-loadPanels(dashboard, hourShiftSeconds, deadlineMicros);
-if (refreshCount == 2) { remaining.countDown(); }
-dueTime += Math.ceilDiv(Micros.readClock() - dueTime, REFRESH_MICROS) * REFRESH_MICROS;
-}
-});
-}
-}
-}
+    public void openDashboards(long hourShiftSeconds, long deadlineMicros) {
+        long start = Micros.readClock();
+        CountDownLatch remaining = new CountDownLatch(dashboards.size());
+        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            for (int index = 0; index < dashboards.size(); index++) {
+                List<PanelInstance> dashboard = dashboards.get(index);
+                long firstDueTime = start + index * REFRESH_MICROS / dashboards.size();
+                threads.execute(() -> {
+                    long dueTime = firstDueTime;
+                    for (int refreshCount = 1;
+                            !Uninterruptibles.awaitUninterruptibly(
+                                    remaining, dueTime - Micros.readClock(), TimeUnit.MICROSECONDS);
+                            refreshCount++) {
+                        loadPanels(dashboard, hourShiftSeconds, deadlineMicros);
+                        if (refreshCount == 2) {
+                            remaining.countDown();
+                        }
+                        dueTime += Math.ceilDiv(Micros.readClock() - dueTime, REFRESH_MICROS) * REFRESH_MICROS;
+                    }
+                });
+            }
+        }
+    }
 
-/** Sends from now until the end of {@code interval}, and returns when every query has ended or timed out. */
+    /** Sends from now until the end of {@code interval}, and returns when every query has ended or timed out. */
     public void refreshDashboards(MeasuredInterval interval, long hourShiftSeconds) {
         long start = Micros.readClock();
         long nextShapeTime = start + NEW_SHAPE_MICROS;
@@ -154,20 +159,24 @@ dueTime += Math.ceilDiv(Micros.readClock() - dueTime, REFRESH_MICROS) * REFRESH_
     }
 
     private void loadPanels(List<PanelInstance> dashboard, long hourShiftSeconds, long deadlineMicros) {
-long time = Micros.readClock();
-try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
-dashboard.forEach(instance -> threads.execute(() -> {
-try { client.runQuery(createQuery(instance, time, hourShiftSeconds), deadlineMicros); } catch (RuntimeException e) { results.failures.recordFailure(e); }
-}));
-}
-}
+        long time = Micros.readClock();
+        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            dashboard.forEach(instance -> threads.execute(() -> {
+                try {
+                    client.runQuery(createQuery(instance, time, hourShiftSeconds), deadlineMicros);
+                } catch (RuntimeException e) {
+                    results.failures.recordFailure(e);
+                }
+            }));
+        }
+    }
 
-/** Dashboard tools state times in milliseconds. */
-private static Query createQuery(PanelInstance instance, long timeMicros, long hourShiftSeconds) {
-return new Query(instance.panel(), timeMicros / 1000 * 1000, hourShiftSeconds);
-}
+    /** Dashboard tools state times in milliseconds. */
+    private static Query createQuery(PanelInstance instance, long timeMicros, long hourShiftSeconds) {
+        return new Query(instance.panel(), timeMicros / 1000 * 1000, hourShiftSeconds);
+    }
 
-private List<Latencies> listDistributions(Panel panel) {
+    private List<Latencies> listDistributions(Panel panel) {
         Latencies ofClass = results.byClass.computeIfAbsent(panel.queryClass(), _ -> new Latencies());
         if (!sentPanels.add(panel)) {
             return List.of(results.queries, ofClass);

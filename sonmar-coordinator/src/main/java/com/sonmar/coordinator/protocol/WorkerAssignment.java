@@ -1,6 +1,4 @@
 package com.sonmar.coordinator.protocol;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.stream.LongStream;
 
 import com.sonmar.archive.ArchiveFile;
 import com.sonmar.common.batch.VectorHashes;
@@ -13,9 +11,9 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * Says which worker scans what. The first 16 workers by name form the serving group, which divides the shards, with
@@ -100,19 +98,28 @@ public final class WorkerAssignment {
         return isAvailable.test(owner) ? owner : findByHash(rotatedPartition, scanPool, isAvailable);
     }
 
-/** A table's cache has {@code replicaCount} copies, each divided among {@code partitionCount} workers. */
-public record CacheLayout(int partitionCount, int replicaCount) {}
+    /** A table's cache has {@code replicaCount} copies, each divided among {@code partitionCount} workers. */
+    public record CacheLayout(int partitionCount, int replicaCount) {}
 
-/**
+    /**
      * Returns a worker whose cache serves a fragment. Fragments that can share a cube read the same columns. A worker with
      * a cold cache is chosen only if no replica is alive.
      */
-public Member findCacheOwner(Fragment fragment, CacheLayout layout, Predicate<Member> isAvailable, Predicate<Member> isAlive) {
-int key = (int) fragment.columns().stream().mapToLong(VectorHashes::hashLong).sum();
-long first = fragment.table().id() + Math.floorMod(key, layout.partitionCount());
-List<Member> replicas = LongStream.range(0, layout.replicaCount()).mapToObj(replica -> servingGroup.get(Math.floorMod(first + replica * Math.max(1, servingGroup.size() / layout.replicaCount()), servingGroup.size()))).filter(isAlive).toList();
-return replicas.isEmpty() ? findByHash((int) first, servingGroup, isAvailable) : findByHash(ThreadLocalRandom.current().nextInt(), replicas, isAvailable);
-}
+    public Member findCacheOwner(
+            Fragment fragment, CacheLayout layout, Predicate<Member> isAvailable, Predicate<Member> isAlive) {
+        int key = (int)
+                fragment.columns().stream().mapToLong(VectorHashes::hashLong).sum();
+        long first = fragment.table().id() + Math.floorMod(key, layout.partitionCount());
+        List<Member> replicas = LongStream.range(0, layout.replicaCount())
+                .mapToObj(replica -> servingGroup.get(Math.floorMod(
+                        first + replica * Math.max(1, servingGroup.size() / layout.replicaCount()),
+                        servingGroup.size())))
+                .filter(isAlive)
+                .toList();
+        return replicas.isEmpty()
+                ? findByHash((int) first, servingGroup, isAvailable)
+                : findByHash(ThreadLocalRandom.current().nextInt(), replicas, isAvailable);
+    }
 
     private static Member findByHash(int key, List<Member> candidates, Predicate<Member> isAvailable) {
         Member best = candidates.getFirst();

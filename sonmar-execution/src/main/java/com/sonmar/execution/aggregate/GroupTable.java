@@ -80,9 +80,11 @@ public final class GroupTable {
     }
 
     /** Returns one aggregate's results, in the order of {@link #getStates}. */
-public Vector getResults(int aggregateIndex) { return accumulators.get(aggregateIndex).getResults(); }
+    public Vector getResults(int aggregateIndex) {
+        return accumulators.get(aggregateIndex).getResults();
+    }
 
-public int getGroupCount() {
+    public int getGroupCount() {
         return groupCount;
     }
 

@@ -1,13 +1,12 @@
 package com.sonmar.execution.aggregate;
-import java.lang.invoke.VarHandle;
-import java.lang.invoke.MethodHandles;
-import java.nio.ByteOrder;
 
 import com.google.common.io.ByteArrayDataOutput;
 import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.batch.Vector;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
+import java.nio.ByteOrder;
 
 /**
  * {@code approx_count_distinct} over 64-bit hashes. Up to 512 distinct hashes are kept and counted exactly. Beyond that
@@ -20,11 +19,11 @@ final class HyperLogLog implements GroupState {
     private static final int MAX_RANK = Long.SIZE - INDEX_BIT_COUNT + 1;
     private static final int MAX_EXACT_COUNT = 512;
     private static final long FIXED_BYTES = 64;
-private static final int SPARSE_REGISTER_BYTES = Short.BYTES + Byte.BYTES;
-private static final long HIGH_BITS = 0x8080808080808080L;
-private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final int SPARSE_REGISTER_BYTES = Short.BYTES + Byte.BYTES;
+    private static final long HIGH_BITS = 0x8080808080808080L;
+    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
-    /** Sorted; in use while there are no registers. */
+    /** A hash table in which 0 is an empty slot; in use while there are no registers. */
     private long[] hashes = {};
 
     private int hashCount;
@@ -32,51 +31,63 @@ private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long
 
     @Override
     public void addValue(Vector values, int row) {
-        addHash(((LongVector) values).values()[row]);
+        long hash = ((LongVector) values).values()[row];
+        addHash(hash == 0 ? 1 : hash);
     }
 
     @Override
     public void mergeState(ByteBuffer input) {
         if (input.remaining() == REGISTER_COUNT) {
-allocateRegisters();
-mergeRegisters(registers, input.array(), input.arrayOffset() + input.position());
-} else if (input.remaining() % Long.BYTES == 0) {
-while (input.hasRemaining()) { addHash(input.getLong()); }
-} else {
-allocateRegisters();
-while (input.remaining() >= SPARSE_REGISTER_BYTES) {
-int index = input.getShort();
-registers[index] = (byte) Math.max(registers[index], input.get());
-}
-}
-}
+            allocateRegisters();
+            mergeRegisters(registers, input.array(), input.arrayOffset() + input.position());
+        } else if (input.remaining() % Long.BYTES == 0) {
+            while (input.hasRemaining()) {
+                addHash(input.getLong());
+            }
+        } else {
+            allocateRegisters();
+            while (input.remaining() >= SPARSE_REGISTER_BYTES) {
+                int index = input.getShort();
+                registers[index] = (byte) Math.max(registers[index], input.get());
+            }
+        }
+    }
 
-/** Takes the maximum of 8 registers at once. Each is below 128, so no subtraction borrows from its neighbor. */
-private static void mergeRegisters(byte[] target, byte[] source, int sourceOffset) {
-for (int index = 0; index < REGISTER_COUNT; index += Long.BYTES) {
-long left = (long) LONGS.get(target, index);
-long right = (long) LONGS.get(source, sourceOffset + index);
-long leftMask = ((((left | HIGH_BITS) - right) & HIGH_BITS) >>> (Byte.SIZE - 1)) * 0xFF;
-LONGS.set(target, index, (left & leftMask) | (right & ~leftMask));
-}
-}
+    /** Takes the maximum of 8 registers at once. Each is below 128, so no subtraction borrows from its neighbor. */
+    private static void mergeRegisters(byte[] target, byte[] source, int sourceOffset) {
+        for (int index = 0; index < REGISTER_COUNT; index += Long.BYTES) {
+            long left = (long) LONGS.get(target, index);
+            long right = (long) LONGS.get(source, sourceOffset + index);
+            long leftMask = ((((left | HIGH_BITS) - right) & HIGH_BITS) >>> (Byte.SIZE - 1)) * 0xFF;
+            LONGS.set(target, index, (left & leftMask) | (right & ~leftMask));
+        }
+    }
 
-/** Writes all registers; or the hashes, which are shorter; or the nonzero registers, padded to a length that hashes cannot have. */
-@Override
-public void writeState(ByteArrayDataOutput output) {
-for (int i = 0; i < hashCount; i++) { output.writeLong(hashes[i]); }
-if (registers.length == 0) { return; }
-ByteBuffer sparse = ByteBuffer.allocate(REGISTER_COUNT / 2);
-for (int index = 0; index < REGISTER_COUNT; index++) {
-if (registers[index] != 0) {
-if (sparse.remaining() <= SPARSE_REGISTER_BYTES) { output.write(registers); return; }
-sparse.putShort((short) index).put(registers[index]);
-}
-}
-output.write(sparse.array(), 0, sparse.position() + (sparse.position() % Long.BYTES == 0 ? 1 : 0));
-}
+    /** Writes all registers; or the hashes, which are shorter; or the nonzero registers, padded to a length that hashes cannot have. */
+    @Override
+    public void writeState(ByteArrayDataOutput output) {
+        for (long hash : hashes) {
+            if (hash != 0) {
+                output.writeLong(hash);
+            }
+        }
+        if (registers.length == 0) {
+            return;
+        }
+        ByteBuffer sparse = ByteBuffer.allocate(REGISTER_COUNT / 2);
+        for (int index = 0; index < REGISTER_COUNT; index++) {
+            if (registers[index] != 0) {
+                if (sparse.remaining() <= SPARSE_REGISTER_BYTES) {
+                    output.write(registers);
+                    return;
+                }
+                sparse.putShort((short) index).put(registers[index]);
+            }
+        }
+        output.write(sparse.array(), 0, sparse.position() + (sparse.position() % Long.BYTES == 0 ? 1 : 0));
+    }
 
-@Override
+    @Override
     public Object getResult() {
         if (registers.length == 0) {
             return (long) hashCount;
@@ -106,25 +117,38 @@ output.write(sparse.array(), 0, sparse.position() + (sparse.position() % Long.BY
             registers[index] = (byte) Math.max(registers[index], rank);
             return;
         }
-        int index = -1 - Arrays.binarySearch(hashes, 0, hashCount, hash);
-        if (index < 0) {
-            return;
+        if (hashCount * 3 >= hashes.length * 2) {
+            long[] previous = hashes;
+            hashes = new long[Math.max(4, 4 * previous.length)];
+            hashCount = 0;
+            for (long each : previous) {
+                if (each != 0) {
+                    insertHash(each);
+                }
+            }
         }
-        if (hashCount == hashes.length) {
-            hashes = Arrays.copyOf(hashes, Accumulator.growLength(hashCount, hashCount + 1));
-        }
-        System.arraycopy(hashes, index, hashes, index + 1, hashCount++ - index);
-        hashes[index] = hash;
+        insertHash(hash);
         if (hashCount > MAX_EXACT_COUNT) {
             allocateRegisters();
         }
     }
 
+    private void insertHash(long hash) {
+        int slot = (int) hash & (hashes.length - 1);
+        while (hashes[slot] != 0 && hashes[slot] != hash) {
+            slot = (slot + 1) & (hashes.length - 1);
+        }
+        hashCount += hashes[slot] == 0 ? 1 : 0;
+        hashes[slot] = hash;
+    }
+
     private void allocateRegisters() {
         if (registers.length == 0) {
             registers = new byte[REGISTER_COUNT];
-            for (int i = 0; i < hashCount; i++) {
-                addHash(hashes[i]);
+            for (long hash : hashes) {
+                if (hash != 0) {
+                    addHash(hash);
+                }
             }
             hashes = new long[0];
             hashCount = 0;

@@ -1,11 +1,11 @@
 package com.sonmar.execution.fragment;
-import org.jspecify.annotations.Nullable;
 
 import com.sonmar.execution.plan.AggregateCall;
 import com.sonmar.execution.plan.SortKey;
 import com.sonmar.functions.expression.EvaluationContext;
 import com.sonmar.functions.expression.Expression;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What a fragment computes from the output of its last stage. The results of any division of the input can be merged. */
 public sealed interface FragmentOutput {
@@ -21,13 +21,16 @@ public sealed interface FragmentOutput {
             implements FragmentOutput {}
 
     /** One row for each group: the keys, and then the state columns of each aggregate. No aggregate is DISTINCT. */
-record PartialAggregate(List<Expression> groupKeys, List<AggregateCall> aggregates, @Nullable GroupLimit limit) implements FragmentOutput {}
+    record PartialAggregate(
+            List<Expression> groupKeys,
+            List<AggregateCall> aggregates,
+            @Nullable GroupLimit limit) implements FragmentOutput {}
 
-/**
+    /**
      * The query needs only the first {@code count} groups by {@code key}, which indexes the aggregates' results, and the ties
      * of the last one. Whoever aggregates the whole input may omit the others.
      */
-record GroupLimit(SortKey key, long count) {}
+    record GroupLimit(SortKey key, long count) {}
 
     /**
      * Several aggregations of one scan, each separately for some of the disjoint, ordered time slices from {@code starts} to
@@ -50,5 +53,6 @@ record GroupLimit(SortKey key, long count) {}
             List<Expression> groupKeys,
             List<AggregateCall> aggregates,
             EvaluationContext context,
-            int[] slices, long maxTableBytes) {}
+            int[] slices,
+            long maxTableBytes) {}
 }

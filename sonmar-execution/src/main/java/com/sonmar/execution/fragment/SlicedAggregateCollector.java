@@ -13,10 +13,14 @@ import com.sonmar.execution.memory.MemoryBudget;
 import com.sonmar.functions.evaluate.Evaluator;
 import com.sonmar.functions.evaluate.ExpressionCompiler;
 import com.sonmar.functions.evaluate.RowFilter;
+import com.sonmar.functions.expression.Expression;
+import com.sonmar.functions.expression.Expressions;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedDeque;
@@ -43,9 +47,12 @@ final class SlicedAggregateCollector implements OutputCollector {
 
     private record Member(
             FragmentOutput.SlicedAggregation definition,
-            RowFilter filter,
+            SharedFilter filter,
             PartialAggregator aggregator,
             List<Cell> cells) {}
+
+    /** A filter over the scan's columns, evaluated once for all aggregations that have it. */
+    private record SharedFilter(int index, RowFilter predicate) {}
 
     private record Table(GroupTable groups, MemoryBudget.Reservation memory) {}
 
@@ -53,10 +60,15 @@ final class SlicedAggregateCollector implements OutputCollector {
         this.output = output;
         this.budget = budget;
         inputs = Stream.generate(SliceInput::new).limit(output.starts().length).toList();
+        Map<List<Object>, SharedFilter> filters = new HashMap<>();
         for (FragmentOutput.SlicedAggregation each : output.aggregations()) {
+            Expression predicate = Expressions.remapColumns(each.filter(), each.columns()::get);
+            SharedFilter filter = filters.computeIfAbsent(
+                    List.of(predicate, each.context()),
+                    _ -> new SharedFilter(filters.size(), ExpressionCompiler.compileFilter(predicate, each.context())));
             Member member = new Member(
                     each,
-                    ExpressionCompiler.compileFilter(each.filter(), each.context()),
+                    filter,
                     new PartialAggregator(each.groupKeys(), each.aggregates(), each.context()),
                     new ArrayList<>());
             for (int slice : each.slices()) {
@@ -176,15 +188,22 @@ final class SlicedAggregateCollector implements OutputCollector {
             if (rows.isEmpty()) {
                 return;
             }
+            Map<Integer, List<Batch>> rowsByFilter = new HashMap<>();
+            Consumer<Cell> aggregation = cell -> cell.addRows(rowsByFilter.computeIfAbsent(
+                    cell.member.filter().index(),
+                    _ -> rows.stream()
+                            .map(cell.member.filter().predicate()::apply)
+                            .filter(batch -> batch.rowCount() > 0)
+                            .toList()));
             List<Cell> busyCells = new ArrayList<>();
             for (Cell cell : cells) {
                 if (cell.isBusy()) {
                     busyCells.add(cell);
                 } else {
-                    cell.addRows(rows);
+                    aggregation.accept(cell);
                 }
             }
-            busyCells.forEach(cell -> cell.addRows(rows));
+            busyCells.forEach(aggregation);
         }
     }
 
@@ -194,8 +213,8 @@ final class SlicedAggregateCollector implements OutputCollector {
         private final long tag;
         private final Deque<Table> idleTables = new ConcurrentLinkedDeque<>();
         private volatile boolean hasTable;
-        private volatile boolean hasRows;
-private volatile boolean isOversized;
+
+        private volatile boolean isOversized;
 
         Cell(Member member, long tag) {
             this.member = member;
@@ -207,35 +226,39 @@ private volatile boolean isOversized;
         }
 
         void addRows(List<Batch> input) {
-            if (isOversized) { return; }
-hasTable = true;
+            if (isOversized || input.isEmpty()) {
+                return;
+            }
+            hasTable = true;
             Table table = Objects.requireNonNullElseGet(
                     idleTables.pollFirst(),
                     () -> new Table(member.aggregator().createTable(), budget.createReservation()));
             for (Batch batch : input) {
-                Batch rows = member.filter()
-                        .apply(batch.selectColumns(member.definition().columns()));
-                if (rows.rowCount() > 0) {
-                    member.aggregator().addRows(table.groups(), rows);
-                    hasRows = true;
-                }
+                member.aggregator()
+                        .addRows(
+                                table.groups(),
+                                batch.selectColumns(member.definition().columns()));
             }
             long sizeInBytes = table.groups().getSizeInBytes();
-table.memory().resize(sizeInBytes);
+            table.memory().resize(sizeInBytes);
             idleTables.addFirst(table);
-if (isOversized || sizeInBytes > member.definition().maxTableBytes()) {
-isOversized = true;
-for (Table idle = idleTables.poll(); idle != null; idle = idleTables.poll()) { idle.memory().close(); }
-}
-}
+            if (isOversized || sizeInBytes > member.definition().maxTableBytes()) {
+                isOversized = true;
+                for (Table idle = idleTables.poll(); idle != null; idle = idleTables.poll()) {
+                    idle.memory().close();
+                }
+            }
+        }
 
         void emitStates() {
-if (isOversized) { batches.add(Batch.of(LongVector.of(new long[] {~tag}))); }
+            if (isOversized) {
+                batches.add(Batch.of(LongVector.of(new long[] {~tag})));
+            }
             for (Table table = idleTables.pollLast(); table != null; table = idleTables.pollLast()) {
                 Batch states = table.groups().getStates();
                 if (states.rowCount() <= MAX_MERGED_GROUP_COUNT && !idleTables.isEmpty()) {
                     idleTables.getFirst().groups().mergeStates(states);
-                } else if (hasRows) {
+                } else {
                     Batches.splitRows(states).forEach(this::emitBatch);
                 }
                 table.memory().close();

@@ -101,8 +101,11 @@ final class Cube {
 
     /** Returns whether a slice costs less from its children, or theirs, than from a scan. */
     boolean hasChildren(Slice slice) {
-        if (aggregator.getSizeLimits().isOversized(slice)) { return true; }
-List<Slice> children = SliceLevels.listChildren(slice); return !children.isEmpty()
+        if (aggregator.getSizeLimits().isOversized(slice)) {
+            return true;
+        }
+        List<Slice> children = SliceLevels.listChildren(slice);
+        return !children.isEmpty()
                 && 2
                                 * children.stream()
                                         .filter(child -> nodes.containsKey(child) || hasEnds(child))
@@ -125,8 +128,11 @@ List<Slice> children = SliceLevels.listChildren(slice); return !children.isEmpty
         }
         NodeContent content = new NodeContent(version, null);
         if (aggregator.getSizeLimits().isWorthMerging(childrenBytes)
-                && children.stream().allMatch(child -> content.addCubeNode(child) != null)) { long inputBytes = childrenBytes;
-computeNode(slice, windowStart, content).whenLoaded(parent -> aggregator.getSizeLimits().recordMerge(inputBytes, parent.getSizeInBytes())); }
+                && children.stream().allMatch(child -> content.addCubeNode(child) != null)) {
+            long inputBytes = childrenBytes;
+            computeNode(slice, windowStart, content)
+                    .whenLoaded(parent -> aggregator.getSizeLimits().recordMerge(inputBytes, parent.getSizeInBytes()));
+        }
     }
 
     /** Returns whether the first and the last child of a slice have nodes. */

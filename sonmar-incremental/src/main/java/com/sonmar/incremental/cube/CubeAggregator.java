@@ -29,7 +29,7 @@ final class CubeAggregator implements Layers<StateRun> {
     private final @Nullable Lookup lookup;
     private final CubeDefinition definition;
     private final NodeSizeLimits sizeLimits;
-private final RowFilter filter;
+    private final RowFilter filter;
     private final PartialAggregator aggregator;
     private final List<DataType> columnTypes;
     private final List<DataType> stateTypes;
@@ -37,7 +37,8 @@ private final RowFilter filter;
 
     /** @param lookup that of a typical query */
     CubeAggregator(TableDefinition table, CubeDefinition definition, @Nullable Lookup lookup) {
-        this.lookup = lookup; sizeLimits = new NodeSizeLimits(lookup != null);
+        this.lookup = lookup;
+        sizeLimits = new NodeSizeLimits(lookup != null);
         this.table = table;
         this.definition = definition;
         filter = ExpressionCompiler.compileFilter(definition.filter(), definition.createContext());
@@ -52,9 +53,11 @@ private final RowFilter filter;
         return definition;
     }
 
-    NodeSizeLimits getSizeLimits() { return sizeLimits; }
+    NodeSizeLimits getSizeLimits() {
+        return sizeLimits;
+    }
 
-List<DataType> getStateTypes() {
+    List<DataType> getStateTypes() {
         return stateTypes;
     }
 

@@ -1,9 +1,4 @@
 package com.sonmar.incremental.cube;
-import com.sonmar.execution.sort.TopNBuffer;
-import java.util.stream.IntStream;
-import com.sonmar.execution.plan.SortKey;
-import com.sonmar.execution.sort.RowComparator;
-import org.jspecify.annotations.Nullable;
 
 import com.sonmar.common.batch.Batch;
 import com.sonmar.execution.aggregate.GroupTable;
@@ -11,10 +6,15 @@ import com.sonmar.execution.fragment.Fragment;
 import com.sonmar.execution.fragment.FragmentExecutor;
 import com.sonmar.execution.fragment.FragmentOutput;
 import com.sonmar.execution.memory.MemoryBudget;
+import com.sonmar.execution.plan.SortKey;
+import com.sonmar.execution.sort.RowComparator;
+import com.sonmar.execution.sort.TopNBuffer;
 import com.sonmar.incremental.plan.CubePlan;
 import com.sonmar.incremental.rows.RowSelection;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Answers one fragment from a cube: the states of its segments pass through the plan's remaining stages. */
 final class CubeQuery {
@@ -50,21 +50,31 @@ final class CubeQuery {
         remainder.finish().forEach(groups::mergeStates);
         return fragment.table().isKeyed()
                 ? RetractableStates.convertStates(plan, groups.getStates())
-                : selectFirstStates(groups, ((FragmentOutput.PartialAggregate) fragment.output()).limit(), memoryLimitBytes);
-}
+                : selectFirstStates(
+                        groups, ((FragmentOutput.PartialAggregate) fragment.output()).limit(), memoryLimitBytes);
+    }
 
-private Batch selectFirstStates(GroupTable groups, FragmentOutput.@Nullable GroupLimit limit, long memoryLimitBytes) {
-Batch states = groups.getStates();
-if (limit == null || limit.count() >= states.rowCount()) { return states; }
-int aggregateIndex = limit.key().column();
-Batch results = Batch.of(groups.getResults(aggregateIndex));
-List<SortKey> keys = List.of(limit.key().withColumn(0));
-try (TopNBuffer first = new TopNBuffer(List.of(plan.outputAggregates().get(aggregateIndex).type()), keys, limit.count(), new MemoryBudget(memoryLimitBytes))) {
-first.addRows(results);
-Batch firstResults = first.takeAllRows();
-RowComparator comparator = RowComparator.create(results, firstResults, keys);
-int[] rows = IntStream.range(0, results.rowCount()).filter(row -> comparator.compareRows(row, firstResults.rowCount() - 1) <= 0).toArray();
-return states.select(rows, rows.length);
-}
-}
+    private Batch selectFirstStates(
+            GroupTable groups, FragmentOutput.@Nullable GroupLimit limit, long memoryLimitBytes) {
+        Batch states = groups.getStates();
+        if (limit == null || limit.count() >= states.rowCount()) {
+            return states;
+        }
+        int aggregateIndex = limit.key().column();
+        Batch results = Batch.of(groups.getResults(aggregateIndex));
+        List<SortKey> keys = List.of(limit.key().withColumn(0));
+        try (TopNBuffer first = new TopNBuffer(
+                List.of(plan.outputAggregates().get(aggregateIndex).type()),
+                keys,
+                limit.count(),
+                new MemoryBudget(memoryLimitBytes))) {
+            first.addRows(results);
+            Batch firstResults = first.takeAllRows();
+            RowComparator comparator = RowComparator.create(results, firstResults, keys);
+            int[] rows = IntStream.range(0, results.rowCount())
+                    .filter(row -> comparator.compareRows(row, firstResults.rowCount() - 1) <= 0)
+                    .toArray();
+            return states.select(rows, rows.length);
+        }
+    }
 }

@@ -1,6 +1,4 @@
 package com.sonmar.incremental.cube;
-import com.sonmar.incremental.time.SliceLevels;
-import java.util.Collections;
 
 import com.google.common.collect.Lists;
 import com.sonmar.common.batch.Batch;
@@ -13,7 +11,9 @@ import com.sonmar.incremental.feed.OutdatedCuts;
 import com.sonmar.incremental.feed.TableFeed;
 import com.sonmar.incremental.feed.Version;
 import com.sonmar.incremental.time.Slice;
+import com.sonmar.incremental.time.SliceLevels;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -36,7 +36,7 @@ final class SharedScan {
     private static final int MAX_UNSAMPLED_SLICE_COUNT = 3;
 
     private static final int MAX_SMALL_REQUEST_COUNT = 16;
-private static final int MAX_SLICE_COUNT = 128;
+    private static final int MAX_SLICE_COUNT = 128;
     private static final int MAX_CONCURRENT_SCANS = 16;
 
     /** A node cannot start at an older version, which the feed would release before the node is refreshed. */
@@ -116,35 +116,47 @@ private static final int MAX_SLICE_COUNT = 128;
     private void scanLevel(List<Request> requests, TaskGroup tasks) {
         List<List<Request>> bySlice = new ArrayList<>(groupRequests(requests, Request::slice));
         Slice first = requests.getFirst().slice();
-boolean mayBeLarge = requests.size() > MAX_SMALL_REQUEST_COUNT && first.isBounded() && first.getLength() > SliceLevels.HEAD_LENGTH;
-if (!mayBeLarge && bySlice.size() <= MAX_UNSAMPLED_SLICE_COUNT) { scanRequests(requests); return; }
-bySlice.sort(Comparator.comparingLong(group -> group.getFirst().slice().start()));
-// The slice that most cubes need is usually the densest; among equals, the latest is.
-List<Request> sample = Collections.max(bySlice.reversed(), Comparator.comparingInt(List::size));
-bySlice.remove(sample);
-long requestBytes = scanWithPermit(sample, mayBeLarge) / sample.size();
-long sliceBytes = requestBytes * requests.size() / (bySlice.size() + 1);
-int sliceCount = Math.clamp(TARGET_OUTPUT_BYTES / (sliceBytes + 1), 1, MAX_SLICE_COUNT);
-for (List<List<Request>> part : Lists.partition(bySlice, sliceCount)) {
-List<Request> partRequests = part.stream().flatMap(List::stream).toList();
-tasks.submit(() -> scanWithPermit(partRequests, requestBytes * partRequests.size() > TARGET_OUTPUT_BYTES / 4));
-}
-}
+        boolean mayBeLarge = requests.size() > MAX_SMALL_REQUEST_COUNT
+                && first.isBounded()
+                && first.getLength() > SliceLevels.HEAD_LENGTH;
+        if (!mayBeLarge && bySlice.size() <= MAX_UNSAMPLED_SLICE_COUNT) {
+            scanRequests(requests);
+            return;
+        }
+        bySlice.sort(Comparator.comparingLong(group -> group.getFirst().slice().start()));
+        // The slice that most cubes need is usually the densest; among equals, the latest is.
+        List<Request> sample = Collections.max(bySlice.reversed(), Comparator.comparingInt(List::size));
+        bySlice.remove(sample);
+        long requestBytes = scanWithPermit(sample, mayBeLarge) / sample.size();
+        long sliceBytes = requestBytes * requests.size() / (bySlice.size() + 1);
+        int sliceCount = Math.clamp(TARGET_OUTPUT_BYTES / (sliceBytes + 1), 1, MAX_SLICE_COUNT);
+        for (List<List<Request>> part : Lists.partition(bySlice, sliceCount)) {
+            List<Request> partRequests = part.stream().flatMap(List::stream).toList();
+            tasks.submit(
+                    () -> scanWithPermit(partRequests, requestBytes * partRequests.size() > TARGET_OUTPUT_BYTES / 4));
+        }
+    }
 
-private long scanWithPermit(List<Request> requests, boolean isLarge) {
-int permitCount = isLarge ? 1 : 0;
-if (isLarge) { largeScanPermits.acquireUninterruptibly(); }
-try { return scanRequests(requests); } finally { largeScanPermits.release(permitCount); }
-}
+    private long scanWithPermit(List<Request> requests, boolean isLarge) {
+        int permitCount = isLarge ? 1 : 0;
+        if (isLarge) {
+            largeScanPermits.acquireUninterruptibly();
+        }
+        try {
+            return scanRequests(requests);
+        } finally {
+            largeScanPermits.release(permitCount);
+        }
+    }
 
-/** Returns the size of the scan's output. A failure that some requests may have caused is narrowed down to them. */
+    /** Returns the size of the scan's output. A failure that some requests may have caused is narrowed down to them. */
     private long scanRequests(List<Request> requests) {
         try {
             return completeRequests(requests);
         } catch (SonmarException e) {
             List<List<Request>> bySlice = groupRequests(requests, Request::slice);
             LOGGER.debug("A scan of {} slices failed: {}", requests.size(), e.getMessage());
-List<List<Request>> groups = e.getState() == SqlState.OUT_OF_MEMORY && bySlice.size() > 1
+            List<List<Request>> groups = e.getState() == SqlState.OUT_OF_MEMORY && bySlice.size() > 1
                     ? bySlice
                     : groupRequests(requests, Request::cube);
             if (!Cube.isCausedByDefinition(e) || groups.size() == 1) {
@@ -168,7 +180,8 @@ List<List<Request>> groups = e.getState() == SqlState.OUT_OF_MEMORY && bySlice.s
         List<SliceScans.CubeSlices> cubes = byCube.stream()
                 .map(group -> new SliceScans.CubeSlices(
                         group.getFirst().cube().getDefinition(),
-                        group.stream().map(Request::slice).toList(), group.getFirst().cube().getSizeLimits().getMaxTableBytes(slices.getFirst())))
+                        group.stream().map(Request::slice).toList(),
+                        group.getFirst().cube().getSizeLimits().getMaxTableBytes(slices.getFirst())))
                 .toList();
         List<Batch> batches = source.runFragment(
                 SliceScans.createCubeFragment(source.getDefinition(), cubes, slices), version.getPositions());
@@ -179,9 +192,13 @@ List<List<Request>> groups = e.getState() == SqlState.OUT_OF_MEMORY && bySlice.s
             for (Request request : byCube.get(cube)) {
                 long tag = (long) cube * slices.size() + slices.indexOf(request.slice());
                 if (batchesByTag.containsKey(~tag)) {
-request.cube().getSizeLimits().markOversized(request.slice());
-request.base().completeExceptionally(OutdatedCuts.createError(request.slice() + " has to be scanned in parts"));
-} else { request.base().complete(request.cube().mergeBatches(batchesByTag.getOrDefault(tag, List.of()))); }
+                    request.cube().getSizeLimits().markOversized(request.slice());
+                    request.base()
+                            .completeExceptionally(
+                                    OutdatedCuts.createError(request.slice() + " has to be scanned in parts"));
+                } else {
+                    request.base().complete(request.cube().mergeBatches(batchesByTag.getOrDefault(tag, List.of())));
+                }
             }
         }
         return batches.stream().mapToLong(Batch::getSizeInBytes).sum();

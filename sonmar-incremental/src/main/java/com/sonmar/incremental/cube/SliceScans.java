@@ -25,6 +25,7 @@ import java.util.stream.IntStream;
 final class SliceScans {
     private SliceScans() {}
 
+    /** @param slices may repeat one, whose first node failed while it waited for the scan */
     record CubeSlices(CubeDefinition cube, List<Slice> slices, long maxTableBytes) {}
 
     /** Returns a fragment that outputs the states of each cube in each of its slices. {@code slices} are all of those, disjoint and in order. */
@@ -48,7 +49,10 @@ final class SliceScans {
                         each.cube().createContext(),
                         each.slices().stream()
                                 .mapToInt(slices::indexOf)
-                                .sorted().toArray(), each.maxTableBytes()))
+                                .distinct()
+                                .sorted()
+                                .toArray(),
+                        each.maxTableBytes()))
                 .toList();
         return new Fragment(
                 table,

@@ -49,7 +49,7 @@ public final class TableCubes {
     private static final int BURST_DEFINITION_COUNT = 4;
     private static final int BURST_QUERY_COUNT = 200;
     private static final long BURST_NANOS = Duration.ofMillis(500).toNanos();
-    private static final long BURST_WAIT_NANOS = Duration.ofSeconds(6).toNanos();
+    private static final long BURST_WAIT_NANOS = Duration.ofSeconds(3).toNanos();
     private static final Duration BURST_POLL_INTERVAL = Duration.ofMillis(20);
     private static final Duration ADMISSION_PERIOD = Duration.ofMinutes(10);
     /** A node keeps every later version in memory, so none stays at an older one. */
@@ -87,17 +87,22 @@ public final class TableCubes {
      * @param isBusy tells whether several scans are running
      */
     public @Nullable CubePlan admitFragment(FlatFragment flat, BooleanSupplier isBusy) {
-        CubePlan plan = planCube(flat);
-        if (plan == null
-                || cubes.containsKey(plan.cube())
-                || seenDefinitions.asMap().putIfAbsent(plan.cube(), ADMISSION_PERIOD) != null) {
+        boolean isCold = runningQueryCount.get() > BURST_QUERY_COUNT;
+        CubePlan plan = planCube(flat, false);
+        if (plan == null || cubes.containsKey(plan.cube())) {
             return plan;
         }
-        if (recordSighting() || runningQueryCount.get() > BURST_QUERY_COUNT) {
+        if (isCold) {
+            return planCube(flat, true);
+        }
+        if (seenDefinitions.asMap().putIfAbsent(plan.cube(), ADMISSION_PERIOD) != null) {
+            return plan;
+        }
+        if (recordSighting()) {
             long startNanos = System.nanoTime();
             while (isBusy.getAsBoolean()) {
                 if (System.nanoTime() - startNanos > BURST_WAIT_NANOS) {
-                    return planCube(flat);
+                    return planCube(flat, true);
                 }
                 Futures.sleep(BURST_POLL_INTERVAL);
             }
@@ -105,8 +110,8 @@ public final class TableCubes {
         return null;
     }
 
-    private @Nullable CubePlan planCube(FlatFragment flat) {
-        ShapeHistory.Sighting sighting = shapes.recordFragment(flat);
+    private @Nullable CubePlan planCube(FlatFragment flat, boolean guessesVariation) {
+        ShapeHistory.Sighting sighting = shapes.recordFragment(flat, guessesVariation);
         CubePlan plan = CubePlanner.planCube(flat, sighting.liftedOperands());
         if (plan == null || isRejected(plan)) {
             plan = CubePlanner.planCube(flat, Map.of());
@@ -174,13 +179,13 @@ public final class TableCubes {
         }
         TableFeed currentFeed = Futures.getResult(started);
         Version version = currentFeed.followLog();
+
         Slice arrivals = new Slice(currentFeed.getHeadTime(), currentFeed.getHeadTime() + SliceLevels.SECOND);
         try (TaskGroup tasks = new TaskGroup(Runtime.getRuntime().availableProcessors() / 4 + 1)) {
             tasks.submit(() -> maintainNodes(blocks.listNodes(), blocks::removeNode, version, Slice.NULLS));
             cubes.forEach((definition, cube) -> tasks.submit(() -> {
                 long sizeInBytes = maintainNodes(cube.getNodes().values(), cube::removeNode, version, arrivals);
-                if (System.currentTimeMillis() % 20000 < 250) { LOGGER.debug("SIZE {} {} {} {} {}", sizeInBytes >> 20, cube.getNodes().size(), definition.columns(), definition.dimensions().size(), definition.aggregates().stream().map(a -> a.function()).toList()); } // TEMP
-if (sizeInBytes > maxCubeBytes) {
+                if (sizeInBytes > maxCubeBytes) {
                     rejectCube(
                             definition,
                             "its " + sizeInBytes + " bytes exceed the limit of " + maxCubeBytes,

@@ -24,6 +24,10 @@ import org.jspecify.annotations.Nullable;
 public final class ShapeHistory {
     private static final int MAX_SHAPE_COUNT = 10_000;
     private static final int MAX_LITERAL_COUNT = 32;
+    private static final int MIN_GUESSED_LITERAL_COUNT = 3;
+
+    private final Cache<Expression, Set<List<Value>>> mostVariedLiterals =
+            Caffeine.newBuilder().maximumSize(MAX_SHAPE_COUNT).build();
 
     private final Cache<Shape, History> shapes = Caffeine.newBuilder()
             .maximumSize(MAX_SHAPE_COUNT)
@@ -45,8 +49,12 @@ public final class ShapeHistory {
     /** A fragment without its time bounds, the literals of its equalities, and its joined rows. */
     private record Shape(List<Expression> expressions, List<String> aggregates, String timeZone) {}
 
-    /** Records a fragment's literals. A function of the time, such as its hour, is always lifted: it has few values in a slice. */
-    public Sighting recordFragment(FlatFragment flat) {
+    /**
+     * Records a fragment's literals. A function of the time, such as its hour, is always lifted: it has few values in a slice.
+     *
+     * @param guessesVariation whether to assume, from now on, that an operand varies as it does in other shapes
+     */
+    public Sighting recordFragment(FlatFragment flat, boolean guessesVariation) {
         Map<Expression, List<Value>> values = new HashMap<>();
         List<Expression> blanked = Plans.rewriteAll(
                 flat.listExpressions(),
@@ -67,8 +75,14 @@ public final class ShapeHistory {
         Map<Expression, Integer> lifted = new HashMap<>();
         values.forEach((operand, operandValues) -> {
             Set<List<Value>> seen = history.literals().computeIfAbsent(operand, _ -> ConcurrentHashMap.newKeySet());
-            if (seen.size() < MAX_LITERAL_COUNT) {
-                seen.add(operandValues);
+            if (seen.size() < MAX_LITERAL_COUNT && seen.add(operandValues)) {
+                mostVariedLiterals
+                        .asMap()
+                        .merge(operand, seen, (left, right) -> left.size() < right.size() ? right : left);
+            }
+            Set<List<Value>> mostVaried = guessesVariation ? mostVariedLiterals.getIfPresent(operand) : null;
+            if (mostVaried != null && mostVaried.size() >= MIN_GUESSED_LITERAL_COUNT) {
+                seen.addAll(mostVaried);
             }
             if (seen.size() > 1 || flat.readsOnlyTime(operand)) {
                 lifted.put(operand, seen.size());
