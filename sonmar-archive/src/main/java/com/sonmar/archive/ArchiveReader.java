@@ -45,7 +45,7 @@ public final class ArchiveReader {
     private static final int CACHE_ENTRY_BYTES = 200;
     private static final double SMALL_CACHE_FRACTION = 0.03;
 
-    private final ObjectStore store;
+    private final ObjectStore store; private final HedgedRequests hedging = new HedgedRequests();
     private final AsyncCache<String, ParquetFooter> footers =
             Caches.create(SMALL_CACHE_FRACTION, ParquetFooter::estimateSizeInBytes);
     private final AsyncCache<DeletionVector, RoaringBitmap> deletedRows =
@@ -134,7 +134,7 @@ public final class ArchiveReader {
         }
         return Futures.getResult(deletedRows.get(
                 location,
-                key -> DeletionVectorCodec.decode(key, store.readRange(key.path(), key.offset(), key.length()))));
+                key -> DeletionVectorCodec.decode(key, readRange(key.path(), key.offset(), key.length()))));
     }
 
     /** Passes the rows that the snapshot does not delete to {@code consumer}, in file order. */
@@ -197,13 +197,13 @@ public final class ArchiveReader {
 
     private ParquetFooter fetchFooter(String path, long fileSize) {
         long suffixOffset = Math.max(0, fileSize - FOOTER_READ_BYTES);
-        byte[] suffix = store.readRange(path, suffixOffset, (int) (fileSize - suffixOffset));
+        byte[] suffix = readRange(path, suffixOffset, (int) (fileSize - suffixOffset));
         ParquetFooter footer = ParquetFooter.readVerified(
                 path,
                 fileSize,
                 (offset, length) -> offset >= suffixOffset
                         ? copyRange(suffix, (int) (offset - suffixOffset), length)
-                        : store.readRange(path, offset, length));
+                        : readRange(path, offset, length));
         if (suffixOffset == 0) {
             footer.rowGroups().stream()
                     .flatMap(rowGroup -> rowGroup.chunks().stream())
@@ -230,7 +230,7 @@ public final class ArchiveReader {
         for (List<ChunkRange> run : runs) {
             requests.add(Caches.IO_EXECUTOR.submit(() -> {
                 ChunkRange first = run.getFirst();
-                byte[] response = store.readRange(
+                byte[] response = readRange(
                         first.path(),
                         first.offset(),
                         Math.toIntExact(run.getLast().getEnd() - first.offset()));
@@ -248,7 +248,9 @@ public final class ArchiveReader {
         return bytes;
     }
 
-    private static byte[] copyRange(byte[] source, int start, int length) {
+    private byte[] readRange(String path, long offset, int length) { return hedging.runRead(length, () -> store.readRange(path, offset, length)); }
+
+private static byte[] copyRange(byte[] source, int start, int length) {
         return source.length == length ? source : Arrays.copyOfRange(source, start, start + length);
     }
 }

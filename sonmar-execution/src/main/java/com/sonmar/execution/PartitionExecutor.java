@@ -26,7 +26,9 @@ public record PartitionExecutor(ExchangeFragment fragment, MemoryBudget budget) 
     /** The memory that merging or sorting takes, relative to its rows. */
     private static final int BUFFER_SIZE_FACTOR = 3;
 
-    private static final FragmentRunner NO_TABLES = new FragmentRunner() {
+    private static final int ASSUMED_STATES_PER_GROUP = 2;
+
+private static final FragmentRunner NO_TABLES = new FragmentRunner() {
         @Override
         public BatchStream run(Fragment fragment) {
             throw new IllegalStateException(
@@ -68,7 +70,7 @@ public record PartitionExecutor(ExchangeFragment fragment, MemoryBudget budget) 
                 case PartitionOperator.Aggregation aggregation -> {
                     SpillingGroupTable table =
                             new SpillingGroupTable(aggregation.keyTypes(), aggregation.aggregates(), phase, 1);
-                    reader.apply(aggregation.states()).forEach(table::mergeStates);
+                    table.setExpectedGroupCount(aggregation.states().summary().rowCount() / HashPartitioner.PARTITION_COUNT / ASSUMED_STATES_PER_GROUP); reader.apply(aggregation.states()).forEach(table::mergeStates);
                     table.takeResults(wholeRowSink);
                 }
                 case PartitionOperator.Join join ->

@@ -31,7 +31,10 @@ public final class GroupTable {
         updateGroupCount();
     }
 
-    public void mergeStates(Batch states) {
+    /** Saves rehashing in a table that has keys. */
+public void setExpectedGroupCount(int expectedCount) { index.setExpectedSize(expectedCount); }
+
+public void mergeStates(Batch states) {
         assignGroups(getKeys(states));
         int column = keyTypes.size();
         for (Accumulator accumulator : accumulators) {

@@ -59,7 +59,10 @@ public final class SpillingGroupTable {
                         (rows, partition) -> partitions.get(partition).mergeStates(rows));
     }
 
-    public List<DataType> getStateTypes() {
+    /** Call it before the first merge. */
+public void setExpectedGroupCount(long expectedCount) { whole.table.setExpectedGroupCount((int) Math.min(expectedCount, MAX_UNPARTITIONED_GROUP_COUNT)); }
+
+public List<DataType> getStateTypes() {
         return whole.table.getStateTypes();
     }
 

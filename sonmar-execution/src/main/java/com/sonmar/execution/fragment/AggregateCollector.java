@@ -34,6 +34,9 @@ final class AggregateCollector implements OutputCollector {
     /** A larger table misses the CPU cache on most rows, so partitioning its states is cheaper than growing it. */
     private static final int MAX_UNSHUFFLED_GROUP_COUNT = 1 << 17;
 
+/** Once that is exceeded, a table only combines frequent keys, and a full batch more still fits the level 2 cache. */
+private static final int MAX_COMBINED_GROUP_COUNT = (1 << 15) - Batch.TARGET_ROW_COUNT;
+
     private final FragmentOutput.PartialAggregate output;
     private final PartialAggregator aggregator;
     private final MemoryBudget budget;
@@ -123,8 +126,7 @@ final class AggregateCollector implements OutputCollector {
         }
 
         void updateReservation() {
-            if (earlyOutput != null && table.getGroupCount() > MAX_UNSHUFFLED_GROUP_COUNT) {
-                flushTable();
+            if (earlyOutput != null && table.getGroupCount() > (hasFlushed ? MAX_COMBINED_GROUP_COUNT : MAX_UNSHUFFLED_GROUP_COUNT)) { flushTable(); table.setExpectedGroupCount(MAX_COMBINED_GROUP_COUNT);
                 return;
             }
             long sizeInBytes = table.getSizeInBytes();

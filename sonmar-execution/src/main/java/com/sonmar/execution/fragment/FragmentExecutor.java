@@ -30,7 +30,9 @@ public final class FragmentExecutor {
     private final OutputCollector collector;
     private final MemoryBudget.Reservation indexMemory;
     private final ScanFilter scanFilter;
-    private final Deque<Consumer<EncodedBatch>> idleSinks = new ConcurrentLinkedDeque<>();
+    private final List<IdleSink> idleSinks = new ArrayList<>();
+
+private record IdleSink(Consumer<EncodedBatch> sink, Thread lastThread) {}
 
     public FragmentExecutor(Fragment fragment, long memoryLimitBytes) {
         this(fragment.stages(), fragment.output(), fragment.context(), new MemoryBudget(memoryLimitBytes));
@@ -118,14 +120,19 @@ public final class FragmentExecutor {
         return collector.isLimitReached();
     }
 
-    /** Lends {@code action} the sink that was used last, so that there are no more sinks than concurrent calls. */
-    public void borrowSink(Consumer<Consumer<EncodedBatch>> action) {
-        Consumer<EncodedBatch> sink = Objects.requireNonNullElseGet(idleSinks.pollFirst(), this::createEncodedSink);
-        action.accept(sink);
-        idleSinks.addFirst(sink);
-    }
+    /** Lends {@code action} an idle sink, so that there are no more sinks than concurrent calls. */
+public void borrowSink(Consumer<Consumer<EncodedBatch>> action) {
+Consumer<EncodedBatch> sink = Objects.requireNonNullElseGet(takeIdleSink(), this::createEncodedSink);
+action.accept(sink);
+synchronized (idleSinks) { idleSinks.add(new IdleSink(sink, Thread.currentThread())); } }
 
-    /** Merges the outputs of all sinks. Call it once, after the last batch has been consumed. */
+/** Prefers the sink that this thread used last, whose table is still in its core's cache. */
+private @Nullable Consumer<EncodedBatch> takeIdleSink() { synchronized (idleSinks) {
+int index = idleSinks.size() - 1;
+while (index > 0 && idleSinks.get(index).lastThread != Thread.currentThread()) { index--; }
+return index < 0 ? null : idleSinks.remove(index).sink; } }
+
+/** Merges the outputs of all sinks. Call it once, after the last batch has been consumed. */
     public List<Batch> finish() {
         return finish(Runnable::run).readAll();
     }

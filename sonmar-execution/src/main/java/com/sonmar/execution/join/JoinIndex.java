@@ -1,4 +1,5 @@
 package com.sonmar.execution.join;
+import com.google.common.math.LongMath;
 
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.LongVector;
@@ -102,15 +103,13 @@ final class JoinIndex {
         return keyStarts[keyId];
     }
 
-    /** Returns whether {@code entry}, of {@code keyId}, is evidently the only one whose range contains {@code value}. */
-    boolean isOnlyMatch(int keyId, int entry, long value) {
-        return lows[entry] <= value
-                && value <= highs[entry]
-                && (entry + 1 == keyStarts[keyId + 1] || value < lows[entry + 1])
-                && (entry == keyStarts[keyId] || runningMaxHighs[entry - 1] < value);
-    }
+    /** Returns the start of the values in the range of {@code entry} that are above every earlier range of its key. */
+long getUnsharedStart(int keyId, int entry) { return entry == keyStarts[keyId] ? lows[entry] : Math.max(lows[entry], LongMath.saturatedAdd(runningMaxHighs[entry - 1], 1)); }
 
-    /** Returns the entry after the last one of {@code keyId} whose range starts at or before {@code value}. */
+/** Returns the exclusive end of the values in the range of {@code entry} that are below every later range of its key. */
+long getUnsharedEnd(int keyId, int entry) { return Math.min(LongMath.saturatedAdd(highs[entry], 1), entry + 1 == keyStarts[keyId + 1] ? Long.MAX_VALUE : lows[entry + 1]); }
+
+/** Returns the entry after the last one of {@code keyId} whose range starts at or before {@code value}. */
     int findEnd(int keyId, long value) {
         int first = keyStarts[keyId];
         int end = keyStarts[keyId + 1];

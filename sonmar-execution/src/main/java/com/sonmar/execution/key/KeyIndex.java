@@ -24,7 +24,10 @@ interface KeyIndex {
     /** Writes the ID of each row, or {@link #ABSENT}, to {@code ids}. Several threads may call it concurrently. */
     void findAll(Vector keys, int[] ids);
 
-    int size();
+    /** Lets the index grow to its final size in one step. */
+default void setExpectedSize(int keyCount) {}
+
+int size();
 
     long getSizeInBytes();
 }
