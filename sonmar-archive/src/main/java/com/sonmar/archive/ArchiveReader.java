@@ -45,7 +45,8 @@ public final class ArchiveReader {
     private static final int CACHE_ENTRY_BYTES = 200;
     private static final double SMALL_CACHE_FRACTION = 0.03;
 
-    private final ObjectStore store; private final HedgedRequests hedging = new HedgedRequests();
+    private final ObjectStore store;
+    private final HedgedRequests hedging = new HedgedRequests();
     private final AsyncCache<String, ParquetFooter> footers =
             Caches.create(SMALL_CACHE_FRACTION, ParquetFooter::estimateSizeInBytes);
     private final AsyncCache<DeletionVector, RoaringBitmap> deletedRows =
@@ -133,8 +134,7 @@ public final class ArchiveReader {
             return new RoaringBitmap();
         }
         return Futures.getResult(deletedRows.get(
-                location,
-                key -> DeletionVectorCodec.decode(key, readRange(key.path(), key.offset(), key.length()))));
+                location, key -> DeletionVectorCodec.decode(key, readRange(key.path(), key.offset(), key.length()))));
     }
 
     /** Passes the rows that the snapshot does not delete to {@code consumer}, in file order. */
@@ -248,9 +248,11 @@ public final class ArchiveReader {
         return bytes;
     }
 
-    private byte[] readRange(String path, long offset, int length) { return hedging.runRead(length, () -> store.readRange(path, offset, length)); }
+    private byte[] readRange(String path, long offset, int length) {
+        return hedging.runRead(length, () -> store.readRange(path, offset, length));
+    }
 
-private static byte[] copyRange(byte[] source, int start, int length) {
+    private static byte[] copyRange(byte[] source, int start, int length) {
         return source.length == length ? source : Arrays.copyOfRange(source, start, start + length);
     }
 }

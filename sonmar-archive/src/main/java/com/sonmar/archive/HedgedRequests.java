@@ -1,14 +1,15 @@
 package com.sonmar.archive;
+
 import com.sonmar.common.concurrent.Futures;
-import java.util.List;
 import java.time.Duration;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.ArrayList;
-import java.util.concurrent.TimeUnit;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionService;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Repeats a read that is slower than about 95% of the recent ones, and takes the first reply. A scan waits for the
@@ -32,7 +33,8 @@ final class HedgedRequests {
             Future<byte[]> reply = replies.poll(delayNanos.get() + NANOS_PER_BYTE * byteCount, TimeUnit.NANOSECONDS);
             // The steps up and down cancel out when the intended fraction is hedged, so a slow store gets no more load.
             double factor = 1 + ADAPTATION_RATE * ((reply == null ? 1 : 0) - HEDGED_FRACTION);
-            delayNanos.updateAndGet(delay -> Math.clamp((long) (delay * factor), MIN_DELAY.toNanos(), MAX_DELAY.toNanos()));
+            delayNanos.updateAndGet(
+                    delay -> Math.clamp((long) (delay * factor), MIN_DELAY.toNanos(), MAX_DELAY.toNanos()));
             if (reply == null) {
                 requests.add(replies.submit(read));
                 reply = replies.take();

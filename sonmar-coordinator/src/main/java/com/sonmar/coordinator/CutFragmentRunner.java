@@ -27,6 +27,7 @@ import com.sonmar.union.SplitPlanner;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -55,6 +56,8 @@ record CutFragmentRunner(
     private static final long SMALL_TABLE_ROW_COUNT = 20_000;
     /** With this many archived rows a table is too large to broadcast, whatever its tail. */
     private static final long LARGE_TABLE_ROW_COUNT = 10_000_000;
+
+    private static final int SAMPLED_SPLIT_COUNT = 4;
 
     @Override
     public BatchStream run(Fragment fragment) {
@@ -88,6 +91,17 @@ record CutFragmentRunner(
                         : exchange.shuffleScan(table, fragment, admitScan(table, fragment), partitioning);
             }
         };
+    }
+
+    @Override
+    public BatchStream runSample(Fragment fragment) {
+        TableEntry table = getPlannedTable(fragment.table());
+        List<Split> splits = scanner.planSplits(table, cut.getCut().positions(), fragment.bounds());
+        int count = Math.min(SAMPLED_SPLIT_COUNT, splits.size());
+        List<Split> sample = IntStream.range(0, count)
+                .mapToObj(index -> splits.get((2 * index + 1) * splits.size() / (2 * count)))
+                .toList();
+        return workers.scan(table, fragment, sample, WorkerProtocol.ScanPurpose.SAMPLE, budget);
     }
 
     @Override
@@ -128,14 +142,8 @@ record CutFragmentRunner(
     /** Returns the splits of an uncached scan, once the user's limits allow it. */
     private List<Split> admitScan(TableEntry table, Fragment fragment) {
         List<Split> splits = scanner.planSplits(table, cut.getCut().positions(), fragment.bounds());
-        long fileBytes = splits.stream()
-                .mapToLong(
-                        split -> split instanceof Split.File file ? file.file().sizeInBytes() : 0)
-                .sum();
-        int columnCount = table.definition().columns().size();
-        usage.addScannedBytes(fileBytes
-                / columnCount
-                * Math.min(columnCount, fragment.columns().size()));
+        usage.addScannedBytes(Split.estimateArchiveBytes(
+                splits, table.definition(), fragment.columns().size()));
         return splits;
     }
 

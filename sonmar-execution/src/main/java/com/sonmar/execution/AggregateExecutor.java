@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * ordered-set aggregate instead groups by its argument too, in a concurrent pass of its own.
  */
 final class AggregateExecutor {
-    private static final AggregateCall COUNT_ROWS =
+    static final AggregateCall COUNT_ROWS =
             new AggregateCall(AggregateFunction.COUNT.getId(), List.of(), false, null, DataType.BIGINT);
 
     private final PipelineRunner runner;

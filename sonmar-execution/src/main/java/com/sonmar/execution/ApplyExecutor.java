@@ -200,7 +200,7 @@ final class ApplyExecutor {
     }
 
     /** Returns whether {@code error} is a function of the values, unlike a cancellation or the failure of a node. */
-    private static boolean isDataError(SonmarException error) {
+    static boolean isDataError(SonmarException error) {
         return error.getState() == SqlState.CARDINALITY_VIOLATION
                 || error.getState().getCode().startsWith("22");
     }

@@ -34,8 +34,8 @@ final class JoinExecutor {
     /** A larger build side is not sent to workers. Both sides are exchanged or, failing that, brought to the gateway. */
     private static final long MAX_BROADCAST_BYTES = 32L << 20;
 
-    /** A side with more rows is not sorted if the order of the result is irrelevant. A smaller one gives equal fragments at every run. */
-    static final long MAX_SORTED_ROW_COUNT = 100_000;
+    /** With two larger sides, a join samples their filters, and skips a sort that its result does not need. */
+    static final long LARGE_SIDE_ROW_COUNT = 100_000;
     /** A build side above this fraction of the memory limit makes an equality join a {@link PartitionedJoin}. */
     private static final double MAX_BUILD_FRACTION = 1.0 / 16;
 
@@ -157,7 +157,17 @@ final class JoinExecutor {
                 return left.isLocal();
             }
         }
-        return (usesEstimates || left.isLocal()) && runner.estimateRowCount(left) < runner.estimateRowCount(right);
+        if (!usesEstimates && !left.isLocal()) {
+            return false;
+        }
+        long leftCount = runner.estimateRowCount(left);
+        long rightCount = runner.estimateRowCount(right);
+        if (Math.min(leftCount, rightCount) <= LARGE_SIDE_ROW_COUNT) {
+            return leftCount < rightCount;
+        }
+        List<Double> fractions = Lists.mapConcurrently(
+                List.of(left, right), side -> runner.sampleSelectivity(side).orElse(1));
+        return leftCount * fractions.getFirst() < rightCount * fractions.getLast();
     }
 
     /** The two sides of one join, after the build side has been evaluated. */

@@ -23,6 +23,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalDouble;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -41,7 +43,10 @@ final class JoinOrderer {
     private static final double DEFAULT_SELECTIVITY = 0.25;
 
     /** Between two table scans, the estimates choose the build side if one is this many times smaller. */
-    private static final double BUILD_SIDE_RATIO = 4;
+    private static final double BUILD_SIDE_RATIO = 2;
+
+    /** A smaller part is sorted, so that repeating a query gives equal fragments. */
+    private static final double MAX_SORTED_ROW_COUNT = 20_000;
 
     private final SubplanRunner plans;
     private final PipelineRunner runner;
@@ -61,7 +66,12 @@ final class JoinOrderer {
             @Nullable Batch sample) {}
 
     /** The join of {@code inputs}, whose outputs are {@code columns}. */
-    private record Part(Relation relation, BitSet inputs, List<Integer> columns, double rowCount) {}
+    private record Part(Relation relation, BitSet inputs, List<Integer> columns, double rowCount) {
+        Part {
+            // The order keys are among the outputs, so a large build side needs no sort.
+            relation = rowCount > MAX_SORTED_ROW_COUNT ? relation.withoutOrder() : relation;
+        }
+    }
 
     /** The conjuncts that read exactly {@code inputs}. */
     private record Edge(BitSet inputs, double selectivity, boolean hasEquality) {}
@@ -91,8 +101,9 @@ final class JoinOrderer {
         List<Edge> edges = createEdges(evaluated);
         List<OrderKey> order = new ArrayList<>();
         List<Part> parts = new ArrayList<>();
+        List<Double> rowCounts = estimateRowCounts(evaluated);
         for (Input input : evaluated) {
-            parts.add(createPart(parts.size(), input, order));
+            parts.add(createPart(parts.size(), input, rowCounts.get(parts.size()), order));
         }
         while (parts.size() > 1) {
             Cancellation.checkInterrupted();
@@ -175,8 +186,30 @@ final class JoinOrderer {
                                         && join.build().rowCount() > 1));
     }
 
+    /** Returns the rows of each input that pass its filters. */
+    private List<Double> estimateRowCounts(List<Input> evaluated) {
+        boolean samplesFilters = evaluated.stream()
+                        .filter(input ->
+                                input.sample() == null && input.sourceRowCount() > JoinExecutor.LARGE_SIDE_ROW_COUNT)
+                        .count()
+                > 1;
+        Function<Input, Double> estimator = input -> {
+            if (input.sample() != null) {
+                return (double) input.sample().rowCount();
+            }
+            boolean isFiltered = input.relation().branches().stream()
+                    .anyMatch(branch -> !branch.getConjuncts().isEmpty());
+            OptionalDouble selectivity =
+                    samplesFilters ? runner.sampleSelectivity(input.relation()) : OptionalDouble.empty();
+            return input.sourceRowCount() * selectivity.orElse(isFiltered ? DEFAULT_SELECTIVITY : 1);
+        };
+        return samplesFilters
+                ? Lists.mapConcurrently(evaluated, estimator)
+                : evaluated.stream().map(estimator).toList();
+    }
+
     /** Appends the input's order keys to its outputs, and references to them to {@code order}. */
-    private Part createPart(int index, Input input, List<OrderKey> order) {
+    private Part createPart(int index, Input input, double rowCount, List<OrderKey> order) {
         List<Integer> columns = new ArrayList<>(IntStream.range(0, inputsByColumn.size())
                 .filter(column -> inputsByColumn.get(column) == index)
                 .boxed()
@@ -190,17 +223,9 @@ final class JoinOrderer {
                 .mapBranches(branch -> branch.withOutputs(Lists.concatenate(
                         branch.outputs(),
                         branch.order().stream().map(OrderKey::value).toList())));
-        boolean isFiltered = relation.branches().stream()
-                .anyMatch(branch -> !branch.getConjuncts().isEmpty());
         BitSet members = new BitSet();
         members.set(index);
-        return new Part(
-                relation,
-                members,
-                columns,
-                input.sample() != null
-                        ? input.sample().rowCount()
-                        : input.sourceRowCount() * (isFiltered ? DEFAULT_SELECTIVITY : 1));
+        return new Part(relation, members, columns, rowCount);
     }
 
     private List<Edge> createEdges(List<Input> evaluated) {

@@ -28,7 +28,7 @@ public record PartitionExecutor(ExchangeFragment fragment, MemoryBudget budget) 
 
     private static final int ASSUMED_STATES_PER_GROUP = 2;
 
-private static final FragmentRunner NO_TABLES = new FragmentRunner() {
+    private static final FragmentRunner NO_TABLES = new FragmentRunner() {
         @Override
         public BatchStream run(Fragment fragment) {
             throw new IllegalStateException(
@@ -70,7 +70,10 @@ private static final FragmentRunner NO_TABLES = new FragmentRunner() {
                 case PartitionOperator.Aggregation aggregation -> {
                     SpillingGroupTable table =
                             new SpillingGroupTable(aggregation.keyTypes(), aggregation.aggregates(), phase, 1);
-                    table.setExpectedGroupCount(aggregation.states().summary().rowCount() / HashPartitioner.PARTITION_COUNT / ASSUMED_STATES_PER_GROUP); reader.apply(aggregation.states()).forEach(table::mergeStates);
+                    table.setExpectedGroupCount(aggregation.states().summary().rowCount()
+                            / HashPartitioner.PARTITION_COUNT
+                            / ASSUMED_STATES_PER_GROUP);
+                    reader.apply(aggregation.states()).forEach(table::mergeStates);
                     table.takeResults(wholeRowSink);
                 }
                 case PartitionOperator.Join join ->

@@ -3,7 +3,9 @@ package com.sonmar.execution;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BatchStream;
 import com.sonmar.common.batch.EncodedBatch;
+import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.concurrent.TaskGroup;
+import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.execution.batch.Batches;
 import com.sonmar.execution.bounds.ScanBoundsBuilder;
@@ -24,6 +26,7 @@ import com.sonmar.functions.expression.EvaluationContext;
 import com.sonmar.functions.expression.Expression;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalDouble;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -34,6 +37,9 @@ import org.jspecify.annotations.Nullable;
 final class PipelineRunner {
     private static final int MIN_PARALLEL_ROW_COUNT = 1 << 17;
     private static final int MAX_THREAD_COUNT = 16;
+    private static final int MAX_SAMPLED_BUILD_ROW_COUNT = 50_000;
+    private static final FragmentOutput COUNT_OUTPUT =
+            new FragmentOutput.PartialAggregate(List.of(), List.of(AggregateExecutor.COUNT_ROWS), null);
     private static final int MIN_INLINE_OUTPUTS_PER_LIMIT = 8;
 
     private final FragmentRunner fragmentRunner;
@@ -205,6 +211,39 @@ final class PipelineRunner {
     /** Estimates the rows that the sources of {@code relation} supply. */
     long estimateRowCount(Relation relation) {
         return estimateRowCount(relation, this::deriveBounds);
+    }
+
+    /** Estimates the fraction of a scan's rows that pass its filters and semi-joins, by running them on a sample. */
+    OptionalDouble sampleSelectivity(Relation relation) {
+        Pipeline branch = relation.branches().getFirst();
+        if (relation.branches().size() > 1
+                || !(branch.source() instanceof Source.Table)
+                || branch.steps().isEmpty()
+                || branch.steps().stream()
+                        .anyMatch(step -> step instanceof Pipeline.JoinStep join
+                                && (join.joinType().outputsPairs()
+                                        || join.build().rowCount() > MAX_SAMPLED_BUILD_ROW_COUNT))
+                || !(createTask(branch, COUNT_OUTPUT).orElse(null) instanceof Fragment fragment)) {
+            return OptionalDouble.empty();
+        }
+        Fragment unfiltered =
+                new Fragment(fragment.table(), List.of(), fragment.bounds(), context, List.of(), COUNT_OUTPUT);
+        try {
+            List<Long> counts = Lists.mapConcurrently(
+                    List.of(fragment, unfiltered),
+                    task -> fragmentRunner.runSample(task).readAll().stream()
+                            .mapToLong(states -> ((LongVector) states.getColumn(0)).values()[0])
+                            .sum());
+            return counts.getLast() == 0
+                    ? OptionalDouble.empty()
+                    : OptionalDouble.of((counts.getFirst() + 1.0) / (counts.getLast() + 1));
+        } catch (SonmarException e) {
+            // The query itself may never evaluate the failing row.
+            if (ApplyExecutor.isDataError(e)) {
+                return OptionalDouble.empty();
+            }
+            throw e;
+        }
     }
 
     /** Like {@link #estimateRowCount(Relation)}, but cheaper, because it plans no files. */

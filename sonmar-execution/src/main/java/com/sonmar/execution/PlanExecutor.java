@@ -152,7 +152,7 @@ public final class PlanExecutor {
         return order == RowOrder.IRRELEVANT
                         && sides.stream()
                                         .filter(side ->
-                                                runner.estimateSourceRowCount(side) > JoinExecutor.MAX_SORTED_ROW_COUNT)
+                                                runner.estimateSourceRowCount(side) > JoinExecutor.LARGE_SIDE_ROW_COUNT)
                                         .count()
                                 > 1
                 ? sides.stream().map(Relation::withoutOrder).toList()

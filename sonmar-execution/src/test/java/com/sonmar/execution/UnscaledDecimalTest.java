@@ -1,24 +1,26 @@
 package com.sonmar.execution;
-import com.sonmar.execution.aggregate.PartialAggregator;
-import com.sonmar.functions.expression.Expression;
-import com.sonmar.common.batch.Batch;
-import com.sonmar.common.batch.VectorBuilder;
-import com.sonmar.common.batch.LongVector;
-import java.util.Random;
-import com.sonmar.common.codec.BatchCodec;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.stream.IntStream;
-import com.sonmar.common.type.DataType;
-import java.util.List;
-import org.junit.jupiter.api.Test;
-import com.sonmar.common.batch.Vector;
-import com.sonmar.execution.batch.Projection;
-import com.sonmar.execution.aggregate.GroupTable;
-import static org.assertj.core.api.Assertions.assertThat;
+
 import static com.sonmar.execution.TestPlans.CONTEXT;
-import static com.sonmar.execution.TestPlans.createCall;
 import static com.sonmar.execution.TestPlans.createAggregate;
+import static com.sonmar.execution.TestPlans.createCall;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.LongVector;
+import com.sonmar.common.batch.Vector;
+import com.sonmar.common.batch.VectorBuilder;
+import com.sonmar.common.codec.BatchCodec;
+import com.sonmar.common.type.DataType;
+import com.sonmar.execution.aggregate.GroupTable;
+import com.sonmar.execution.aggregate.PartialAggregator;
+import com.sonmar.execution.batch.Projection;
+import com.sonmar.functions.expression.Expression;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Wide decimals give the same values and display scales whether they are unscaled or boxed. */
 class UnscaledDecimalTest {
@@ -33,19 +35,25 @@ class UnscaledDecimalTest {
     void operatorAgreesAtEveryMagnitude(String operator) {
         Projection projection = new Projection(List.of(createCall(operator, LEFT, RIGHT)), CONTEXT);
         for (int trial = 0; trial < 2000; trial++) {
-            Batch operands = Batch.of(createDecimals(1 + random.nextInt(64), random.nextInt(4) * 7), createDecimals(1 + random.nextInt(64), random.nextInt(3)));
-            assertThat(toRows(projection.evaluate(operands))).isEqualTo(toRows(projection.evaluate(boxColumns(operands))));
+            Batch operands = Batch.of(
+                    createDecimals(1 + random.nextInt(64), random.nextInt(4) * 7),
+                    createDecimals(1 + random.nextInt(64), random.nextInt(3)));
+            assertThat(toRows(projection.evaluate(operands)))
+                    .isEqualTo(toRows(projection.evaluate(boxColumns(operands))));
         }
     }
 
     @Test
     void sumsAgreeAcrossOverflowsAndScales() {
-        PartialAggregator aggregator = new PartialAggregator(List.of(LEFT), List.of(createAggregate("sum", RIGHT), createAggregate("avg", RIGHT)), CONTEXT);
+        PartialAggregator aggregator = new PartialAggregator(
+                List.of(LEFT), List.of(createAggregate("sum", RIGHT), createAggregate("avg", RIGHT)), CONTEXT);
         for (int trial = 0; trial < 300; trial++) {
             GroupTable merged = aggregator.createTable();
             GroupTable expected = aggregator.createTable();
             for (int part = 0; part < 3; part++) {
-                Batch rows = Batch.of(createDecimals(2 + random.nextInt(6), random.nextInt(2)), createDecimals(random.nextBoolean() ? 64 : 20, random.nextInt(2)));
+                Batch rows = Batch.of(
+                        createDecimals(2 + random.nextInt(6), random.nextInt(2)),
+                        createDecimals(random.nextBoolean() ? 64 : 20, random.nextInt(2)));
                 GroupTable partial = aggregator.createTable();
                 aggregator.addRows(partial, rows);
                 merged.mergeStates(BatchCodec.decode(BatchCodec.encodeTransient(partial.getStates())));
@@ -69,6 +77,10 @@ class UnscaledDecimalTest {
     }
 
     private static List<List<Object>> toRows(Batch batch) {
-        return IntStream.range(0, batch.rowCount()).mapToObj(row -> batch.columns().stream().map(column -> column.getObject(row)).toList()).toList();
+        return IntStream.range(0, batch.rowCount())
+                .mapToObj(row -> batch.columns().stream()
+                        .map(column -> column.getObject(row))
+                        .toList())
+                .toList();
     }
 }

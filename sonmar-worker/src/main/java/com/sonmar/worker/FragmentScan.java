@@ -13,6 +13,7 @@ import com.sonmar.coordinator.protocol.WorkerProtocol.ScanPurpose;
 import com.sonmar.coordinator.protocol.WorkerProtocol.ScanRequest;
 import com.sonmar.execution.fragment.FragmentExecutor;
 import com.sonmar.execution.fragment.FragmentOutput;
+import com.sonmar.execution.memory.MemoryBudget;
 import com.sonmar.union.LogRange;
 import com.sonmar.union.RowRun;
 import com.sonmar.union.Split;
@@ -28,6 +29,14 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 final class FragmentScan {
     /** More than the cores, because a run first waits for the object store. */
     private static final int MAX_THREAD_COUNT = ScanScheduler.limitByHeap(64);
+
+    private static final int MIN_THREAD_COUNT = 2;
+
+    /** One column of a row group, as fetched and as converted. */
+    private static final long COLUMN_CHUNK_BYTES = 512 << 10;
+
+    private static final double MAX_READ_AHEAD_FRACTION = 0.2;
+
     /** Handing a step to another thread costs about as much as scanning a tenth of this many rows. */
     private static final int TAIL_ROWS_PER_STEP = 1 << 18;
 
@@ -39,6 +48,7 @@ final class FragmentScan {
     private final ScanScheduler.Account account;
     private final ScanAdmission.Ticket ticket;
     private final FragmentExecutor executor;
+    private final MemoryBudget budget;
     private final Queue<SplitReceipt> receipts = new ConcurrentLinkedQueue<>();
 
     private FragmentScan(ScanRequest request, SplitReader reader, TaskRun run) {
@@ -47,6 +57,7 @@ final class FragmentScan {
         account = run.account();
         ticket = run.ticket();
         executor = run.executor();
+        budget = run.budget();
     }
 
     static ScanResult runScan(ScanRequest request, ScanResources resources) {
@@ -59,13 +70,29 @@ final class FragmentScan {
 
     /** Reads the newest rows first, so that a LIMIT by time can skip the rest. */
     private List<SplitReceipt> scanSplits() {
-        try (TaskGroup tasks = new TaskGroup(MAX_THREAD_COUNT)) {
+        try (MemoryBudget.Reservation readAhead = budget.createReservation();
+                TaskGroup tasks = new TaskGroup(reserveThreads(readAhead))) {
             request.splits().stream()
                     .sorted(Comparator.comparingLong(this::getMaxTime).reversed())
                     .forEach(split -> tasks.submit(() -> scanSplit(split, tasks)));
             tasks.awaitCompletion();
             return List.copyOf(receipts);
         }
+    }
+
+    /** Each thread holds a row group while it waits for a core, so concurrent scans read less far ahead. */
+    private int reserveThreads(MemoryBudget.Reservation readAhead) {
+        int columnCount = request.fragment().columns().size();
+        long scannedBytes =
+                Split.estimateArchiveBytes(request.splits(), request.table().definition(), columnCount);
+        int threadCount = MAX_THREAD_COUNT;
+        while (threadCount > MIN_THREAD_COUNT
+                && !readAhead.tryResize(
+                        Math.min(scannedBytes, COLUMN_CHUNK_BYTES * columnCount * threadCount),
+                        MAX_READ_AHEAD_FRACTION)) {
+            threadCount = Math.max(MIN_THREAD_COUNT, threadCount * 3 / 4);
+        }
+        return threadCount;
     }
 
     private void scanSplit(Split split, TaskGroup tasks) {
@@ -77,6 +104,13 @@ final class FragmentScan {
         SplitReader.OpenSplit opened =
                 reader.open(request.table(), split, request.fragment().bounds());
         receipts.add(opened.receipt());
+        if (request.purpose() == ScanPurpose.SAMPLE) {
+            scanRuns(opened.runs().stream()
+                    .skip(opened.runs().size() / 2)
+                    .limit(1)
+                    .toList());
+            return;
+        }
         List<? extends List<? extends RowRun>> groups =
                 split instanceof Split.Tail ? groupRuns(opened.runs()) : Lists.partition(opened.runs(), 1);
         for (int index = 0; index < groups.size(); index++) {

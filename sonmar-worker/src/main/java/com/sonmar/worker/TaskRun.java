@@ -5,6 +5,7 @@ import com.sonmar.coordinator.protocol.WorkerProtocol.OutputPartitioning;
 import com.sonmar.execution.exchange.Shuffle;
 import com.sonmar.execution.exchange.ShuffleBuffer;
 import com.sonmar.execution.fragment.FragmentExecutor;
+import com.sonmar.execution.fragment.Stage;
 import com.sonmar.execution.fragment.WorkerTask;
 import com.sonmar.execution.memory.MemoryBudget;
 import com.sonmar.union.SplitReceipt;
@@ -23,6 +24,12 @@ record TaskRun(
             Function<TaskRun, List<SplitReceipt>> feeder) {
         MemoryBudget budget = resources.memory().createBudget();
         try (ScanAdmission.Ticket ticket = resources.admission().new Ticket()) {
+            budget.createReservation()
+                    .resize(task.stages().stream()
+                            .mapToLong(stage -> stage instanceof Stage.Join join
+                                    ? join.build().getSizeInBytes()
+                                    : 0)
+                            .sum());
             ScanScheduler.Account account = resources.scheduler().new Account();
             if (output == null) {
                 FragmentExecutor executor = new FragmentExecutor(task.stages(), task.output(), task.context(), budget);

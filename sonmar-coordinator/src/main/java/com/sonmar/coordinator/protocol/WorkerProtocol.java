@@ -88,7 +88,8 @@ public final class WorkerProtocol {
 
     public enum ScanPurpose {
         QUERY,
-
+        /** Reads only the middle run of each split, for an estimate. */
+        SAMPLE,
         /** Dashboards wait for it, so it bypasses the queue of long scans. */
         CACHE_FILL
     }

@@ -33,6 +33,7 @@ final class DecimalSumAccumulator implements Accumulator {
     private @Nullable BigDecimal[] boxedSums = {};
 
     private long[] boxedCounts = {};
+    private final BatchSums batchSums = new BatchSums();
     private int groupCount;
 
     DecimalSumAccumulator(AggregateFunction function) {
@@ -49,6 +50,9 @@ final class DecimalSumAccumulator implements Accumulator {
     public void addValues(int[] groups, Vector vector) {
         long[] unscaled = findUnscaledValues(vector);
         int count = vector.size();
+        if (unscaled != null && batchSums.sumValues(groups, groupCount, unscaled, count, this::addUnscaled)) {
+            return;
+        }
         for (int row = 0; unscaled != null && row < count; row++) {
             addUnscaled(groups[row], 1, unscaled[row]);
         }

@@ -32,9 +32,11 @@ public final class GroupTable {
     }
 
     /** Saves rehashing in a table that has keys. */
-public void setExpectedGroupCount(int expectedCount) { index.setExpectedSize(expectedCount); }
+    public void setExpectedGroupCount(int expectedCount) {
+        index.setExpectedSize(expectedCount);
+    }
 
-public void mergeStates(Batch states) {
+    public void mergeStates(Batch states) {
         assignGroups(getKeys(states));
         int column = keyTypes.size();
         for (Accumulator accumulator : accumulators) {

@@ -31,7 +31,10 @@ interface KeyColumn {
 
         @Override
         public void addKeys(int[] groups, Vector keys, int groupCount) {
-            for (int row = 0; values.size() < groupCount; row++) { row = findRow(groups, row, values.size()); values.appendRow(keys, row); }
+            for (int row = 0; values.size() < groupCount; row++) {
+                row = findRow(groups, row, values.size());
+                values.appendRow(keys, row);
+            }
         }
 
         @Override
@@ -40,9 +43,17 @@ interface KeyColumn {
         }
 
         @Override
-        public long getSizeInBytes() { return values.build().getSizeInBytes(); }
+        public long getSizeInBytes() {
+            return values.build().getSizeInBytes();
+        }
 
-private static int findRow(int[] groups, int firstRow, int group) { int row = firstRow; while (row < groups.length && groups[row] != group) { row++; } return row; }
+        private static int findRow(int[] groups, int firstRow, int group) {
+            int row = firstRow;
+            while (row < groups.length && groups[row] != group) {
+                row++;
+            }
+            return row;
+        }
     }
 
     /** For types whose equal values can differ, such as 1.0 and 1.00: the minimum does not depend on the row order. */

@@ -29,6 +29,7 @@ final class LongSumAccumulator implements Accumulator {
     /** Grown only on overflow; a missing element is 0. */
     private long[] highs = {};
 
+    private final BatchSums batchSums = new BatchSums();
     private int groupCount;
 
     LongSumAccumulator(AggregateFunction function, int scale, DataType resultType) {
@@ -71,6 +72,12 @@ final class LongSumAccumulator implements Accumulator {
             return;
         }
         long[] states = countsAndLows;
+        if (batchSums.sumValues(groups, groupCount, values, count, (group, rowCount, sum) -> {
+            states[2 * group] += rowCount;
+            addToLow(states, group, sum);
+        })) {
+            return;
+        }
         for (int row = 0; row < count; row++) {
             int group = groups[row];
             states[2 * group]++;

@@ -60,9 +60,11 @@ public final class SpillingGroupTable {
     }
 
     /** Call it before the first merge. */
-public void setExpectedGroupCount(long expectedCount) { whole.table.setExpectedGroupCount((int) Math.min(expectedCount, MAX_UNPARTITIONED_GROUP_COUNT)); }
+    public void setExpectedGroupCount(long expectedCount) {
+        whole.table.setExpectedGroupCount((int) Math.min(expectedCount, MAX_UNPARTITIONED_GROUP_COUNT));
+    }
 
-public List<DataType> getStateTypes() {
+    public List<DataType> getStateTypes() {
         return whole.table.getStateTypes();
     }
 

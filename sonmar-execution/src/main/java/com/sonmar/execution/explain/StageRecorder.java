@@ -59,6 +59,11 @@ public final class StageRecorder implements FragmentRunner {
     }
 
     @Override
+    public BatchStream runSample(Fragment fragment) {
+        return runner.runSample(fragment);
+    }
+
+    @Override
     public long estimateRowCount(TableDefinition table, ScanBounds bounds) {
         return runner.estimateRowCount(table, bounds);
     }

@@ -34,8 +34,8 @@ final class AggregateCollector implements OutputCollector {
     /** A larger table misses the CPU cache on most rows, so partitioning its states is cheaper than growing it. */
     private static final int MAX_UNSHUFFLED_GROUP_COUNT = 1 << 17;
 
-/** Once that is exceeded, a table only combines frequent keys, and a full batch more still fits the level 2 cache. */
-private static final int MAX_COMBINED_GROUP_COUNT = (1 << 15) - Batch.TARGET_ROW_COUNT;
+    /** Once that is exceeded, a table only combines frequent keys, and a full batch more still fits the level 2 cache. */
+    private static final int MAX_COMBINED_GROUP_COUNT = (1 << 15) - Batch.TARGET_ROW_COUNT;
 
     private final FragmentOutput.PartialAggregate output;
     private final PartialAggregator aggregator;
@@ -126,7 +126,10 @@ private static final int MAX_COMBINED_GROUP_COUNT = (1 << 15) - Batch.TARGET_ROW
         }
 
         void updateReservation() {
-            if (earlyOutput != null && table.getGroupCount() > (hasFlushed ? MAX_COMBINED_GROUP_COUNT : MAX_UNSHUFFLED_GROUP_COUNT)) { flushTable(); table.setExpectedGroupCount(MAX_COMBINED_GROUP_COUNT);
+            if (earlyOutput != null
+                    && table.getGroupCount() > (hasFlushed ? MAX_COMBINED_GROUP_COUNT : MAX_UNSHUFFLED_GROUP_COUNT)) {
+                flushTable();
+                table.setExpectedGroupCount(MAX_COMBINED_GROUP_COUNT);
                 return;
             }
             long sizeInBytes = table.getSizeInBytes();

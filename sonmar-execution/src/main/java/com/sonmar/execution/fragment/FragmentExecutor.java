@@ -14,16 +14,16 @@ import com.sonmar.functions.evaluate.ExpressionCompiler;
 import com.sonmar.functions.evaluate.RowFilter;
 import com.sonmar.functions.expression.EvaluationContext;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the stages and the output of a fragment over the batches of its scan, on any number of threads. */
 public final class FragmentExecutor {
+    private static final long MIN_INDEX_BYTES_PER_ROW = 16;
+
     /** Each wraps the consumer of a stage's output in the consumer of its input. */
     private final List<Function<Consumer<Batch>, Consumer<Batch>>> operatorFactories = new ArrayList<>();
 
@@ -32,7 +32,7 @@ public final class FragmentExecutor {
     private final ScanFilter scanFilter;
     private final List<IdleSink> idleSinks = new ArrayList<>();
 
-private record IdleSink(Consumer<EncodedBatch> sink, Thread lastThread) {}
+    private record IdleSink(Consumer<EncodedBatch> sink, Thread lastThread) {}
 
     public FragmentExecutor(Fragment fragment, long memoryLimitBytes) {
         this(fragment.stages(), fragment.output(), fragment.context(), new MemoryBudget(memoryLimitBytes));
@@ -74,8 +74,11 @@ private record IdleSink(Consumer<EncodedBatch> sink, Thread lastThread) {}
                     operatorFactories.add(next -> new FilterOperator(predicate, filter.outputColumns(), next));
                 }
                 case Stage.Join join -> {
+                    // Reserving first refuses concurrent fragments before their indexes have filled the heap.
+                    long expectedBytes = MIN_INDEX_BYTES_PER_ROW * join.build().rowCount();
+                    indexMemory.grow(expectedBytes);
                     BroadcastJoin operator = new BroadcastJoin(join, context);
-                    indexMemory.grow(operator.getSizeInBytes());
+                    indexMemory.grow(operator.getSizeInBytes() - expectedBytes);
                     operatorFactories.add(operator::createProbe);
                     operator.listKeyFilters((key, filter) -> scanFilter.addKeyFilter(earlierStages, key, filter));
                 }
@@ -121,18 +124,26 @@ private record IdleSink(Consumer<EncodedBatch> sink, Thread lastThread) {}
     }
 
     /** Lends {@code action} an idle sink, so that there are no more sinks than concurrent calls. */
-public void borrowSink(Consumer<Consumer<EncodedBatch>> action) {
-Consumer<EncodedBatch> sink = Objects.requireNonNullElseGet(takeIdleSink(), this::createEncodedSink);
-action.accept(sink);
-synchronized (idleSinks) { idleSinks.add(new IdleSink(sink, Thread.currentThread())); } }
+    public void borrowSink(Consumer<Consumer<EncodedBatch>> action) {
+        Consumer<EncodedBatch> sink = Objects.requireNonNullElseGet(takeIdleSink(), this::createEncodedSink);
+        action.accept(sink);
+        synchronized (idleSinks) {
+            idleSinks.add(new IdleSink(sink, Thread.currentThread()));
+        }
+    }
 
-/** Prefers the sink that this thread used last, whose table is still in its core's cache. */
-private @Nullable Consumer<EncodedBatch> takeIdleSink() { synchronized (idleSinks) {
-int index = idleSinks.size() - 1;
-while (index > 0 && idleSinks.get(index).lastThread != Thread.currentThread()) { index--; }
-return index < 0 ? null : idleSinks.remove(index).sink; } }
+    /** Prefers the sink that this thread used last, whose table is still in its core's cache. */
+    private @Nullable Consumer<EncodedBatch> takeIdleSink() {
+        synchronized (idleSinks) {
+            int index = idleSinks.size() - 1;
+            while (index > 0 && idleSinks.get(index).lastThread != Thread.currentThread()) {
+                index--;
+            }
+            return index < 0 ? null : idleSinks.remove(index).sink;
+        }
+    }
 
-/** Merges the outputs of all sinks. Call it once, after the last batch has been consumed. */
+    /** Merges the outputs of all sinks. Call it once, after the last batch has been consumed. */
     public List<Batch> finish() {
         return finish(Runnable::run).readAll();
     }

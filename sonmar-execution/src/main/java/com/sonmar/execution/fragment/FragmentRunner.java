@@ -5,6 +5,7 @@ import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.execution.exchange.Partitioning;
 import com.sonmar.execution.exchange.ShuffleResult;
+import java.util.List;
 
 /** Runs fragments at one cut. Several threads call it concurrently; interrupting a caller cancels its fragment. */
 public interface FragmentRunner {
@@ -19,6 +20,11 @@ public interface FragmentRunner {
     /** Like {@link #run}, over outputs that {@link #runShuffle} left on the workers. */
     default BatchStream runExchange(ExchangeFragment fragment) {
         throw new IllegalStateException("this runner has retained no output");
+    }
+
+    /** Runs a fragment on a few runs of rows, which depend only on its table and bounds. The default reads none. */
+    default BatchStream runSample(Fragment fragment) {
+        return BatchStream.of(List.of());
     }
 
     /** Estimates the number of rows within {@code bounds}. The estimate affects the speed of a query, never its result. */

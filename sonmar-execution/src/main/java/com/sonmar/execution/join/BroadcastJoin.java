@@ -143,7 +143,9 @@ public final class BroadcastJoin {
             int pairCount = 0;
             // Neighboring rows are close in time, so the last match usually saves the binary search.
             int lastKeyId = GroupIndex.ABSENT;
-            int lastEntry = 0; long unsharedStart = 0; long unsharedEnd = 0;
+            int lastEntry = 0;
+            long unsharedStart = 0;
+            long unsharedEnd = 0;
             for (int row = 0; row < probe.rowCount(); row++) {
                 int keyId = keyIds[row];
                 long value = values.values()[row];
@@ -157,7 +159,9 @@ public final class BroadcastJoin {
                 int entry = index.findPreviousMatch(keyId, index.findEnd(keyId, value), value);
                 while (entry >= 0) {
                     lastKeyId = keyId;
-                    lastEntry = entry; unsharedStart = index.getUnsharedStart(keyId, entry); unsharedEnd = index.getUnsharedEnd(keyId, entry);
+                    lastEntry = entry;
+                    unsharedStart = index.getUnsharedStart(keyId, entry);
+                    unsharedEnd = index.getUnsharedEnd(keyId, entry);
                     pairCount = appendPair(probe, row, entry, pairCount, isMatched);
                     boolean isDecided = !outputsPairs && (residual == null || isMatched[row]);
                     entry = isDecided ? -1 : index.findPreviousMatch(keyId, entry, value);

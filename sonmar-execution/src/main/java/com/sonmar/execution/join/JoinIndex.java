@@ -1,6 +1,6 @@
 package com.sonmar.execution.join;
-import com.google.common.math.LongMath;
 
+import com.google.common.math.LongMath;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.batch.Vector;
@@ -104,12 +104,20 @@ final class JoinIndex {
     }
 
     /** Returns the start of the values in the range of {@code entry} that are above every earlier range of its key. */
-long getUnsharedStart(int keyId, int entry) { return entry == keyStarts[keyId] ? lows[entry] : Math.max(lows[entry], LongMath.saturatedAdd(runningMaxHighs[entry - 1], 1)); }
+    long getUnsharedStart(int keyId, int entry) {
+        return entry == keyStarts[keyId]
+                ? lows[entry]
+                : Math.max(lows[entry], LongMath.saturatedAdd(runningMaxHighs[entry - 1], 1));
+    }
 
-/** Returns the exclusive end of the values in the range of {@code entry} that are below every later range of its key. */
-long getUnsharedEnd(int keyId, int entry) { return Math.min(LongMath.saturatedAdd(highs[entry], 1), entry + 1 == keyStarts[keyId + 1] ? Long.MAX_VALUE : lows[entry + 1]); }
+    /** Returns the exclusive end of the values in the range of {@code entry} that are below every later range of its key. */
+    long getUnsharedEnd(int keyId, int entry) {
+        return Math.min(
+                LongMath.saturatedAdd(highs[entry], 1),
+                entry + 1 == keyStarts[keyId + 1] ? Long.MAX_VALUE : lows[entry + 1]);
+    }
 
-/** Returns the entry after the last one of {@code keyId} whose range starts at or before {@code value}. */
+    /** Returns the entry after the last one of {@code keyId} whose range starts at or before {@code value}. */
     int findEnd(int keyId, long value) {
         int first = keyStarts[keyId];
         int end = keyStarts[keyId + 1];

@@ -22,13 +22,19 @@ public record KeyFilter(boolean isExact, long base, long[] words) implements Row
     /** A bitmap of this many bits a key is no larger than a hash table. */
     private static final int MAX_BITS_PER_KEY = 256;
 
-    private static final int SMALL_BIT_COUNT = 1 << 18;
+    /** A sparser bitmap is still faster than a Bloom filter while it fits the level 2 cache. */
+    private static final int MAX_SPARSE_BIT_COUNT = 1 << 22;
+
+    private static final long MAX_SPARSE_BITS_PER_KEY = 1 << 12;
 
     /** Returns a filter of the non-null {@code keys}, which is exact if they are dense. */
     static KeyFilter create(LongVector keys) {
         LongSummary summary = LongSummary.of(keys);
         long range = summary.max() - summary.min();
-        KeyFilter filter = range >= 0 && range < SMALL_BIT_COUNT + (long) MAX_BITS_PER_KEY * keys.size()
+        KeyFilter filter = range >= 0
+                        && range
+                                < Math.min(MAX_SPARSE_BIT_COUNT, MAX_SPARSE_BITS_PER_KEY * keys.size())
+                                        + (long) MAX_BITS_PER_KEY * keys.size()
                 ? new KeyFilter(true, summary.min(), new long[(int) (range / Long.SIZE) + 2])
                 : createBloomFilter(keys.size());
         filter.addKeys(keys);
@@ -80,12 +86,15 @@ public record KeyFilter(boolean isExact, long base, long[] words) implements Row
     public int selectRows(Batch batch, int @Nullable [] rows, int count, int[] selected) {
         long[] keys = ((LongVector) batch.getColumn(0)).values();
         int selectedCount = 0;
-        for (int i = 0; i < count; i++) {
+        for (int i = 0; isExact && i < count; i++) {
             int row = rows == null ? i : rows[i];
             selected[selectedCount] = row;
-            selectedCount += isExact
-                    ? (int) (words[findWord(keys[row])] >>> (keys[row] - base)) & 1
-                    : testBloomFilter(keys[row]);
+            selectedCount += (int) (words[findWord(keys[row])] >>> (keys[row] - base)) & 1;
+        }
+        for (int i = 0; !isExact && i < count; i++) {
+            int row = rows == null ? i : rows[i];
+            selected[selectedCount] = row;
+            selectedCount += testBloomFilter(keys[row]);
         }
         return selectedCount;
     }

@@ -1,11 +1,11 @@
 package com.sonmar.execution.key;
-import com.sonmar.common.batch.LongSummary;
-import com.sonmar.common.batch.LongVector;
 
 import static java.util.Objects.requireNonNull;
 
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.DictionaryVector;
+import com.sonmar.common.batch.LongSummary;
+import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.batch.ObjectVector;
 import com.sonmar.common.batch.Vector;
 import java.util.Arrays;
@@ -35,8 +35,14 @@ public record DistinctRows(int[] firstRows, int[] codes, int codeCount) {
             int idCount;
             if (column instanceof DictionaryVector encoded) {
                 ids = encoded.indexes();
-                idCount = encoded.dictionary().size(); } else if (column instanceof LongVector) {
-LongSummary summary = LongSummary.of(column); if (summary.min() != summary.max()) { return null; } continue; } else {
+                idCount = encoded.dictionary().size();
+            } else if (column instanceof LongVector) {
+                LongSummary summary = LongSummary.of(column);
+                if (summary.min() != summary.max()) {
+                    return null;
+                }
+                continue;
+            } else {
                 LongIndex index = new LongIndex();
                 ids = new int[rowCount];
                 index.addAll(requireNonNull(ObjectVector.getDecimals(column)).unscaled(), ids);
@@ -68,8 +74,9 @@ LongSummary summary = LongSummary.of(column); if (summary.min() != summary.max()
     private static boolean isPromising(List<Vector> columns) {
         for (Vector column : columns) {
             // A time bucket is often constant in a batch.
-boolean hasFewValues = column instanceof DictionaryVector || (column instanceof LongVector longs && longs.values()[0] == longs.values()[longs.size() - 1]);
-if (!(hasFewValues && column.nulls() == null) && ObjectVector.getDecimals(column) == null) {
+            boolean hasFewValues = column instanceof DictionaryVector
+                    || (column instanceof LongVector longs && longs.values()[0] == longs.values()[longs.size() - 1]);
+            if (!(hasFewValues && column.nulls() == null) && ObjectVector.getDecimals(column) == null) {
                 return false;
             }
         }

@@ -69,9 +69,11 @@ public final class GroupIndex {
     }
 
     /** Lets the index grow to its final size in one step. It has at least one column. */
-public void setExpectedSize(int keyCount) { (pairIndexes.length == 0 ? columnIndexes[0] : pairIndexes[pairIndexes.length - 1]).setExpectedSize(keyCount); }
+    public void setExpectedSize(int keyCount) {
+        (pairIndexes.length == 0 ? columnIndexes[0] : pairIndexes[pairIndexes.length - 1]).setExpectedSize(keyCount);
+    }
 
-public int size() {
+    public int size() {
         if (pairIndexes.length > 0) {
             return pairIndexes[pairIndexes.length - 1].size();
         }

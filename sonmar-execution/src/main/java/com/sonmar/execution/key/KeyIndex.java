@@ -25,9 +25,9 @@ interface KeyIndex {
     void findAll(Vector keys, int[] ids);
 
     /** Lets the index grow to its final size in one step. */
-default void setExpectedSize(int keyCount) {}
+    default void setExpectedSize(int keyCount) {}
 
-int size();
+    int size();
 
     long getSizeInBytes();
 }

@@ -31,7 +31,8 @@ public final class LongIndex implements KeyIndex {
     private long minKey = Long.MAX_VALUE;
     private long maxKey = Long.MIN_VALUE;
     private int nullId = ABSENT;
-    private int size; private int expectedSize;
+    private int size;
+    private int expectedSize;
     /** Keeps the compiler from removing the loads that prefetch slots. */
     private long prefetchChecksum;
 
@@ -109,9 +110,13 @@ public final class LongIndex implements KeyIndex {
         return keys;
     }
 
-    @Override public void setExpectedSize(int keyCount) { expectedSize = keyCount; }
+    @Override
+    public void setExpectedSize(int keyCount) {
+        expectedSize = keyCount;
+    }
 
-@Override public int size() {
+    @Override
+    public int size() {
         return size;
     }
 
@@ -189,7 +194,9 @@ public final class LongIndex implements KeyIndex {
         long oldBase = directBase;
         long[] oldTable = table;
         long range = maxKey - minKey;
-        if (range >= 0 && range < Math.clamp((long) MAX_SLOTS_PER_KEY * Math.max(size, expectedSize), SMALL_RANGE, MAX_RANGE)) {
+        if (range >= 0
+                && range
+                        < Math.clamp((long) MAX_SLOTS_PER_KEY * Math.max(size, expectedSize), SMALL_RANGE, MAX_RANGE)) {
             int margin = (int) range / 4 + MIN_CAPACITY;
             // The base may wrap around: only the difference between a key and the base is used.
             directBase = minKey - margin;

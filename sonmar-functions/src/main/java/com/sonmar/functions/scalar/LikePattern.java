@@ -2,12 +2,17 @@ package com.sonmar.functions.scalar;
 
 import com.sonmar.common.error.SqlState;
 import com.sonmar.functions.format.Utf8;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.stream.IntStream;
 
 /** A compiled LIKE pattern that matches UTF-8 bytes without recursion or allocation. */
 final class LikePattern {
     private static final int ANY_CHARACTER = 256;
     private static final int ANY_SEQUENCE = 257;
+    private static final long LOW_BITS = 0x0101_0101_0101_0101L;
+    private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
     /** Literal bytes and wildcards. */
     private final int[] tokens;
@@ -38,6 +43,9 @@ final class LikePattern {
             int expected = token < tokens.length ? tokens[token] : Integer.MIN_VALUE;
             token++;
             if (expected == ANY_SEQUENCE) {
+                if (token == tokens.length) {
+                    return true;
+                }
                 retryToken = token;
                 retryIndex = index;
             } else if (expected == ANY_CHARACTER) {
@@ -47,7 +55,7 @@ final class LikePattern {
             } else if (retryToken < 0) {
                 return false;
             } else {
-                retryIndex = Utf8.skipCharacters(data, retryIndex, end, 1);
+                retryIndex = findCandidate(data, retryIndex, end, retryToken);
                 index = retryIndex;
                 token = retryToken;
             }
@@ -56,6 +64,31 @@ final class LikePattern {
             token++;
         }
         return token == tokens.length;
+    }
+
+    /** Returns the first character after the one at {@code previous} at which the tokens from {@code token} may match. */
+    private int findCandidate(byte[] data, int previous, int end, int token) {
+        if (ignoresCase
+                || token + 1 >= tokens.length
+                || tokens[token] >= ANY_CHARACTER
+                || tokens[token + 1] >= ANY_CHARACTER) {
+            return Utf8.skipCharacters(data, previous, end, 1);
+        }
+        // Compares the first two bytes at eight offsets at once. The first is never a continuation byte.
+        long first = (tokens[token] & 0xFF) * LOW_BITS;
+        long second = (tokens[token + 1] & 0xFF) * LOW_BITS;
+        int index = previous + 1;
+        for (; index < end && index + Long.BYTES < data.length; index += Long.BYTES) {
+            long differences = (long) WORDS.get(data, index) ^ first | (long) WORDS.get(data, index + 1) ^ second;
+            long zeroBytes = (differences - LOW_BITS) & ~differences & LOW_BITS << 7;
+            if (zeroBytes != 0) {
+                return Math.min(end, index + Long.numberOfTrailingZeros(zeroBytes) / Byte.SIZE);
+            }
+        }
+        while (index < end && data[index] != tokens[token]) {
+            index++;
+        }
+        return Math.min(end, index);
     }
 
     private int foldCase(byte value) {
