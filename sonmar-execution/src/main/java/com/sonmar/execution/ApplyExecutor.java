@@ -51,15 +51,36 @@ final class ApplyExecutor {
         return node.bindings().isEmpty() ? executeUncorrelated() : executeCorrelated();
     }
 
-    /** The subquery runs beside the input. Its error counts only if some input row needs its value. */
+    static boolean isUncorrelatedScalar(PlanNode.Apply node) {
+return node.bindings().isEmpty() && node.joinType() == JoinType.SINGLE && node.condition().equals(Expressions.TRUE);
+}
+
+/** Filters the output of an uncorrelated scalar subquery. Its value becomes a constant, which can reach the scans. */
+Relation executeFiltered(Expression predicate) {
+List<DataType> types = node.subquery().getOutputTypes();
+PlanNode inlined = null;
+try {
+ Batch rows = plans.collectRows(plans.preparePlan(limitRows(node.subquery(), 2)));
+ if (rows.rowCount() == 1) {
+  inlined = plans.preparePlan(new PlanNode.Filter(
+    new PlanNode.Join(JoinType.SINGLE, node.input(), SubplanRunner.createLeaf(rows, types), Expressions.TRUE),
+    Expressions.substituteColumns(predicate, Lists.concatenate(Plans.getColumns(node.input()), toConstants(rows, types, 0)))));
+ }
+} catch (SonmarException error) {
+ // Whether a data error counts depends on the input rows, which the general path reads.
+ if (!isDataError(error)) { throw error; }
+}
+return plans.executeNode(inlined != null ? inlined : new PlanNode.Filter(new PlanNode.Evaluated(execute()), predicate));
+}
+
+/** The subquery runs beside the input. Its error counts only if some input row needs its value. */
     private Relation executeUncorrelated() {
         AtomicReference<@Nullable SonmarException> failure = new AtomicReference<>();
         List<Supplier<Relation>> tasks = List.of(() -> plans.executeNode(node.input()), () -> {
             try {
-                boolean isScalar =
-                        node.joinType() == JoinType.SINGLE && node.condition().equals(Expressions.TRUE);
+                
                 Batch rows = plans.collectRows(
-                        plans.preparePlan(isScalar ? limitRows(node.subquery(), 2) : node.subquery()));
+                        plans.preparePlan(isUncorrelatedScalar(node) ? limitRows(node.subquery(), 2) : node.subquery()));
                 return Relation.of(rows, node.subquery().getOutputTypes());
             } catch (SonmarException error) {
                 if (!isDataError(error)) {
@@ -76,8 +97,7 @@ final class ApplyExecutor {
         PlanNode rows = new PlanNode.Evaluated(sides.getLast());
         SonmarException error = failure.get();
         if (error == null
-                && node.joinType() == JoinType.SINGLE
-                && node.condition().equals(Expressions.TRUE)
+                && isUncorrelatedScalar(node)
                 && plans.collectRows(rows).rowCount() > 1) {
             error = BroadcastJoin.createCardinalityError();
             rows = limitRows(rows, 0);
@@ -148,12 +168,7 @@ final class ApplyExecutor {
         List<DataType> types = Lists.concatenate(domainTypes, subquery.getOutputTypes());
         List<Batch> results = Lists.mapConcurrently(
                 IntStream.range(0, domain.rowCount()).boxed().toList(), row -> {
-                    List<Expression> constants = IntStream.range(0, domainTypes.size())
-                            .<Expression>mapToObj(column -> new Expression.Constant(new Value(
-                                    domainTypes.get(column),
-                                    domain.getColumn(column).getObject(row))))
-                            .toList();
-                    PlanNode bound = Plans.rewriteExpressions(
+                    List<Expression> constants = toConstants(domain, domainTypes, row);PlanNode bound = Plans.rewriteExpressions(
                             subquery,
                             expression -> Expressions.rewrite(
                                     expression,
@@ -212,4 +227,8 @@ final class ApplyExecutor {
     private static Relation createEmptyRelation(List<DataType> types) {
         return Relation.of(Batch.concatenate(types, List.of()), types);
     }
+
+private static List<Expression> toConstants(Batch rows, List<DataType> types, int row) {
+return IntStream.range(0, types.size()).<Expression>mapToObj(column -> new Expression.Constant(new Value(types.get(column), rows.getColumn(column).getObject(row)))).toList();
+}
 }

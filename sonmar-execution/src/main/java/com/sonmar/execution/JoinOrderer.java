@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class JoinOrderer {
     /** An input with at most this many source rows is evaluated first, which gives its exact size and key counts. */
-    private static final long MAX_SAMPLED_ROW_COUNT = 200_000;
+    static final long MAX_SAMPLED_ROW_COUNT = 200_000;
 
     /** The assumed fraction of rows that pass a filter or a condition about which nothing is known. */
     private static final double DEFAULT_SELECTIVITY = 0.25;
@@ -122,7 +122,7 @@ final class JoinOrderer {
         });
     }
 
-    private static boolean isInnerJoin(PlanNode plan) {
+    static boolean isInnerJoin(PlanNode plan) {
         return plan instanceof PlanNode.Project project
                 ? isInnerJoin(project.input())
                 : plan instanceof PlanNode.Join join && join.joinType() == JoinType.INNER;

@@ -55,7 +55,8 @@ public final class PlanExecutor {
     private final PipelineRunner runner;
     private final AggregateExecutor aggregateExecutor;
     private final MemoryBudget budget;
-    private final RandomCalls randomCalls = new RandomCalls();
+    private final SharedResults sharedResults = new SharedResults();
+private final RandomCalls randomCalls = new RandomCalls();
     private final SubplanRunner subplans = new Subplans(RowOrder.REQUIRED);
 
     public PlanExecutor(
@@ -97,7 +98,8 @@ public final class PlanExecutor {
             case PlanNode.TableFunction function ->
                 Relation.of(Pipeline.createLocal(
                         TableFunctions.createSource(function, tableFunctions, context), function.types()));
-            case PlanNode.Filter filter ->
+            case PlanNode.Filter(PlanNode.Apply apply, Expression predicate) when ApplyExecutor.isUncorrelatedScalar(apply) -> new ApplyExecutor(new Subplans(order), context, apply).executeFiltered(predicate);
+case PlanNode.Filter filter ->
                 executeNode(filter.input(), order)
                         .mapBranches(branch -> branch.addStep(
                                 new Pipeline.FilterStep(branch.bindExpression(filter.predicate(), context))));
@@ -109,7 +111,7 @@ public final class PlanExecutor {
             case PlanNode.Aggregate aggregate
             when aggregate.aggregates().stream().anyMatch(CollectingAggregateExecutor::isCollecting) ->
                 new CollectingAggregateExecutor(subplans, aggregate).execute();
-            case PlanNode.Aggregate aggregate -> executeAggregate(aggregate);
+            case PlanNode.Aggregate aggregate -> sharedResults.getOrEvaluate(aggregate, () -> executeAggregate(aggregate));
             case PlanNode.Apply apply -> new ApplyExecutor(new Subplans(order), context, apply).execute();
             case PlanNode.Window window -> executeWindow(window);
             case PlanNode.Expansion expansion ->
@@ -122,8 +124,8 @@ public final class PlanExecutor {
             case PlanNode.Limit limit -> executeLimit(limit);
             case PlanNode.UnionAll union -> Relation.concatenate(executeInputs(union.inputs(), order));
             case PlanNode.Explain explain -> explainPlan(explain);
-            case PlanNode.Join join
-            when JoinOrderer.hasChoice(join) && !randomCalls.hasCalls() ->
+            case PlanNode.Join join when SemiJoins.canReorder(join) && !randomCalls.hasCalls() -> executeNode(SemiJoins.rewriteJoin(join, executeNode(join.right(), RowOrder.IRRELEVANT), runner), order);
+case PlanNode.Join join when JoinOrderer.hasChoice(join) && !randomCalls.hasCalls() ->
                 new JoinOrderer(
                                 new Subplans(order),
                                 runner,

@@ -1,4 +1,5 @@
 package com.sonmar.sql.binder;
+import com.sonmar.execution.memory.Cancellation;
 
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
@@ -82,7 +83,7 @@ final class BindContext {
 
     /** Bounds the depth of trees that the parser builds in a loop, such as {@code a + b + ...}. */
     void enterNesting() {
-        if (++depth > MAX_DEPTH) {
+        Cancellation.checkInterrupted(); if (++depth > MAX_DEPTH) {
             throw SqlState.STATEMENT_TOO_COMPLEX.toException("statement is nested more than %d levels deep", MAX_DEPTH);
         }
     }

@@ -235,7 +235,7 @@ final class RowSource {
             }
             return node;
         }));
-        return List.copyOf(calls);
+        QueryBinder.checkColumnCount(calls.size()); return List.copyOf(calls);
     }
 
     private void recordColumns(List<Expression> calls, int firstColumn) {

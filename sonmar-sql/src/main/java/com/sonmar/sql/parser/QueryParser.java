@@ -71,8 +71,7 @@ final class QueryParser {
             return List.of();
         }
         boolean recursive = tokens.peek(1).isIdentifier() && tokens.accept("recursive");
-        return tokens.parseList(() -> {
-            Alias alias = parseAliasName();
+        return tokens.parseClauseList(() -> { Alias alias = parseAliasName();
             tokens.expect("as");
             if (!tokens.accept("materialized")) {
                 tokens.acceptSequence("not", "materialized");
@@ -111,12 +110,12 @@ final class QueryParser {
 
     /** Parses the ORDER BY clause if it is present. */
     List<SortItem> parseOrderBy() {
-        return tokens.acceptSequence("order", "by") ? tokens.parseList(this::parseSortItem) : List.of();
+        return tokens.acceptSequence("order", "by") ? tokens.parseClauseList(this::parseSortItem) : List.of();
     }
 
     /** Parses the items after {@code keyword} if it is present. */
     List<FromItem> parseFromItems(String keyword) {
-        return tokens.accept(keyword) ? tokens.parseList(this::parseFromItem) : List.of();
+        return tokens.accept(keyword) ? tokens.parseClauseList(this::parseFromItem) : List.of();
     }
 
     private @Nullable ExpressionNode parseLimitCount() {
@@ -196,7 +195,7 @@ final class QueryParser {
                 : List.of();
         boolean hasNoItems =
                 tokens.isAtStatementEnd() || tokens.isAt(")") || tokens.peek().isKeywordIn(SELECT_LIST_ENDS);
-        List<SelectItem> items = hasNoItems && !distinct ? List.of() : tokens.parseList(this::parseSelectItem);
+        List<SelectItem> items = hasNoItems && !distinct ? List.of() : tokens.parseClauseList(this::parseSelectItem);
         tokens.refuse("into", "SELECT INTO");
         List<FromItem> from = parseFromItems("from");
         ExpressionNode where = expressions.parseOptionalClause("where");

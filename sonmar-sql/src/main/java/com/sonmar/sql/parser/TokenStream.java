@@ -1,4 +1,6 @@
 package com.sonmar.sql.parser;
+import java.util.concurrent.atomic.AtomicInteger;
+import com.sonmar.sql.syntax.QueryNode;
 
 import com.sonmar.common.error.SqlState;
 import com.sonmar.sql.parser.Token.Kind;
@@ -180,7 +182,15 @@ final class TokenStream {
         return items;
     }
 
-    <T> List<T> parseParenthesizedList(Supplier<T> itemParser) {
+    /** Like {@link #parseList}, for a clause whose entries are compared with each other. */
+<T> List<T> parseClauseList(Supplier<T> itemParser) {
+AtomicInteger itemCount = new AtomicInteger();
+return parseList(() -> {
+ if (itemCount.incrementAndGet() > QueryNode.MAX_CLAUSE_ENTRY_COUNT) { throw new SqlException(SqlState.TOO_MANY_COLUMNS, getOffset(), "a clause can have at most %d entries", QueryNode.MAX_CLAUSE_ENTRY_COUNT); }
+ return itemParser.get(); });
+}
+
+<T> List<T> parseParenthesizedList(Supplier<T> itemParser) {
         expect("(");
         List<T> items = parseList(itemParser);
         expect(")");

@@ -1,0 +1,41 @@
+package com.sonmar.execution;
+import java.util.Map;
+import java.util.function.Supplier;
+import com.sonmar.execution.plan.PlanNode;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+import com.sonmar.execution.plan.Plans;
+import java.util.concurrent.locks.ReentrantLock;
+import com.sonmar.common.error.SonmarException;
+
+/** Evaluates equal subplans of one query, such as the references to a WITH query, once. It is thread-safe. */
+final class SharedResults {
+    private final Map<PlanNode, Entry> entries = new ConcurrentHashMap<>();
+
+    private static final class Entry {
+        private final ReentrantLock lock = new ReentrantLock();
+        private @Nullable Relation rows;
+    }
+
+    /** A failure is not shared, because it may be the cancellation of one caller only. */
+    Relation getOrEvaluate(PlanNode plan, Supplier<Relation> evaluator) {
+        if (Plans.containsNode(plan, PlanNode.Evaluated.class::isInstance)) {
+            return evaluator.get();
+        }
+        Entry entry = entries.computeIfAbsent(plan, _ -> new Entry());
+        try {
+            entry.lock.lockInterruptibly();
+        } catch (InterruptedException error) {
+            Thread.currentThread().interrupt();
+            throw SonmarException.from(error);
+        }
+        try {
+            if (entry.rows == null) {
+                entry.rows = evaluator.get();
+            }
+            return entry.rows;
+        } finally {
+            entry.lock.unlock();
+        }
+    }
+}
