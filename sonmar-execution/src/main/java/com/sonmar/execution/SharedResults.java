@@ -1,4 +1,5 @@
 package com.sonmar.execution;
+import com.sonmar.common.concurrent.Futures;
 import java.util.Map;
 import java.util.function.Supplier;
 import com.sonmar.execution.plan.PlanNode;
@@ -26,8 +27,7 @@ final class SharedResults {
         try {
             entry.lock.lockInterruptibly();
         } catch (InterruptedException error) {
-            Thread.currentThread().interrupt();
-            throw SonmarException.from(error);
+            throw Futures.toCancellation(error);
         }
         try {
             if (entry.rows == null) {

@@ -59,3 +59,14 @@ SELECT jsonb_agg(j ORDER BY n DESC), jsonb_object_agg(n, j) FROM (VALUES (1, '{"
 SELECT mode() WITHIN GROUP (ORDER BY store_id), mode() WITHIN GROUP (ORDER BY store_id DESC), mode() WITHIN GROUP (ORDER BY channel), percentile_cont(ARRAY[0.25, 0.5]) WITHIN GROUP (ORDER BY amount DESC) FROM events
 SELECT regr_count(amount, store_id), round(corr(amount, store_id)::numeric, 9), round(covar_pop(amount, ratio)::numeric, 6), round(covar_samp(amount, store_id)::numeric, 9), round(regr_slope(amount, store_id)::numeric, 9), round(regr_intercept(amount, store_id)::numeric, 9), round(regr_r2(amount, store_id)::numeric, 9) FROM events
 SELECT store_id, regr_avgx(amount, event_id), regr_avgy(store_id, event_id), regr_sxx(amount, event_id), regr_syy(event_id, amount), regr_sxy(store_id, event_id), corr(store_id, event_id), regr_r2(store_id, event_id), covar_samp(event_id, event_id) FROM events GROUP BY 1
+SELECT count(DISTINCT (store_id, channel)), count(DISTINCT (channel, refunded)), count((amount, NULL)), count(DISTINCT (amount * 0, ratio * 0 * (3 - event_id))) FROM events
+SELECT count(DISTINCT (a, b)) FROM (VALUES ('a,b', 'c'), ('a', 'b,c'), ('NULL', 'c'), (NULL, 'c'), ('', 'c')) t(a, b)
+SELECT name, count(e.*) FROM stores s LEFT JOIN events e USING (store_id) GROUP BY name
+SELECT sum(amount) OVER (PARTITION BY (store_id, channel)) FROM events
+SELECT rank(3) WITHIN GROUP (ORDER BY amount), dense_rank(2, 'x') WITHIN GROUP (ORDER BY store_id DESC, channel), percent_rank(NULL) WITHIN GROUP (ORDER BY channel), cume_dist(2) WITHIN GROUP (ORDER BY store_id NULLS FIRST) FILTER (WHERE event_id > 1) FROM events
+SELECT rank(3) WITHIN GROUP (ORDER BY id), percent_rank(3) WITHIN GROUP (ORDER BY id), cume_dist(3) WITHIN GROUP (ORDER BY id) FROM vacant
+SELECT percentile_cont(ARRAY[0, 0.37, 0.5]) WITHIN GROUP (ORDER BY event_time - '2024-01-01') FROM events
+SELECT (SELECT count(*) FROM events e TABLESAMPLE bernoulli (100)), (SELECT count(*) FROM events TABLESAMPLE system (0))
+SELECT * FROM events TABLESAMPLE bernoulli (101)
+WITH RECURSIVE r(n) AS (SELECT 1 UNION SELECT store_id FROM stores LEFT JOIN r ON n = store_id) TABLE r
+WITH RECURSIVE r(n) AS (SELECT 1 UNION SELECT store_id FROM stores WHERE store_id NOT IN (TABLE r)) TABLE r

@@ -83,3 +83,7 @@ SELECT * FROM (VALUES ('1.0'::jsonb), ('2')) a (j) JOIN (VALUES ('1.00'::jsonb),
 SELECT j, j > '9', rank() OVER (ORDER BY j) FROM (VALUES ('10'::jsonb), ('9.5'), ('-1'), ('-1.5'), ('-10'), ('0'), ('"b"'), ('"ab"'), ('true'), ('null'), ('[]'), ('[3]'), ('[[]]'), ('[1, 2]'), ('{}'), ('{"b": 1}'), ('{"aa": 1}'), (NULL)) t (j) ORDER BY j
 SELECT '1.0'::jsonb EXCEPT SELECT '1.00'
 SELECT DISTINCT CASE WHEN refunded THEN 0 ELSE (SELECT count(*) FROM stores s WHERE s.store_id = e.store_id) END FROM events e ORDER BY 1
+SELECT 1 WHERE 1 IN (SELECT store_id FROM stores)
+SELECT event_id FROM events WHERE (store_id, amount) >= (SELECT min(store_id), max(total) FROM stores, orders)
+SELECT event_id FROM events WHERE CASE WHEN event_id > 100 THEN 1 / (SELECT count(*) FROM vacant) END IS NULL
+SELECT name, event_id FROM stores JOIN events USING (store_id) WHERE store_id IN (SELECT line FROM orders) AND amount >= (SELECT min(total) FROM orders)

@@ -1,4 +1,6 @@
 package com.sonmar.execution.aggregate;
+import com.sonmar.functions.time.Intervals;
+import com.sonmar.common.type.Interval;
 
 import static java.util.Objects.requireNonNull;
 
@@ -46,7 +48,7 @@ public final class Percentiles {
             } else if (AggregateFunction.forCall(call) == AggregateFunction.PERCENTILE_DISC) {
                 results.appendObject(distribution.getValue(Math.max(0, (long) Math.ceil(fraction * valueCount) - 1)));
             } else {
-                results.appendDouble(distribution.interpolateValue(fraction * (valueCount - 1)));
+                results.appendObject(distribution.interpolateValue(fraction * (valueCount - 1)));
             }
             start = end;
         }
@@ -82,8 +84,11 @@ public final class Percentiles {
             return requireNonNull(values.getObject(row));
         }
 
-        double interpolateValue(double rank) {
-            long lowerRank = (long) rank;
+        Object interpolateValue(double rank) { long lowerRank = (long) rank;
+if (getValue(lowerRank) instanceof Interval interval) {
+ Interval distance = Intervals.add((Interval) getValue((long) Math.ceil(rank)), interval, -1);
+ return Intervals.add(Intervals.scale(distance, part -> part * (rank - lowerRank)), interval, 1);
+}
             double lower = (Double) getValue(lowerRank);
             return lowerRank == rank ? lower : lower + (rank - lowerRank) * ((Double) getValue(lowerRank + 1) - lower);
         }

@@ -1,4 +1,5 @@
 package com.sonmar.sql.binder;
+import com.sonmar.sql.syntax.ExpressionNode;
 
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
@@ -43,7 +44,7 @@ final class AggregateBinder {
         this.binder = binder;
         this.call = call;
         coercions = binder.getEnvironment().context().getCoercions();
-        arguments = binder.bindAll(call.arguments());
+        arguments = call.arguments().stream().map(this::bindArgument).toList();
         sortKeys = call.orderBy().stream()
                 .map(item -> coercions.resolveUnknown(binder.bind(item.expression())))
                 .toList();
@@ -98,7 +99,10 @@ final class AggregateBinder {
             throw SqlState.WRONG_OBJECT_TYPE.toException(
                     "count(*) must be used to call a parameterless aggregate function");
         }
-        if (call.withinGroup() != isOrderedSet(name) || sortKeys.size() > (call.withinGroup() ? 1 : sortKeys.size())) {
+        if (HypotheticalRanks.isHypothetical(call) && arguments.size() == sortKeys.size()) {
+if (!arguments.stream().allMatch(FunctionBinder::isConstant)) { throw SqlException.forUnsupported(call.offset(), name + " WITHIN GROUP with an argument that is not a constant"); }
+return new HypotheticalRanks(coercions, filter, toResult).createResult(call, arguments, sortKeys); }
+if (call.withinGroup() != isOrderedSet(name) || sortKeys.size() > (call.withinGroup() ? 1 : sortKeys.size())) {
             throw createUndefinedError();
         }
         if (call.distinct()
@@ -132,7 +136,19 @@ final class AggregateBinder {
         return call.withinGroup() ? lowerPercentile(toResult) : toResult.apply(resolveMergeable(name, arguments));
     }
 
-    private @Nullable Correlation findOuterOwner() {
+    /** Rows are not values, but they can be counted. */
+private Expression bindArgument(ExpressionNode node) {
+if (node instanceof ExpressionNode.RowConstructor row && !row.fields().isEmpty() && (call.name().equals("count") || call.name().equals("approx_count_distinct"))) {
+ return RowKeys.createKey(coercions, binder.bindAll(row.fields()));
+}
+if (node instanceof ExpressionNode.Star star && star.qualifier() instanceof String name && call.name().equals("count") && !call.distinct() && binder.getScope().findTable(name) instanceof Scope.Table table && table.fields().size() > binder.getScope().expandStar(star).size()) {
+ // A stored row has a bucket unless an outer join made it NULL.
+ return table.fields().get(binder.getScope().expandStar(star).size()).value();
+}
+return binder.bind(node);
+}
+
+private @Nullable Correlation findOuterOwner() {
         List<Expression> inputs = Stream.of(arguments.stream(), sortKeys.stream(), Stream.ofNullable(filter))
                 .flatMap(stream -> stream)
                 .toList();
@@ -155,9 +171,6 @@ final class AggregateBinder {
             throw createUndefinedError();
         }
         Expression value = sortKeys.getFirst();
-        if (value.type().kind() == TypeKind.INTERVAL && call.name().equals("percentile_cont")) {
-            throw SqlException.forUnsupported(call.offset(), "percentile_cont of intervals");
-        }
         Function<Expression, Expression> toPercentile = fraction -> toResult.apply(resolveMergeable(
                 call.name(),
                 call.orderBy().getFirst().descending()

@@ -1,4 +1,5 @@
 package com.sonmar.sql.binder;
+import com.sonmar.common.type.Value;
 import com.sonmar.execution.memory.Cancellation;
 
 import com.sonmar.common.error.SqlState;
@@ -73,7 +74,9 @@ final class BindContext {
         return idCount++;
     }
 
-    RelationFactory getRelations() {
+    Expression createRandomCall() { return coercions.createCall("random", List.of(new Expression.Constant(Value.ofBigint(allocateId())))); }
+
+RelationFactory getRelations() {
         return relations;
     }
 

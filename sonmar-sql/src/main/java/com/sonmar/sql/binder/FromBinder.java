@@ -1,4 +1,6 @@
 package com.sonmar.sql.binder;
+import com.sonmar.common.type.DataType;
+import com.sonmar.common.type.Value;
 
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.Column;
@@ -122,7 +124,11 @@ final class FromBinder {
                         ? bindScan(context.getTable(table), table.alias())
                         : toSource(commonTable, table.name(), table.alias());
             }
-            case DerivedTable derived ->
+            case FromItem.SampledTable(TableReference table, double percentage) -> {
+Source all = bind(table, lateral);
+Expression fraction = new Expression.Constant(new Value(DataType.DOUBLE, percentage / 100));
+yield new Source(all.relation().filter(Expressions.compare("<", context.createRandomCall(), fraction)), all.scope()); }
+case DerivedTable derived ->
                 toSource(
                         new QueryBinder(derived.lateral() ? lateral : environment).bindResolved(derived.query()),
                         derived.alias().name(),

@@ -56,13 +56,11 @@ final class FunctionBinder {
         if (call.window() != null) {
             return new WindowBinder(binder, call.window()).bindCall(call);
         }
-        if (AggregateBinder.isAggregate(name)) {
+        if (AggregateBinder.isAggregate(name) || HypotheticalRanks.isHypothetical(call)) {
             return AggregateBinder.bindGrouped(binder, call);
         }
         if (WindowBinder.isWindowFunction(name)) {
-            throw call.withinGroup()
-                    ? SqlException.forUnsupported(call.offset(), name + " WITHIN GROUP")
-                    : SqlState.WRONG_OBJECT_TYPE.toException("window function %s requires an OVER clause", name);
+            throw  SqlState.WRONG_OBJECT_TYPE.toException("window function %s requires an OVER clause", name);
         }
         Expression result = TableFunctions.isTableFunction(name) ? bindRowSet(call) : bindScalarCall(call);
         if (call.star()
@@ -145,7 +143,7 @@ final class FunctionBinder {
         if (binder.getClause() == Clause.ON_CONFLICT) {
             throw SqlException.forUnsupported(call.offset(), "random() in ON CONFLICT");
         }
-        return coercions.createCall("random", List.of(new Constant(Value.ofBigint(context.allocateId()))));
+        return context.createRandomCall();
     }
 
     private Expression bindRowSet(FunctionCall call) {

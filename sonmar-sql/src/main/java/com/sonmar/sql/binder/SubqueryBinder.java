@@ -49,7 +49,12 @@ final class SubqueryBinder {
         return createScalar(query.input(), getOnlyOutput());
     }
 
-    Expression bindArray() {
+    /** Binds {@code (fields) symbol (subquery)}. */
+Expression bindRowComparison(List<Expression> fields, String symbol) {
+return createScalar(query.input(), new PredicateBinder(binder).compareRows(symbol, toOuterReferences(fields), query.outputs()));
+}
+
+Expression bindArray() {
         Expression element = getOnlyOutput();
         DataType type = AggregateBinder.getArrayType(element.type());
         Relation array = query.input()
@@ -82,8 +87,7 @@ final class SubqueryBinder {
                     pairs.stream().map(List::getFirst).toList(),
                     DataType.BOOLEAN);
         }
-        List<Expression> references = Plans.rewriteAll(
-                operands, operand -> FunctionBinder.isConstant(operand) ? operand : correlation.addReference(operand));
+        List<Expression> references = toOuterReferences(operands);
         Expression comparison = predicates.compareRows(symbol, references, query.outputs());
         if (!comparison.type().equals(DataType.BOOLEAN)) {
             throw SqlState.DATATYPE_MISMATCH.toException(
@@ -127,7 +131,9 @@ final class SubqueryBinder {
         return createScalar(summary, RowSource.toThreeValued(isTrue, isUnknown));
     }
 
-    private Expression getOnlyOutput() {
+    private List<Expression> toOuterReferences(List<Expression> operands) { return Plans.rewriteAll( operands, operand -> FunctionBinder.isConstant(operand) ? operand : correlation.addReference(operand));}
+
+private Expression getOnlyOutput() {
         if (query.outputs().size() != 1) {
             throw SqlState.SYNTAX_ERROR.toException("subquery must return only one column");
         }

@@ -319,9 +319,20 @@ final class QueryParser {
         TableReference table = parseTableName();
         tokens.accept("*");
         Alias alias = parseOptionalAlias();
-        tokens.refuse("tablesample", "TABLESAMPLE");
-        return new TableReference(offset, table.schema(), table.name(), alias);
-    }
+        TableReference reference = new TableReference(offset, table.schema(), table.name(), alias);
+return tokens.accept("tablesample") ? new FromItem.SampledTable(reference, parseSamplePercentage()) : reference; }
+
+/** Both sampling methods draw each row independently. */
+private double parseSamplePercentage() {
+if (!tokens.acceptAny("bernoulli", "system") || tokens.peek(1).kind() != Token.Kind.NUMBER || !tokens.peek(2).matches(")")) {
+ throw tokens.createUnsupportedError("TABLESAMPLE other than BERNOULLI or SYSTEM with an unsigned number"); }
+tokens.expect("(");
+double percentage = Double.parseDouble(tokens.next().text());
+if (percentage > 100) { throw SqlState.INVALID_TABLESAMPLE_ARGUMENT.toException("sample percentage %s must be between 0 and 100", percentage); }
+tokens.expect(")");
+tokens.refuse("repeatable", "REPEATABLE");
+return percentage;
+}
 
     TableReference parseTableName() {
         Identifier first = tokens.parseIdentifier();

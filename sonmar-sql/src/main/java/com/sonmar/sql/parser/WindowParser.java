@@ -1,4 +1,5 @@
 package com.sonmar.sql.parser;
+import java.util.stream.Stream;
 
 import com.sonmar.common.error.SqlState;
 import com.sonmar.execution.plan.WindowCall.BoundKind;
@@ -67,7 +68,7 @@ final class WindowParser {
                 && !tokens.peek().isKeywordIn(UNITS);
         String baseName = hasBase ? tokens.next().text() : null;
         List<ExpressionNode> partitionBy = tokens.acceptSequence("partition", "by")
-                ? queries.getExpressionParser().parseExpressionList()
+                ? tokens.parseClauseList(queries.getExpressionParser()::parseExpression).stream().flatMap(key -> key instanceof ExpressionNode.RowConstructor row ? row.fields().stream() : Stream.of(key)).toList()
                 : List.of();
         List<QueryNode.SortItem> orderBy = queries.parseOrderBy();
         Frame frame = tokens.peek().isKeywordIn(UNITS) ? parseFrame() : null;
