@@ -52,35 +52,43 @@ final class ApplyExecutor {
     }
 
     static boolean isUncorrelatedScalar(PlanNode.Apply node) {
-return node.bindings().isEmpty() && node.joinType() == JoinType.SINGLE && node.condition().equals(Expressions.TRUE);
-}
+        return node.bindings().isEmpty()
+                && node.joinType() == JoinType.SINGLE
+                && node.condition().equals(Expressions.TRUE);
+    }
 
-/** Filters the output of an uncorrelated scalar subquery. Its value becomes a constant, which can reach the scans. */
-Relation executeFiltered(Expression predicate) {
-List<DataType> types = node.subquery().getOutputTypes();
-PlanNode inlined = null;
-try {
- Batch rows = plans.collectRows(plans.preparePlan(limitRows(node.subquery(), 2)));
- if (rows.rowCount() == 1) {
-  inlined = plans.preparePlan(new PlanNode.Filter(
-    new PlanNode.Join(JoinType.SINGLE, node.input(), SubplanRunner.createLeaf(rows, types), Expressions.TRUE),
-    Expressions.substituteColumns(predicate, Lists.concatenate(Plans.getColumns(node.input()), toConstants(rows, types, 0)))));
- }
-} catch (SonmarException error) {
- // Whether a data error counts depends on the input rows, which the general path reads.
- if (!isDataError(error)) { throw error; }
-}
-return plans.executeNode(inlined != null ? inlined : new PlanNode.Filter(new PlanNode.Evaluated(execute()), predicate));
-}
+    /** Filters the output of an uncorrelated scalar subquery. Its value becomes a constant, which can reach the scans. */
+    Relation executeFiltered(Expression predicate) {
+        List<DataType> types = node.subquery().getOutputTypes();
+        PlanNode inlined = null;
+        try {
+            Batch rows = plans.collectRows(plans.preparePlan(limitRows(node.subquery(), 2)));
+            if (rows.rowCount() == 1) {
+                inlined = plans.preparePlan(new PlanNode.Filter(
+                        new PlanNode.Join(
+                                JoinType.SINGLE, node.input(), SubplanRunner.createLeaf(rows, types), Expressions.TRUE),
+                        Expressions.substituteColumns(
+                                predicate,
+                                Lists.concatenate(Plans.getColumns(node.input()), toConstants(rows, types, 0)))));
+            }
+        } catch (SonmarException error) {
+            // Whether a data error counts depends on the input rows, which the general path reads.
+            if (!isDataError(error)) {
+                throw error;
+            }
+        }
+        return plans.executeNode(
+                inlined != null ? inlined : new PlanNode.Filter(new PlanNode.Evaluated(execute()), predicate));
+    }
 
-/** The subquery runs beside the input. Its error counts only if some input row needs its value. */
+    /** The subquery runs beside the input. Its error counts only if some input row needs its value. */
     private Relation executeUncorrelated() {
         AtomicReference<@Nullable SonmarException> failure = new AtomicReference<>();
         List<Supplier<Relation>> tasks = List.of(() -> plans.executeNode(node.input()), () -> {
             try {
-                
-                Batch rows = plans.collectRows(
-                        plans.preparePlan(isUncorrelatedScalar(node) ? limitRows(node.subquery(), 2) : node.subquery()));
+
+                Batch rows = plans.collectRows(plans.preparePlan(
+                        isUncorrelatedScalar(node) ? limitRows(node.subquery(), 2) : node.subquery()));
                 return Relation.of(rows, node.subquery().getOutputTypes());
             } catch (SonmarException error) {
                 if (!isDataError(error)) {
@@ -168,7 +176,8 @@ return plans.executeNode(inlined != null ? inlined : new PlanNode.Filter(new Pla
         List<DataType> types = Lists.concatenate(domainTypes, subquery.getOutputTypes());
         List<Batch> results = Lists.mapConcurrently(
                 IntStream.range(0, domain.rowCount()).boxed().toList(), row -> {
-                    List<Expression> constants = toConstants(domain, domainTypes, row);PlanNode bound = Plans.rewriteExpressions(
+                    List<Expression> constants = toConstants(domain, domainTypes, row);
+                    PlanNode bound = Plans.rewriteExpressions(
                             subquery,
                             expression -> Expressions.rewrite(
                                     expression,
@@ -228,7 +237,10 @@ return plans.executeNode(inlined != null ? inlined : new PlanNode.Filter(new Pla
         return Relation.of(Batch.concatenate(types, List.of()), types);
     }
 
-private static List<Expression> toConstants(Batch rows, List<DataType> types, int row) {
-return IntStream.range(0, types.size()).<Expression>mapToObj(column -> new Expression.Constant(new Value(types.get(column), rows.getColumn(column).getObject(row)))).toList();
-}
+    private static List<Expression> toConstants(Batch rows, List<DataType> types, int row) {
+        return IntStream.range(0, types.size())
+                .<Expression>mapToObj(column -> new Expression.Constant(
+                        new Value(types.get(column), rows.getColumn(column).getObject(row))))
+                .toList();
+    }
 }

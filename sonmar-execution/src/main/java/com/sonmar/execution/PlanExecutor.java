@@ -7,21 +7,16 @@ import com.sonmar.common.batch.Vector;
 import com.sonmar.common.batch.VectorBuilder;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
-import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.common.type.DataType;
-import com.sonmar.common.type.Value;
-import com.sonmar.execution.bounds.ScanBoundsBuilder;
 import com.sonmar.execution.exchange.PartitionOperator;
 import com.sonmar.execution.exchange.Partitioning;
 import com.sonmar.execution.exchange.Shuffle;
-import com.sonmar.execution.explain.PlanFormatter;
-import com.sonmar.execution.explain.StageRecorder;
+import com.sonmar.execution.explain.PlanExplainer;
 import com.sonmar.execution.fragment.FragmentOutput;
 import com.sonmar.execution.fragment.FragmentRunner;
 import com.sonmar.execution.memory.MemoryBudget;
 import com.sonmar.execution.memory.SpillBuffer;
 import com.sonmar.execution.plan.AggregateCall;
-import com.sonmar.execution.plan.OuterReferences;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.execution.plan.Plans;
 import com.sonmar.execution.plan.PredicatePushdown;
@@ -35,7 +30,6 @@ import com.sonmar.functions.expression.Expressions;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -56,7 +50,7 @@ public final class PlanExecutor {
     private final AggregateExecutor aggregateExecutor;
     private final MemoryBudget budget;
     private final SharedResults sharedResults = new SharedResults();
-private final RandomCalls randomCalls = new RandomCalls();
+    private final RandomCalls randomCalls = new RandomCalls();
     private final SubplanRunner subplans = new Subplans(RowOrder.REQUIRED);
 
     public PlanExecutor(
@@ -98,20 +92,23 @@ private final RandomCalls randomCalls = new RandomCalls();
             case PlanNode.TableFunction function ->
                 Relation.of(Pipeline.createLocal(
                         TableFunctions.createSource(function, tableFunctions, context), function.types()));
-            case PlanNode.Filter(PlanNode.Apply apply, Expression predicate) when ApplyExecutor.isUncorrelatedScalar(apply) -> new ApplyExecutor(new Subplans(order), context, apply).executeFiltered(predicate);
-case PlanNode.Filter filter ->
+            case PlanNode.Filter(PlanNode.Apply apply, Expression predicate)
+            when ApplyExecutor.isUncorrelatedScalar(apply) ->
+                new ApplyExecutor(new Subplans(order), context, apply).executeFiltered(predicate);
+            case PlanNode.Filter filter ->
                 executeNode(filter.input(), order)
                         .mapBranches(branch -> branch.addStep(
                                 new Pipeline.FilterStep(branch.bindExpression(filter.predicate(), context))));
             case PlanNode.Project project ->
-                executeNode(project.input(), order)
+                checkInlinedSize(project, executeNode(project.input(), order))
                         .mapBranches(branch -> branch.withOutputs(Plans.rewriteAll(
                                 project.expressions(), expression -> branch.bindExpression(expression, context))));
             case PlanNode.Sort sort -> executeNode(sort.input()).mapBranches(branch -> sortBranch(branch, sort.keys()));
             case PlanNode.Aggregate aggregate
             when aggregate.aggregates().stream().anyMatch(CollectingAggregateExecutor::isCollecting) ->
                 new CollectingAggregateExecutor(subplans, aggregate).execute();
-            case PlanNode.Aggregate aggregate -> sharedResults.getOrEvaluate(aggregate, () -> executeAggregate(aggregate));
+            case PlanNode.Aggregate aggregate ->
+                sharedResults.getOrEvaluate(aggregate, () -> executeAggregate(aggregate));
             case PlanNode.Apply apply -> new ApplyExecutor(new Subplans(order), context, apply).execute();
             case PlanNode.Window window -> executeWindow(window);
             case PlanNode.Expansion expansion ->
@@ -123,9 +120,17 @@ case PlanNode.Filter filter ->
             case PlanNode.Evaluated evaluated -> (Relation) evaluated.rows();
             case PlanNode.Limit limit -> executeLimit(limit);
             case PlanNode.UnionAll union -> Relation.concatenate(executeInputs(union.inputs(), order));
-            case PlanNode.Explain explain -> explainPlan(explain);
-            case PlanNode.Join join when SemiJoins.canReorder(join) && !randomCalls.hasCalls() -> executeNode(SemiJoins.rewriteJoin(join, executeNode(join.right(), RowOrder.IRRELEVANT), runner), order);
-case PlanNode.Join join when JoinOrderer.hasChoice(join) && !randomCalls.hasCalls() ->
+            case PlanNode.Explain explain ->
+                executeNode(new PlanExplainer(fragmentRunner, context)
+                        .explainPlan(
+                                explain,
+                                recorder -> new PlanExecutor(recorder, tableFunctions, context, budget)
+                                        .execute(explain.input())));
+            case PlanNode.Join join
+            when SemiJoins.canReorder(join) && !randomCalls.hasCalls() ->
+                executeNode(SemiJoins.rewriteJoin(join, executeNode(join.right(), RowOrder.IRRELEVANT), runner), order);
+            case PlanNode.Join join
+            when JoinOrderer.hasChoice(join) && !randomCalls.hasCalls() ->
                 new JoinOrderer(
                                 new Subplans(order),
                                 runner,
@@ -192,47 +197,15 @@ case PlanNode.Join join when JoinOrderer.hasChoice(join) && !randomCalls.hasCall
 
     private Relation executeAggregate(PlanNode.Aggregate node) {
         Relation groups = aggregateExecutor.executeAggregate(
-                executeNode(node.input(), randomCalls.hasCalls() ? RowOrder.REQUIRED : RowOrder.IRRELEVANT),
+                checkInlinedSize(
+                        node,
+                        executeNode(node.input(), randomCalls.hasCalls() ? RowOrder.REQUIRED : RowOrder.IRRELEVANT)),
                 node.groupKeys(),
                 node.aggregates());
         // Only a row number identifies a group for random().
         return randomCalls.hasCalls()
                 ? Relation.of(runner.collectRows(groups, TopNBuffer.UNLIMITED), groups.getTypes())
                 : groups;
-    }
-
-    private Relation explainPlan(PlanNode.Explain node) {
-        List<String> lines = new ArrayList<>(List.of("Cut: " + context.cutToken()));
-        lines.addAll(new PlanFormatter(context, plan -> node.analyzes() ? null : summarizeScan(plan))
-                .formatPlan(node.input()));
-        if (node.analyzes()) {
-            StageRecorder recorder = new StageRecorder(fragmentRunner);
-            LongAdder rowCount = new LongAdder();
-            new PlanExecutor(recorder, tableFunctions, context, budget)
-                    .execute(node.input())
-                    .forEach(batch -> rowCount.add(batch.rowCount()));
-            lines.addAll(recorder.formatStages(rowCount.sum()));
-        }
-        return executeNode(new PlanNode.Values(
-                node.getOutputTypes(),
-                lines.stream()
-                        .map(line -> List.<Expression>of(new Expression.Constant(Value.ofText(line))))
-                        .toList()));
-    }
-
-    /** Describes what a filter directly above a scan leaves to be read; null for any other node. */
-    private @Nullable String summarizeScan(PlanNode plan) {
-        if (!(plan instanceof PlanNode.Filter(PlanNode.Scan scan, Expression predicate))
-                || !OuterReferences.findAll(plan).isEmpty()) {
-            return null;
-        }
-        ScanBounds bounds = new ScanBoundsBuilder(
-                        scan.table(),
-                        scan.columns(),
-                        Expressions.splitConjuncts(ConstantFolder.fold(predicate, context)),
-                        context)
-                .build();
-        return fragmentRunner.summarizeScan(scan.table(), bounds).format();
     }
 
     private Relation executeLimit(PlanNode.Limit node) {
@@ -301,6 +274,14 @@ case PlanNode.Join join when JoinOrderer.hasChoice(join) && !randomCalls.hasCall
             columns.add(builder.build());
         }
         return new Batch(columns, values.rows().size());
+    }
+
+    /** Applies the size limit to all expressions of {@code node} together, while they still share their inlined parts. */
+    private static Relation checkInlinedSize(PlanNode node, Relation input) {
+        Expression all = Expressions.and(Plans.getExpressions(node));
+        input.branches()
+                .forEach(branch -> Plans.checkExpressionSize(Expressions.substituteColumns(all, branch.outputs())));
+        return input;
     }
 
     private static Pipeline sortBranch(Pipeline branch, List<SortKey> keys) {

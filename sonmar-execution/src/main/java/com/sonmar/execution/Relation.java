@@ -24,28 +24,36 @@ record Relation(List<Pipeline> branches) implements PlanNode.Evaluated.Rows {
     /** Returns the inputs one after another: ordered by the input's index, and then by that input's own keys. */
     static Relation concatenate(List<Relation> inputs) {
         // Rows of different inputs differ in the first key, so inputs share the keys of equal type and direction.
-List<OrderKey> sharedKeys = new ArrayList<>();
-List<List<Integer>> keyIndexes = inputs.stream().map(input -> addSubsequence(sharedKeys, input.getNullOrder())).toList();
-List<Pipeline> branches = new ArrayList<>();
-for (int index = 0; index < inputs.size(); index++) {
- for (Pipeline branch : inputs.get(index).branches()) {
-  List<OrderKey> order = new ArrayList<>(sharedKeys);
-  for (int key = 0; key < branch.order().size(); key++) { order.set(keyIndexes.get(index).get(key), branch.order().get(key)); }
-  order.addFirst(OrderKey.createAscending(new Expression.Constant(Value.ofBigint(index))));
-  branches.add(branch.withOrder(order));
- } }
-return new Relation(branches);
-}
+        List<OrderKey> sharedKeys = new ArrayList<>();
+        List<List<Integer>> keyIndexes = inputs.stream()
+                .map(input -> addSubsequence(sharedKeys, input.getNullOrder()))
+                .toList();
+        List<Pipeline> branches = new ArrayList<>();
+        for (int index = 0; index < inputs.size(); index++) {
+            for (Pipeline branch : inputs.get(index).branches()) {
+                List<OrderKey> order = new ArrayList<>(sharedKeys);
+                for (int key = 0; key < branch.order().size(); key++) {
+                    order.set(keyIndexes.get(index).get(key), branch.order().get(key));
+                }
+                order.addFirst(OrderKey.createAscending(new Expression.Constant(Value.ofBigint(index))));
+                branches.add(branch.withOrder(order));
+            }
+        }
+        return new Relation(branches);
+    }
 
-/** Extends {@code sequence} until {@code keys} is a subsequence of it, and returns their indexes. */
-private static List<Integer> addSubsequence(List<OrderKey> sequence, List<OrderKey> keys) {
-List<Integer> indexes = new ArrayList<>();
-int start = 0;
-for (OrderKey key : keys) { indexes.add(start + Lists.addIfAbsent(sequence.subList(start, sequence.size()), key)); start = indexes.getLast() + 1; }
-return indexes;
-}
+    /** Extends {@code sequence} until {@code keys} is a subsequence of it, and returns their indexes. */
+    private static List<Integer> addSubsequence(List<OrderKey> sequence, List<OrderKey> keys) {
+        List<Integer> indexes = new ArrayList<>();
+        int start = 0;
+        for (OrderKey key : keys) {
+            indexes.add(start + Lists.addIfAbsent(sequence.subList(start, sequence.size()), key));
+            start = indexes.getLast() + 1;
+        }
+        return indexes;
+    }
 
-@Override
+    @Override
     public List<DataType> getTypes() {
         return ColumnMapping.getTypes(branches.getFirst().outputs());
     }

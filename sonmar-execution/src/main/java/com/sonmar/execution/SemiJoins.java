@@ -1,14 +1,14 @@
 package com.sonmar.execution;
-import com.sonmar.functions.expression.Expression;
-import com.sonmar.execution.plan.Comparison;
-import com.sonmar.execution.plan.Plans;
+
 import com.sonmar.execution.join.BroadcastJoin;
+import com.sonmar.execution.plan.Comparison;
 import com.sonmar.execution.plan.JoinType;
+import com.sonmar.execution.plan.PlanNode;
+import com.sonmar.execution.plan.Plans;
+import com.sonmar.functions.expression.Expression;
+import com.sonmar.functions.expression.Expressions;
 import java.util.ArrayList;
 import java.util.List;
-import com.sonmar.functions.expression.Expressions;
-import com.sonmar.execution.plan.PlanNode;
-import com.sonmar.execution.plan.ColumnMapping;
 
 /** Lets a semi join above inner joins take part in their ordering, as an inner join to the distinct keys of its subquery. */
 final class SemiJoins {
@@ -16,9 +16,11 @@ final class SemiJoins {
 
     static boolean canReorder(PlanNode.Join join) {
         return join.joinType() == JoinType.SEMI
-            && JoinOrderer.isInnerJoin(join.left())
-            && !(join.right() instanceof PlanNode.Evaluated)
-            && findKeys(join).size() == Math.max(1, Expressions.splitConjuncts(join.condition()).size());
+                && JoinOrderer.isInnerJoin(join.left())
+                && !(join.right() instanceof PlanNode.Evaluated)
+                && findKeys(join).size()
+                        == Math.max(
+                                1, Expressions.splitConjuncts(join.condition()).size());
     }
 
     /** {@code right} is the join's right side. If it scans many rows, it stays last, where the other side can prune it. */
@@ -32,13 +34,24 @@ final class SemiJoins {
         List<Expression> keys = new ArrayList<>();
         List<Expression> equalities = new ArrayList<>();
         for (Comparison key : findKeys(join)) {
-            equalities.add(Expressions.compare("=", key.left(), new Expression.ColumnReference(outputs.size() + keys.size(), key.right().type())));
-            keys.add(ColumnMapping.shiftColumns(key.right(), -outputs.size()));
+            equalities.add(Expressions.compare(
+                    "=",
+                    key.left(),
+                    new Expression.ColumnReference(
+                            outputs.size() + keys.size(), key.right().type())));
+            keys.add(key.right());
         }
-        return new PlanNode.Project(new PlanNode.Join(JoinType.INNER, join.left(), new PlanNode.Aggregate(rows, keys, List.of()), Expressions.and(equalities)), outputs);
+        return new PlanNode.Project(
+                new PlanNode.Join(
+                        JoinType.INNER,
+                        join.left(),
+                        new PlanNode.Aggregate(rows, keys, List.of()),
+                        Expressions.and(equalities)),
+                outputs);
     }
 
     private static List<Comparison> findKeys(PlanNode.Join join) {
-        return BroadcastJoin.findKeys(join.condition(), join.left().getOutputTypes().size());
+        return BroadcastJoin.findKeys(
+                join.condition(), join.left().getOutputTypes().size());
     }
 }

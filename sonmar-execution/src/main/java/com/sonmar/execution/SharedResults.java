@@ -1,13 +1,13 @@
 package com.sonmar.execution;
+
 import com.sonmar.common.concurrent.Futures;
-import java.util.Map;
-import java.util.function.Supplier;
 import com.sonmar.execution.plan.PlanNode;
-import java.util.concurrent.ConcurrentHashMap;
-import org.jspecify.annotations.Nullable;
 import com.sonmar.execution.plan.Plans;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.ReentrantLock;
-import com.sonmar.common.error.SonmarException;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Evaluates equal subplans of one query, such as the references to a WITH query, once. It is thread-safe. */
 final class SharedResults {

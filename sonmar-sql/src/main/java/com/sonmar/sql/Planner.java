@@ -3,7 +3,6 @@ package com.sonmar.sql;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.sonmar.common.error.SonmarException;
-import com.sonmar.common.error.SqlState;
 import com.sonmar.common.type.DataType;
 import com.sonmar.sql.binder.LiteralSlots;
 import com.sonmar.sql.binder.StatementBinder;
@@ -59,7 +58,7 @@ public final class Planner {
             };
         } catch (StackOverflowError error) {
             // The limits on nesting bound each query level, but inlining adds the depths of several levels.
-            throw new SonmarException(SqlState.STATEMENT_TOO_COMPLEX, "stack depth limit exceeded", error);
+            throw SonmarException.from(error);
         }
     }
 

@@ -7,6 +7,7 @@ import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.DataType;
+import com.sonmar.execution.plan.JoinType;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.execution.plan.Plans;
 import com.sonmar.functions.expression.Expression;
@@ -30,6 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PlannerTest {
     private final Planner planner = new Planner();
@@ -85,10 +87,42 @@ class PlannerTest {
         assertThat(findNodes(plan, PlanNode.Scan.class).map(PlanNode.Scan::columns))
                 .containsExactly(List.of(0, 1), List.of(2), List.of(2));
         assertThat(findNodes(plan, PlanNode.Filter.class).map(PlanNode.Filter::input))
-                .hasSize(2)
+                .hasSize(3)
                 .hasOnlyElementsOfType(PlanNode.Scan.class);
         assertThat(findNodes(plan, PlanNode.Join.class).map(join -> ((Expression.Call) join.condition()).function()))
                 .containsExactly("=");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            LEFT | e.amount > 1                                             | INNER | 1
+            LEFT | e.amount IS NULL                                         | LEFT  | 0
+            LEFT | s.store_id IN (1, 2)                                     | LEFT  | 2
+            FULL | s.name IS NOT NULL                                       | LEFT  | 1
+            FULL | e.refunded OR s.opened IS NOT NULL                       | FULL  | 0
+            INNER | (e.refunded AND s.store_id = 1) OR (e.amount IS NULL AND s.name IS NULL) | INNER | 2
+            """)
+    void infersPredicatesAcrossJoin(
+            String writtenType, String condition, JoinType expectedType, int filteredScanCount) {
+        PlanNode plan = ((Query)
+                        database.plan("SELECT * FROM stores s %s JOIN events e ON e.store_id = s.store_id WHERE %s"
+                                .formatted(writtenType, condition)))
+                .plan();
+        assertThat(findNodes(plan, PlanNode.Join.class).map(PlanNode.Join::joinType))
+                .containsExactly(expectedType);
+        assertThat(findNodes(plan, PlanNode.Filter.class).filter(filter -> filter.input() instanceof PlanNode.Scan))
+                .hasSize(filteredScanCount);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT array_agg(1 ORDER BY %s)",
+                "SELECT rank() OVER (PARTITION BY %s)",
+                "SELECT DISTINCT ON (%s) 1"
+            })
+    void refusesTooLongClause(String template) {
+        assertErrorCode(template.formatted("1" + ", 1".repeat(2000)), "54011");
     }
 
     @Test
@@ -188,6 +222,7 @@ class PlannerTest {
                 "SELECT " + "(".repeat(100_000) + "1" + ")".repeat(100_000),
                 "SELECT " + "NOT ".repeat(100_000) + "true",
                 "SELECT 1" + " + 1".repeat(100_000),
+                "SELECT 1" + " UNION ALL SELECT 1".repeat(100_000),
                 "SELECT 1" + " UNION SELECT 1 EXCEPT SELECT 1".repeat(10_000),
                 "SELECT 1 FROM stores" + " CROSS JOIN stores".repeat(10_000),
                 "SELECT " + "(".repeat(60) + "true" + " BETWEEN false AND true)".repeat(60),

@@ -30,7 +30,9 @@ public class SonmarException extends RuntimeException {
         if (cause != null && (failure instanceof CompletionException || failure instanceof ExecutionException)) {
             return from(cause);
         }
-        return new SonmarException(SqlState.INTERNAL_ERROR, failure.toString(), failure);
+        return failure instanceof StackOverflowError
+                ? new SonmarException(SqlState.STATEMENT_TOO_COMPLEX, "stack depth limit exceeded", failure)
+                : new SonmarException(SqlState.INTERNAL_ERROR, failure.toString(), failure);
     }
 
     public SqlState getState() {

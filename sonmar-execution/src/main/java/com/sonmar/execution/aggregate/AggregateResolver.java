@@ -83,9 +83,11 @@ public final class AggregateResolver {
                 yield KINDS_WITHOUT_EXTREMA.contains(kind) ? null : type;
             }
             case BOOL_AND, BOOL_OR -> kind == TypeKind.BOOLEAN || kind == TypeKind.UNKNOWN ? DataType.BOOLEAN : null;
-            case VAR_SAMP, VAR_POP, STDDEV_SAMP, STDDEV_POP -> isNumber(type) ? type : findValueType(AggregateFunction.APPROX_PERCENTILE, type);
+            case VAR_SAMP, VAR_POP, STDDEV_SAMP, STDDEV_POP ->
+                isNumber(type) ? type : findValueType(AggregateFunction.APPROX_PERCENTILE, type);
             case APPROX_PERCENTILE -> isCastableToDouble(type) ? DataType.DOUBLE : null;
-case PERCENTILE_CONT -> kind == TypeKind.INTERVAL ? type : findValueType(AggregateFunction.APPROX_PERCENTILE, type);
+            case PERCENTILE_CONT ->
+                kind == TypeKind.INTERVAL ? type : findValueType(AggregateFunction.APPROX_PERCENTILE, type);
         };
     }
 

@@ -1,6 +1,4 @@
 package com.sonmar.execution.aggregate;
-import com.sonmar.functions.time.Intervals;
-import com.sonmar.common.type.Interval;
 
 import static java.util.Objects.requireNonNull;
 
@@ -10,11 +8,13 @@ import com.sonmar.common.batch.Vector;
 import com.sonmar.common.batch.VectorBuilder;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.type.Interval;
 import com.sonmar.common.type.Value;
 import com.sonmar.execution.plan.AggregateCall;
 import com.sonmar.execution.sort.RowComparator;
 import com.sonmar.execution.sort.RowSorter;
 import com.sonmar.functions.expression.Expression;
+import com.sonmar.functions.time.Intervals;
 import org.jspecify.annotations.Nullable;
 
 /** Evaluates {@code percentile_cont} and {@code percentile_disc} exactly, from the count of each distinct value. */
@@ -84,11 +84,12 @@ public final class Percentiles {
             return requireNonNull(values.getObject(row));
         }
 
-        Object interpolateValue(double rank) { long lowerRank = (long) rank;
-if (getValue(lowerRank) instanceof Interval interval) {
- Interval distance = Intervals.add((Interval) getValue((long) Math.ceil(rank)), interval, -1);
- return Intervals.add(Intervals.scale(distance, part -> part * (rank - lowerRank)), interval, 1);
-}
+        Object interpolateValue(double rank) {
+            long lowerRank = (long) rank;
+            if (getValue(lowerRank) instanceof Interval interval) {
+                Interval distance = Intervals.add((Interval) getValue((long) Math.ceil(rank)), interval, -1);
+                return Intervals.add(Intervals.scale(distance, part -> part * (rank - lowerRank)), interval, 1);
+            }
             double lower = (Double) getValue(lowerRank);
             return lowerRank == rank ? lower : lower + (rank - lowerRank) * ((Double) getValue(lowerRank + 1) - lower);
         }

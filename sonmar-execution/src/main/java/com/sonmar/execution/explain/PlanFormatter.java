@@ -16,6 +16,7 @@ import com.sonmar.functions.numeric.Numerics;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -28,29 +29,31 @@ public final class PlanFormatter {
     private static final int MAX_LINE_LENGTH = 2000;
 
     private final TextFormat values;
-    private final Function<PlanNode, @Nullable String> annotator;
+    private final BiFunction<PlanNode.Scan, Expression, @Nullable String> annotator;
 
     /** {@code names} are those of the output columns. */
     private record Formatted(List<String> lines, List<String> names) {}
 
-    /** {@code annotator} returns a further line for an operator, or null. */
-    public PlanFormatter(EvaluationContext context, Function<PlanNode, @Nullable String> annotator) {
+    /** {@code annotator} returns a further line for a scan and the predicate directly above it, or null. */
+    public PlanFormatter(EvaluationContext context, BiFunction<PlanNode.Scan, Expression, @Nullable String> annotator) {
         values = new TextFormat(context);
         this.annotator = annotator;
     }
 
     public List<String> formatPlan(PlanNode plan) {
-        return formatNode(plan).lines();
+        return formatNode(plan, Expressions.TRUE).lines();
     }
 
-    private Formatted formatNode(PlanNode plan) {
-        List<Formatted> inputs =
-                Plans.getInputs(plan).stream().map(this::formatNode).toList();
+    private Formatted formatNode(PlanNode plan, Expression predicate) {
+        List<Formatted> inputs = Plans.getInputs(plan).stream()
+                .map(input -> formatNode(
+                        input, plan instanceof PlanNode.Filter filter ? filter.predicate() : Expressions.TRUE))
+                .toList();
         List<String> inputNames =
                 inputs.stream().flatMap(input -> input.names().stream()).toList();
         List<String> lines =
                 new ArrayList<>(List.of(Ascii.truncate(describeNode(plan, inputNames), MAX_LINE_LENGTH, "...")));
-        if (annotator.apply(plan) instanceof String annotation) {
+        if (plan instanceof PlanNode.Scan scan && annotator.apply(scan, predicate) instanceof String annotation) {
             lines.add("  " + annotation);
         }
         for (Formatted input : inputs) {
@@ -98,7 +101,7 @@ public final class PlanFormatter {
     private String describeNode(PlanNode plan, List<String> names) {
         return switch (plan) {
             case PlanNode.Scan scan ->
-                "Scan " + scan.table().name() + ": " + String.join(", ", getKnownNames(scan, names));
+                "Scan " + scan.table().name() + " (" + String.join(", ", getKnownNames(scan, names)) + ")";
             case PlanNode.Values rows -> "Values: " + rows.rows().size() + " rows";
             case PlanNode.TableFunction function ->
                 "Function " + formatFunction(function.function(), function.arguments(), names);
@@ -168,6 +171,7 @@ public final class PlanFormatter {
 
     private String formatCall(AggregateCall call, List<String> names) {
         return call.function() + "(" + (call.distinct() ? "DISTINCT " : "")
+                + (call.function().equals("count") && call.arguments().isEmpty() ? "*" : "")
                 + String.join(", ", formatAll(call.arguments(), names)) + ")"
                 + (call.filter() == null ? "" : " FILTER (WHERE " + formatExpression(call.filter(), names) + ")");
     }

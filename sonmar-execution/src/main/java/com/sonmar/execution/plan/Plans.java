@@ -1,9 +1,9 @@
 package com.sonmar.execution.plan;
-import com.sonmar.execution.memory.Cancellation;
 
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.type.Value;
+import com.sonmar.execution.memory.Cancellation;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
 import java.util.ArrayList;
@@ -20,7 +20,8 @@ public final class Plans {
 
     /** Returns {@code inlined}, or throws SQLSTATE 54001 if inlining, which can double a size at each level, made it too large. */
     public static Expression checkExpressionSize(Expression inlined) {
-        Cancellation.checkInterrupted(); AtomicInteger nodeCount = new AtomicInteger();
+        Cancellation.checkInterrupted();
+        AtomicInteger nodeCount = new AtomicInteger();
         if (Expressions.anyMatch(inlined, _ -> nodeCount.incrementAndGet() > MAX_EXPRESSION_NODE_COUNT)) {
             throw new SonmarException(
                     SqlState.STATEMENT_TOO_COMPLEX,

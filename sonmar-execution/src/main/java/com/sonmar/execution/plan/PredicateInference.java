@@ -1,18 +1,19 @@
 package com.sonmar.execution.plan;
-import java.util.function.Predicate;
+
 import com.sonmar.functions.expression.Expression;
-import java.util.HashSet;
-import com.sonmar.functions.resolve.Volatility;
-import com.sonmar.functions.scalar.ComparisonOperator;
-import java.util.ArrayList;
-import java.util.Map;
-import java.util.List;
-import java.util.Set;
-import com.sonmar.functions.scalar.ScalarFunction.Trait;
 import com.sonmar.functions.expression.Expressions;
 import com.sonmar.functions.resolve.FunctionResolver;
-import java.util.LinkedHashSet;
+import com.sonmar.functions.resolve.Volatility;
+import com.sonmar.functions.scalar.ComparisonOperator;
+import com.sonmar.functions.scalar.ScalarFunction.Trait;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
 
 /** Derives conjuncts that are true wherever given ones are, and that can move closer to a scan. */
 final class PredicateInference {
@@ -29,7 +30,10 @@ final class PredicateInference {
             alternatives.forEach(alternative -> common.retainAll(new HashSet<>(alternative)));
             common.removeIf(factor -> !canEvaluateEarly(factor));
             factors.addAll(common);
-            factors.addAll(common.isEmpty() ? List.of(conjunct) : selectFactors(alternatives, factor -> !common.contains(factor)));
+            factors.addAll(
+                    common.isEmpty()
+                            ? List.of(conjunct)
+                            : selectFactors(alternatives, factor -> !common.contains(factor)));
         }
         return factors;
     }
@@ -37,20 +41,24 @@ final class PredicateInference {
     /** From {@code (a AND x) OR (b AND y)}, derives {@code a OR b} if only those read columns {@code start} to {@code end}. */
     static List<Expression> projectDisjunctions(List<Expression> conjuncts, int start, int end) {
         return conjuncts.stream()
-            .map(PredicateInference::splitAlternatives)
-            .filter(alternatives -> !alternatives.isEmpty() && alternatives.size() <= MAX_ALTERNATIVE_COUNT)
-            .flatMap(alternatives -> selectFactors(alternatives, factor -> ColumnMapping.readsOnly(factor, start, end) && canEvaluateEarly(factor)).stream())
-            .toList();
+                .map(PredicateInference::splitAlternatives)
+                .filter(alternatives -> !alternatives.isEmpty() && alternatives.size() <= MAX_ALTERNATIVE_COUNT)
+                .flatMap(alternatives -> selectFactors(
+                        alternatives, factor -> ColumnMapping.readsOnly(factor, start, end) && canEvaluateEarly(factor))
+                        .stream())
+                .toList();
     }
 
     /** From {@code a < 5} in {@code conjuncts} and {@code a = b} in {@code condition}, derives {@code b < 5} if {@code b} reads columns {@code start} to {@code end}. */
-    static List<Expression> transferComparisons(List<Expression> conjuncts, List<Expression> condition, int start, int end) {
+    static List<Expression> transferComparisons(
+            List<Expression> conjuncts, List<Expression> condition, int start, int end) {
         if (conjuncts.isEmpty()) {
             return List.of();
         }
         Map<Expression, Expression> equivalents = new HashMap<>();
         for (Expression conjunct : condition) {
-            if (Comparison.match(conjunct, operand -> ColumnMapping.readsOnly(operand, start, end)) instanceof Comparison key
+            if (Comparison.match(conjunct, operand -> ColumnMapping.readsOnly(operand, start, end))
+                            instanceof Comparison key
                     && key.operator() == ComparisonOperator.EQUAL
                     && key.left().type().equals(key.right().type())
                     && !isConstant(key.right())
@@ -63,7 +71,8 @@ final class PredicateInference {
             List<Expression> operands = Expressions.getChildren(conjunct);
             if ((conjunct instanceof Expression.In || ComparisonOperator.find(conjunct) != null)
                     && operands.stream().allMatch(operand -> equivalents.containsKey(operand) || isConstant(operand))) {
-                transferred.add(Expressions.withChildren(conjunct, Plans.rewriteAll(operands, operand -> equivalents.getOrDefault(operand, operand))));
+                transferred.add(Expressions.withChildren(
+                        conjunct, Plans.rewriteAll(operands, operand -> equivalents.getOrDefault(operand, operand))));
             }
         }
         return transferred;
@@ -71,13 +80,18 @@ final class PredicateInference {
 
     /** Returns whether {@code predicate} cannot be true if columns {@code start} to {@code end} are NULL. */
     static boolean rejectsNulls(Expression predicate, int start, int end) {
-        if (!(predicate instanceof Expression.Logical(Expression.LogicalOperator operator, List<Expression> operands))) {
+        if (!(predicate
+                instanceof Expression.Logical(Expression.LogicalOperator operator, List<Expression> operands))) {
             return propagatesNulls(predicate, start, end);
         }
         return switch (operator) {
             case AND -> operands.stream().anyMatch(operand -> rejectsNulls(operand, start, end));
             case OR -> operands.stream().allMatch(operand -> rejectsNulls(operand, start, end));
-            case NOT -> propagatesNulls(operands.getFirst() instanceof Expression.IsNull test ? test.operand() : operands.getFirst(), start, end);
+            case NOT ->
+                propagatesNulls(
+                        operands.getFirst() instanceof Expression.IsNull test ? test.operand() : operands.getFirst(),
+                        start,
+                        end);
         };
     }
 
@@ -86,8 +100,9 @@ final class PredicateInference {
             case Expression.ColumnReference column -> column.index() >= start && column.index() < end;
             case Expression.Cast cast -> propagatesNulls(cast.operand(), start, end);
             case Expression.In in -> !in.candidates().isEmpty() && propagatesNulls(in.operand(), start, end);
-            case Expression.Call call -> call.arguments().stream().anyMatch(argument -> propagatesNulls(argument, start, end))
-                && !FunctionResolver.getFunction(call).traits().contains(Trait.ACCEPTS_NULL);
+            case Expression.Call call ->
+                call.arguments().stream().anyMatch(argument -> propagatesNulls(argument, start, end))
+                        && !FunctionResolver.getFunction(call).traits().contains(Trait.ACCEPTS_NULL);
             default -> false;
         };
     }
@@ -95,13 +110,17 @@ final class PredicateInference {
     /** Returns the conjuncts of each operand of an OR; nothing for another expression. */
     private static List<List<Expression>> splitAlternatives(Expression expression) {
         return expression instanceof Expression.Logical logical && logical.operator() == Expression.LogicalOperator.OR
-            ? logical.operands().stream().map(Expressions::splitConjuncts).toList()
-            : List.of();
+                ? logical.operands().stream().map(Expressions::splitConjuncts).toList()
+                : List.of();
     }
 
     /** Returns the disjunction of the selected factors, or nothing if it is always true. */
-    private static List<Expression> selectFactors(List<List<Expression>> alternatives, Predicate<Expression> isSelected) {
-        List<Expression> operands = alternatives.stream().map(factors -> Expressions.and(factors.stream().filter(isSelected).toList())).toList();
+    private static List<Expression> selectFactors(
+            List<List<Expression>> alternatives, Predicate<Expression> isSelected) {
+        List<Expression> operands = alternatives.stream()
+                .map(factors ->
+                        Expressions.and(factors.stream().filter(isSelected).toList()))
+                .toList();
         return operands.contains(Expressions.TRUE) ? List.of() : List.of(Expressions.or(operands));
     }
 
@@ -110,6 +129,7 @@ final class PredicateInference {
     }
 
     private static boolean canEvaluateEarly(Expression expression) {
-        return !FunctionResolver.canFail(expression) && FunctionResolver.getVolatility(expression) != Volatility.VOLATILE;
+        return !FunctionResolver.canFail(expression)
+                && FunctionResolver.getVolatility(expression) != Volatility.VOLATILE;
     }
 }

@@ -5,7 +5,6 @@ import com.sonmar.functions.expression.Expressions;
 import com.sonmar.functions.resolve.FunctionResolver;
 import com.sonmar.functions.resolve.Volatility;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -83,44 +82,80 @@ public final class PredicatePushdown {
     }
 
     private static PlanNode pushIntoJoin(PlanNode.Join join, List<Expression> conjuncts) {
-int leftCount = join.left().getOutputTypes().size();
-JoinType joinType = simplifyOuterJoin(join.joinType(), Expressions.and(conjuncts), leftCount);
-boolean preservesLeft = joinType != JoinType.INNER && joinType != JoinType.SEMI && joinType != JoinType.RIGHT;
-boolean preservesRight = joinType == JoinType.RIGHT || joinType == JoinType.FULL;
-List<Expression> left = new ArrayList<>(); List<Expression> right = new ArrayList<>(); List<Expression> condition = new ArrayList<>(); List<Expression> above = new ArrayList<>();
-for (Expression conjunct : PredicateInference.factorDisjunctions(Expressions.splitConjuncts(join.condition()))) {
- if (!preservesLeft && isMovable(conjunct, 0, leftCount)) { left.add(conjunct); } else if (!preservesRight && isMovable(conjunct, leftCount, Integer.MAX_VALUE)) { right.add(conjunct); } else { condition.add(conjunct); } }
-for (Expression conjunct : PredicateInference.factorDisjunctions(conjuncts)) {
- if (!preservesRight && isMovable(conjunct, 0, leftCount)) { left.add(conjunct); } else if (!preservesLeft && isMovable(conjunct, leftCount, Integer.MAX_VALUE)) { right.add(conjunct); } else { (joinType == JoinType.INNER ? condition : above).add(conjunct); } }
-if (!preservesLeft) { addImpliedConjuncts(left, right, condition, 0, leftCount); }
-if (!preservesRight) { addImpliedConjuncts(right, left, condition, leftCount, Integer.MAX_VALUE); }
-right.replaceAll(conjunct -> ColumnMapping.shiftColumns(conjunct, -leftCount));
-PlanNode pushed = new PlanNode.Join(joinType, pushConjuncts(join.left(), left), pushConjuncts(join.right(), right), Expressions.and(condition));
-return addFilter(pushed, above);
-}
+        int leftCount = join.left().getOutputTypes().size();
+        JoinType joinType = simplifyOuterJoin(join.joinType(), Expressions.and(conjuncts), leftCount);
+        boolean preservesLeft = joinType != JoinType.INNER && joinType != JoinType.SEMI && joinType != JoinType.RIGHT;
+        boolean preservesRight = joinType == JoinType.RIGHT || joinType == JoinType.FULL;
+        List<Expression> left = new ArrayList<>();
+        List<Expression> right = new ArrayList<>();
+        List<Expression> condition = new ArrayList<>();
+        List<Expression> above = new ArrayList<>();
+        for (Expression conjunct :
+                PredicateInference.factorDisjunctions(Expressions.splitConjuncts(join.condition()))) {
+            if (!preservesLeft && isMovable(conjunct, 0, leftCount)) {
+                left.add(conjunct);
+            } else if (!preservesRight && isMovable(conjunct, leftCount, Integer.MAX_VALUE)) {
+                right.add(conjunct);
+            } else {
+                condition.add(conjunct);
+            }
+        }
+        for (Expression conjunct : PredicateInference.factorDisjunctions(conjuncts)) {
+            if (!preservesRight && isMovable(conjunct, 0, leftCount)) {
+                left.add(conjunct);
+            } else if (!preservesLeft && isMovable(conjunct, leftCount, Integer.MAX_VALUE)) {
+                right.add(conjunct);
+            } else {
+                (joinType == JoinType.INNER ? condition : above).add(conjunct);
+            }
+        }
+        if (!preservesLeft) {
+            addImpliedConjuncts(left, right, condition, 0, leftCount);
+        }
+        if (!preservesRight) {
+            addImpliedConjuncts(right, left, condition, leftCount, Integer.MAX_VALUE);
+        }
+        right.replaceAll(conjunct -> ColumnMapping.shiftColumns(conjunct, -leftCount));
+        PlanNode pushed = new PlanNode.Join(
+                joinType,
+                pushConjuncts(join.left(), left),
+                pushConjuncts(join.right(), right),
+                Expressions.and(condition));
+        return addFilter(pushed, above);
+    }
 
-/** Stops extending a side with NULLs if {@code filter} drops those rows anyway. */
-private static JoinType simplifyOuterJoin(JoinType joinType, Expression filter, int leftCount) {
-if (joinType != JoinType.LEFT && joinType != JoinType.RIGHT && joinType != JoinType.FULL) { return joinType; }
-boolean preservesLeft = joinType != JoinType.RIGHT && !PredicateInference.rejectsNulls(filter, leftCount, Integer.MAX_VALUE);
-if (joinType != JoinType.LEFT && !PredicateInference.rejectsNulls(filter, 0, leftCount)) { return preservesLeft ? JoinType.FULL : JoinType.RIGHT; }
-return preservesLeft ? JoinType.LEFT : JoinType.INNER;
-}
+    /** Stops extending a side with NULLs if {@code filter} drops those rows anyway. */
+    private static JoinType simplifyOuterJoin(JoinType joinType, Expression filter, int leftCount) {
+        if (joinType != JoinType.LEFT && joinType != JoinType.RIGHT && joinType != JoinType.FULL) {
+            return joinType;
+        }
+        boolean preservesLeft =
+                joinType != JoinType.RIGHT && !PredicateInference.rejectsNulls(filter, leftCount, Integer.MAX_VALUE);
+        if (joinType != JoinType.LEFT && !PredicateInference.rejectsNulls(filter, 0, leftCount)) {
+            return preservesLeft ? JoinType.FULL : JoinType.RIGHT;
+        }
+        return preservesLeft ? JoinType.LEFT : JoinType.INNER;
+    }
 
-/** {@code side} holds the conjuncts of the join side that has columns {@code start} to {@code end}. */
-private static void addImpliedConjuncts(List<Expression> side, List<Expression> otherSide, List<Expression> condition, int start, int end) {
-Set<Expression> implied = new LinkedHashSet<>(PredicateInference.transferComparisons(otherSide, condition, start, end));
-implied.addAll(PredicateInference.projectDisjunctions(condition, start, end));
-side.forEach(implied::remove);
-side.addAll(implied);
-}
+    /** {@code side} holds the conjuncts of the join side that has columns {@code start} to {@code end}. */
+    private static void addImpliedConjuncts(
+            List<Expression> side, List<Expression> otherSide, List<Expression> condition, int start, int end) {
+        Set<Expression> implied =
+                new LinkedHashSet<>(PredicateInference.transferComparisons(otherSide, condition, start, end));
+        implied.addAll(PredicateInference.projectDisjunctions(condition, start, end));
+        side.forEach(implied::remove);
+        side.addAll(implied);
+    }
 
-private static PlanNode pushIntoInputs(PlanNode plan, List<Expression> conjuncts) {
+    private static PlanNode pushIntoInputs(PlanNode plan, List<Expression> conjuncts) {
         return Plans.rewriteInputs(plan, input -> pushConjuncts(input, conjuncts));
     }
 
     private static PlanNode addFilter(PlanNode plan, List<Expression> conjuncts) {
-        return conjuncts.isEmpty() ? plan : new PlanNode.Filter(plan, Expressions.and(conjuncts.stream().distinct().toList()));
+        return conjuncts.isEmpty()
+                ? plan
+                : new PlanNode.Filter(
+                        plan, Expressions.and(conjuncts.stream().distinct().toList()));
     }
 
     private static boolean isMovable(Expression conjunct, int startColumn, int endColumn) {

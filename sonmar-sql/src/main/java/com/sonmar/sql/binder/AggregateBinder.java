@@ -1,5 +1,4 @@
 package com.sonmar.sql.binder;
-import com.sonmar.sql.syntax.ExpressionNode;
 
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
@@ -20,6 +19,7 @@ import com.sonmar.functions.format.JsonbSortKey;
 import com.sonmar.functions.numeric.Numerics;
 import com.sonmar.functions.resolve.TypeCoercion;
 import com.sonmar.sql.binder.Placeholders.Aggregation;
+import com.sonmar.sql.syntax.ExpressionNode;
 import com.sonmar.sql.syntax.ExpressionNode.FunctionCall;
 import com.sonmar.sql.syntax.QueryNode;
 import com.sonmar.sql.syntax.SqlException;
@@ -100,9 +100,13 @@ final class AggregateBinder {
                     "count(*) must be used to call a parameterless aggregate function");
         }
         if (HypotheticalRanks.isHypothetical(call) && arguments.size() == sortKeys.size()) {
-if (!arguments.stream().allMatch(FunctionBinder::isConstant)) { throw SqlException.forUnsupported(call.offset(), name + " WITHIN GROUP with an argument that is not a constant"); }
-return new HypotheticalRanks(coercions, filter, toResult).createResult(call, arguments, sortKeys); }
-if (call.withinGroup() != isOrderedSet(name) || sortKeys.size() > (call.withinGroup() ? 1 : sortKeys.size())) {
+            if (!arguments.stream().allMatch(FunctionBinder::isConstant)) {
+                throw SqlException.forUnsupported(
+                        call.offset(), name + " WITHIN GROUP with an argument that is not a constant");
+            }
+            return new HypotheticalRanks(coercions, filter, toResult).createResult(call, arguments, sortKeys);
+        }
+        if (call.withinGroup() != isOrderedSet(name) || sortKeys.size() > (call.withinGroup() ? 1 : sortKeys.size())) {
             throw createUndefinedError();
         }
         if (call.distinct()
@@ -137,18 +141,25 @@ if (call.withinGroup() != isOrderedSet(name) || sortKeys.size() > (call.withinGr
     }
 
     /** Rows are not values, but they can be counted. */
-private Expression bindArgument(ExpressionNode node) {
-if (node instanceof ExpressionNode.RowConstructor row && !row.fields().isEmpty() && (call.name().equals("count") || call.name().equals("approx_count_distinct"))) {
- return RowKeys.createKey(coercions, binder.bindAll(row.fields()));
-}
-if (node instanceof ExpressionNode.Star star && star.qualifier() instanceof String name && call.name().equals("count") && !call.distinct() && binder.getScope().findTable(name) instanceof Scope.Table table && table.fields().size() > binder.getScope().expandStar(star).size()) {
- // A stored row has a bucket unless an outer join made it NULL.
- return table.fields().get(binder.getScope().expandStar(star).size()).value();
-}
-return binder.bind(node);
-}
+    private Expression bindArgument(ExpressionNode node) {
+        if (node instanceof ExpressionNode.RowConstructor row
+                && !row.fields().isEmpty()
+                && (call.name().equals("count") || call.name().equals("approx_count_distinct"))) {
+            return RowKeys.createKey(coercions, binder.bindAll(row.fields()));
+        }
+        if (node instanceof ExpressionNode.Star star
+                && star.qualifier() instanceof String name
+                && call.name().equals("count")
+                && !call.distinct()
+                && binder.getScope().findTable(name) instanceof Scope.Table table
+                && table.fields().size() > binder.getScope().expandStar(star).size()) {
+            // A stored row has a bucket unless an outer join made it NULL.
+            return table.fields().get(binder.getScope().expandStar(star).size()).value();
+        }
+        return binder.bind(node);
+    }
 
-private @Nullable Correlation findOuterOwner() {
+    private @Nullable Correlation findOuterOwner() {
         List<Expression> inputs = Stream.of(arguments.stream(), sortKeys.stream(), Stream.ofNullable(filter))
                 .flatMap(stream -> stream)
                 .toList();

@@ -1,10 +1,10 @@
 package com.sonmar.sql.binder;
-import com.sonmar.common.type.Value;
-import com.sonmar.execution.memory.Cancellation;
 
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.DataType;
+import com.sonmar.common.type.Value;
+import com.sonmar.execution.memory.Cancellation;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
 import com.sonmar.sql.algebra.RelationFactory;
@@ -74,9 +74,11 @@ final class BindContext {
         return idCount++;
     }
 
-    Expression createRandomCall() { return coercions.createCall("random", List.of(new Expression.Constant(Value.ofBigint(allocateId())))); }
+    Expression createRandomCall() {
+        return coercions.createCall("random", List.of(new Expression.Constant(Value.ofBigint(allocateId()))));
+    }
 
-RelationFactory getRelations() {
+    RelationFactory getRelations() {
         return relations;
     }
 
@@ -86,7 +88,8 @@ RelationFactory getRelations() {
 
     /** Bounds the depth of trees that the parser builds in a loop, such as {@code a + b + ...}. */
     void enterNesting() {
-        Cancellation.checkInterrupted(); if (++depth > MAX_DEPTH) {
+        Cancellation.checkInterrupted();
+        if (++depth > MAX_DEPTH) {
             throw SqlState.STATEMENT_TOO_COMPLEX.toException("statement is nested more than %d levels deep", MAX_DEPTH);
         }
     }

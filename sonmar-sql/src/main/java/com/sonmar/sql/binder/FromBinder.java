@@ -1,11 +1,11 @@
 package com.sonmar.sql.binder;
-import com.sonmar.common.type.DataType;
-import com.sonmar.common.type.Value;
 
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.HiddenColumn;
 import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.common.type.DataType;
+import com.sonmar.common.type.Value;
 import com.sonmar.execution.plan.ColumnMapping;
 import com.sonmar.execution.plan.JoinType;
 import com.sonmar.execution.plan.PlanNode;
@@ -125,10 +125,13 @@ final class FromBinder {
                         : toSource(commonTable, table.name(), table.alias());
             }
             case FromItem.SampledTable(TableReference table, double percentage) -> {
-Source all = bind(table, lateral);
-Expression fraction = new Expression.Constant(new Value(DataType.DOUBLE, percentage / 100));
-yield new Source(all.relation().filter(Expressions.compare("<", context.createRandomCall(), fraction)), all.scope()); }
-case DerivedTable derived ->
+                Source all = bind(table, lateral);
+                Expression fraction = new Expression.Constant(new Value(DataType.DOUBLE, percentage / 100));
+                yield new Source(
+                        all.relation().filter(Expressions.compare("<", context.createRandomCall(), fraction)),
+                        all.scope());
+            }
+            case DerivedTable derived ->
                 toSource(
                         new QueryBinder(derived.lateral() ? lateral : environment).bindResolved(derived.query()),
                         derived.alias().name(),

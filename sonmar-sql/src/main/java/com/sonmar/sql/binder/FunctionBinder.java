@@ -60,7 +60,7 @@ final class FunctionBinder {
             return AggregateBinder.bindGrouped(binder, call);
         }
         if (WindowBinder.isWindowFunction(name)) {
-            throw  SqlState.WRONG_OBJECT_TYPE.toException("window function %s requires an OVER clause", name);
+            throw SqlState.WRONG_OBJECT_TYPE.toException("window function %s requires an OVER clause", name);
         }
         Expression result = TableFunctions.isTableFunction(name) ? bindRowSet(call) : bindScalarCall(call);
         if (call.star()

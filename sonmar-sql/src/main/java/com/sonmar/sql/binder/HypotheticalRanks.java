@@ -1,17 +1,18 @@
 package com.sonmar.sql.binder;
-import java.util.ArrayList;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Set;
+
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Value;
-import com.sonmar.sql.syntax.ExpressionNode;
-import com.sonmar.functions.expression.Expression;
 import com.sonmar.execution.plan.AggregateCall;
-import java.util.function.Function;
-import com.sonmar.sql.syntax.QueryNode;
-import java.util.Objects;
+import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
+import com.sonmar.sql.syntax.ExpressionNode;
+import com.sonmar.sql.syntax.QueryNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Lowers {@code rank(x) WITHIN GROUP (ORDER BY key)} and the other hypothetical-set aggregates to filtered counts. */
 final class HypotheticalRanks {
@@ -38,16 +39,19 @@ final class HypotheticalRanks {
         List<Expression> conditions = new ArrayList<>();
         List<Expression> results = new ArrayList<>();
         for (QueryNode.SortItem item : call.orderBy()) {
-            List<Expression> pair = coercions.unify("WITHIN GROUP", List.of(keys.get(results.size()), values.get(results.size())));
+            List<Expression> pair =
+                    coercions.unify("WITHIN GROUP", List.of(keys.get(results.size()), values.get(results.size())));
             conditions.add(Expressions.not(coercions.createCall("is not distinct from", pair)));
             results.add(new Expression.Coalesce(List.of(
-                coercions.createCall(item.descending() ? ">" : "<", pair),
-                new Expression.IsNull(item.nullsFirst() ? pair.getFirst() : pair.getLast()))));
+                    coercions.createCall(item.descending() ? ">" : "<", pair),
+                    new Expression.IsNull(item.nullsFirst() ? pair.getFirst() : pair.getLast()))));
         }
         Expression precedes = RowSource.applyGuard(filter, new Expression.Case(conditions, results, isCounted));
-        Expression count = toResult.apply(call.name().equals("dense_rank")
-            ? new AggregateCall("count", List.of(RowKeys.createKey(coercions, keys)), true, precedes, DataType.BIGINT)
-            : Grouping.countRows(precedes));
+        Expression count = toResult.apply(
+                call.name().equals("dense_rank")
+                        ? new AggregateCall(
+                                "count", List.of(RowKeys.createKey(coercions, keys)), true, precedes, DataType.BIGINT)
+                        : Grouping.countRows(precedes));
         Expression rank = coercions.createCall("+", List.of(count, ONE));
         return switch (call.name()) {
             case "percent_rank" -> divideCounts(count, coercions.createCall("greatest", List.of(countAllRows(), ONE)));

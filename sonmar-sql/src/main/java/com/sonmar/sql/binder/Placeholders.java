@@ -1,6 +1,6 @@
 package com.sonmar.sql.binder;
-import com.sonmar.common.error.SqlState;
 
+import com.sonmar.common.error.SqlState;
 import com.sonmar.common.type.DataType;
 import com.sonmar.execution.plan.AggregateCall;
 import com.sonmar.execution.plan.SortKey;
@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Placeholders {
     private static final String PREFIX = "$";
-private static final int MAX_COUNT = 10_000;
+    private static final int MAX_COUNT = 10_000;
 
     sealed interface Placeholder {}
 
@@ -63,8 +63,11 @@ private static final int MAX_COUNT = 10_000;
     /** Equal placeholders give equal expressions. */
     Expression add(Placeholder placeholder, List<Expression> arguments, DataType type) {
         int index = indexes.computeIfAbsent(placeholder, _ -> placeholders.size());
-        if (index == MAX_COUNT) { throw SqlState.STATEMENT_TOO_COMPLEX.toException("statement has more than %d aggregates and subqueries", MAX_COUNT); }
-if (index == placeholders.size()) {
+        if (index == MAX_COUNT) {
+            throw SqlState.STATEMENT_TOO_COMPLEX.toException(
+                    "statement has more than %d aggregates and subqueries", MAX_COUNT);
+        }
+        if (index == placeholders.size()) {
             placeholders.add(placeholder);
         }
         return new Call(PREFIX + index, arguments, type);

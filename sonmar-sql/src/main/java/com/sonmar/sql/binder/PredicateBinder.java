@@ -45,9 +45,11 @@ final class PredicateBinder {
     Expression bindRowComparison(Operation operation) {
         ExpressionNode right = operation.operands().getLast();
         if (right instanceof ExpressionNode.ScalarSubquery subquery) {
-List<Expression> fields = bindFields(operation.operands().getFirst());
-return new SubqueryBinder(binder, subquery.offset(), subquery.query()).bindRowComparison(fields, operation.symbol()); }
-if (!(right instanceof RowConstructor)) {
+            List<Expression> fields = bindFields(operation.operands().getFirst());
+            return new SubqueryBinder(binder, subquery.offset(), subquery.query())
+                    .bindRowComparison(fields, operation.symbol());
+        }
+        if (!(right instanceof RowConstructor)) {
             throw SqlException.forUnsupported(
                     operation.offset(), "comparing a row with anything but a row constructor");
         }

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Binds queries: WITH, VALUES, ORDER BY and LIMIT. */
 final class QueryBinder {
-    
+
     static final Expression NO_LIMIT = new Constant(Value.ofNull(DataType.BIGINT));
 
     private final Environment environment;
@@ -68,12 +68,13 @@ final class QueryBinder {
     static void checkColumnCount(int columnCount) {
         if (columnCount > QueryNode.MAX_CLAUSE_ENTRY_COUNT) {
             throw SqlState.TOO_MANY_COLUMNS.toException(
-                    "a select list, GROUP BY or ORDER BY can have at most %d entries", QueryNode.MAX_CLAUSE_ENTRY_COUNT);
+                    "a select list, GROUP BY or ORDER BY can have at most %d entries",
+                    QueryNode.MAX_CLAUSE_ENTRY_COUNT);
         }
     }
 
     private BoundQuery bindClauses(QueryNode node) {
-        
+
         SelectBinder.Result result = node.body() instanceof Select select
                 ? new SelectBinder(environment, select).bind(node.orderBy())
                 : bindOutputOrder(node, bind(node.body()));

@@ -1,11 +1,11 @@
 package com.sonmar.sql.binder;
-import com.sonmar.execution.plan.Plans;
-import com.sonmar.execution.plan.JoinType;
 
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.TypeKind;
+import com.sonmar.execution.plan.JoinType;
 import com.sonmar.execution.plan.PlanNode;
+import com.sonmar.execution.plan.Plans;
 import com.sonmar.functions.resolve.TypeCoercion;
 import com.sonmar.sql.algebra.Relation;
 import com.sonmar.sql.syntax.QueryBody.SetOperation;
@@ -79,7 +79,8 @@ final class RecursiveQueryBinder {
             operands.add(step);
             return binder.bindOrderAndLimit(query, new SetOperationBinder(context, union).combine(operands));
         }
-        checkStep(union, types, step); checkLinearity(step.input().getUnoptimizedPlan(), new PlanNode.WorkingTable(id, types));
+        checkStep(union, types, step);
+        checkLinearity(step.input().getUnoptimizedPlan(), new PlanNode.WorkingTable(id, types));
         Relation first = seed.input().project(coercions.convertAll(seed.outputs(), types));
         Relation next = step.input().project(coercions.convertAll(step.outputs(), types));
         return BoundQuery.of(
@@ -109,15 +110,28 @@ final class RecursiveQueryBinder {
         }
     }
 
-/** A step sees only the previous iteration, so it must not depend on which rows are absent. */
-private void checkLinearity(PlanNode step, PlanNode previousRows) {
-if (Plans.containsNode(step, node -> switch (node) {
- case PlanNode.Join join when join.joinType() == JoinType.LEFT -> Plans.containsNode(join.right(), previousRows::equals);
- case PlanNode.Join join when join.joinType() == JoinType.RIGHT -> Plans.containsNode(join.left(), previousRows::equals);
- case PlanNode.Join join when join.joinType() == JoinType.FULL -> Plans.containsNode(join, previousRows::equals);
- case PlanNode.Join join -> join.joinType() != JoinType.INNER && Plans.containsNode(join.right(), previousRows::equals);
- case PlanNode.Apply apply -> apply.joinType() != JoinType.INNER && Plans.containsNode(apply.subquery(), previousRows::equals);
- default -> false; })) {
- throw new SqlException(SqlState.INVALID_RECURSION, definition.alias().offset(), "recursive reference to query \"%s\" must not appear within an outer join or a subquery", definition.alias().name());
-} }
+    /** A step sees only the previous iteration, so it must not depend on which rows are absent. */
+    private void checkLinearity(PlanNode step, PlanNode previousRows) {
+        if (Plans.containsNode(step, node -> switch (node) {
+            case PlanNode.Join join
+            when join.joinType() == JoinType.LEFT -> Plans.containsNode(join.right(), previousRows::equals);
+            case PlanNode.Join join
+            when join.joinType() == JoinType.RIGHT -> Plans.containsNode(join.left(), previousRows::equals);
+            case PlanNode.Join join
+            when join.joinType() == JoinType.FULL -> Plans.containsNode(join, previousRows::equals);
+            case PlanNode.Join join ->
+                join.joinType() != JoinType.INNER && Plans.containsNode(join.right(), previousRows::equals);
+            case PlanNode.Apply apply ->
+                apply.joinType() != JoinType.INNER && Plans.containsNode(apply.subquery(), previousRows::equals);
+            case PlanNode.Aggregate aggregate ->
+                aggregate.groupKeys().isEmpty() && Plans.containsNode(aggregate, previousRows::equals);
+            default -> false;
+        })) {
+            throw new SqlException(
+                    SqlState.INVALID_RECURSION,
+                    definition.alias().offset(),
+                    "recursive reference to query \"%s\" must not appear within an outer join, an aggregate or a subquery",
+                    definition.alias().name());
+        }
+    }
 }

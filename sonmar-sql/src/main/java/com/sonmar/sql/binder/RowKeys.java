@@ -1,12 +1,13 @@
 package com.sonmar.sql.binder;
-import com.sonmar.functions.expression.Expression;
-import java.util.List;
+
+import com.sonmar.common.error.SqlState;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Value;
 import com.sonmar.execution.plan.Plans;
+import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
-import com.sonmar.common.error.SqlState;
 import com.sonmar.functions.format.JsonbSortKey;
+import java.util.List;
 
 /** Represents a row as one value, for counting distinct rows. */
 final class RowKeys {
@@ -14,7 +15,8 @@ final class RowKeys {
 
     /** Returns a text that is never NULL, and is equal for two rows exactly if their fields are not distinct. */
     static Expression createKey(Coercions coercions, List<Expression> fields) {
-        List<Expression> texts = Plans.rewriteAll(fields, field -> coercions.convert(normalizeField(coercions, field), DataType.TEXT));
+        List<Expression> texts =
+                Plans.rewriteAll(fields, field -> coercions.convert(normalizeField(coercions, field), DataType.TEXT));
         return Expressions.cast(coercions.createCall("array", texts), DataType.TEXT);
     }
 
@@ -23,7 +25,9 @@ final class RowKeys {
             case NUMERIC -> coercions.createCall("trim_scale", List.of(field));
             // Adding 0 turns -0 into 0.
             case REAL, DOUBLE -> coercions.createCall("+", List.of(field, new Expression.Constant(Value.ofBigint(0))));
-            case INTERVAL, ARRAY -> throw SqlState.FEATURE_NOT_SUPPORTED.toException("counting distinct rows with a field of type %s is not supported", field.type());
+            case INTERVAL, ARRAY ->
+                throw SqlState.FEATURE_NOT_SUPPORTED.toException(
+                        "counting distinct rows with a field of type %s is not supported", field.type());
             default -> JsonbSortKey.toKey(field);
         };
     }

@@ -235,7 +235,8 @@ final class RowSource {
             }
             return node;
         }));
-        QueryBinder.checkColumnCount(calls.size()); return List.copyOf(calls);
+        QueryBinder.checkColumnCount(calls.size());
+        return List.copyOf(calls);
     }
 
     private void recordColumns(List<Expression> calls, int firstColumn) {

@@ -44,7 +44,8 @@ final class SelectBinder {
     }
 
     Result bind(List<SortItem> orderBy) {
-        QueryBinder.checkColumnCount(select.distinctOn().size()); select.items().forEach(this::bindItem);
+        QueryBinder.checkColumnCount(select.distinctOn().size());
+        select.items().forEach(this::bindItem);
         RowSource rows = new RowSource(context, from.relation());
         rows.filter(binder.withClause(Clause.WHERE).bindCondition("WHERE", select.where()));
         Expression having = binder.withClause(Clause.HAVING).bindCondition("HAVING", select.having());

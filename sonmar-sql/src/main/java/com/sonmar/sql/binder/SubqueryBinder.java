@@ -50,11 +50,13 @@ final class SubqueryBinder {
     }
 
     /** Binds {@code (fields) symbol (subquery)}. */
-Expression bindRowComparison(List<Expression> fields, String symbol) {
-return createScalar(query.input(), new PredicateBinder(binder).compareRows(symbol, toOuterReferences(fields), query.outputs()));
-}
+    Expression bindRowComparison(List<Expression> fields, String symbol) {
+        return createScalar(
+                query.input(),
+                new PredicateBinder(binder).compareRows(symbol, toOuterReferences(fields), query.outputs()));
+    }
 
-Expression bindArray() {
+    Expression bindArray() {
         Expression element = getOnlyOutput();
         DataType type = AggregateBinder.getArrayType(element.type());
         Relation array = query.input()
@@ -131,9 +133,12 @@ Expression bindArray() {
         return createScalar(summary, RowSource.toThreeValued(isTrue, isUnknown));
     }
 
-    private List<Expression> toOuterReferences(List<Expression> operands) { return Plans.rewriteAll( operands, operand -> FunctionBinder.isConstant(operand) ? operand : correlation.addReference(operand));}
+    private List<Expression> toOuterReferences(List<Expression> operands) {
+        return Plans.rewriteAll(
+                operands, operand -> FunctionBinder.isConstant(operand) ? operand : correlation.addReference(operand));
+    }
 
-private Expression getOnlyOutput() {
+    private Expression getOnlyOutput() {
         if (query.outputs().size() != 1) {
             throw SqlState.SYNTAX_ERROR.toException("subquery must return only one column");
         }

@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Parses queries and their clauses. */
 final class QueryParser {
+    private static final int MAX_SET_OPERAND_COUNT = 2500;
     private static final String DATABASE_NAME = "sonmar";
     static final Set<String> SELECT_LIST_ENDS =
             Keywords.toSet("from where group having order limit offset fetch union intersect except");
@@ -71,7 +72,8 @@ final class QueryParser {
             return List.of();
         }
         boolean recursive = tokens.peek(1).isIdentifier() && tokens.accept("recursive");
-        return tokens.parseClauseList(() -> { Alias alias = parseAliasName();
+        return tokens.parseClauseList(() -> {
+            Alias alias = parseAliasName();
             tokens.expect("as");
             if (!tokens.accept("materialized")) {
                 tokens.acceptSequence("not", "materialized");
@@ -171,6 +173,13 @@ final class QueryParser {
     /** Extends a chain of one operator instead of nesting it, so that its length does not count as depth. */
     private static QueryBody combine(QueryBody left, int offset, SetOperator operator, QueryBody right) {
         if (left instanceof SetOperation chain && chain.operator() == operator) {
+            if (chain.operands().size() == MAX_SET_OPERAND_COUNT) {
+                throw new SqlException(
+                        SqlState.STATEMENT_TOO_COMPLEX,
+                        offset,
+                        "a set operation can have at most %d operands",
+                        MAX_SET_OPERAND_COUNT);
+            }
             chain.operands().add(right);
             return chain;
         }
@@ -313,6 +322,12 @@ final class QueryParser {
         }
         if (lateral || tokens.peek(tokens.peek(1).matches(".") ? 3 : 1).matches("(")) {
             FunctionCall call = expressions.parseFunctionCall();
+            int listIndex = tokens.isAt("as") && !tokens.peek(1).matches("(") ? 2 : 1;
+            if (tokens.peek(listIndex).matches("(")
+                    && (tokens.isAt("as") || tokens.peek().isIdentifier())
+                    && tokens.peek(listIndex + 2).isIdentifier()) {
+                throw tokens.createUnsupportedError("a column definition list");
+            }
             return new FunctionTable(call, tokens.acceptSequence("with", "ordinality"), parseOptionalAlias());
         }
         tokens.accept("only");
@@ -320,19 +335,26 @@ final class QueryParser {
         tokens.accept("*");
         Alias alias = parseOptionalAlias();
         TableReference reference = new TableReference(offset, table.schema(), table.name(), alias);
-return tokens.accept("tablesample") ? new FromItem.SampledTable(reference, parseSamplePercentage()) : reference; }
+        return tokens.accept("tablesample") ? new FromItem.SampledTable(reference, parseSamplePercentage()) : reference;
+    }
 
-/** Both sampling methods draw each row independently. */
-private double parseSamplePercentage() {
-if (!tokens.acceptAny("bernoulli", "system") || tokens.peek(1).kind() != Token.Kind.NUMBER || !tokens.peek(2).matches(")")) {
- throw tokens.createUnsupportedError("TABLESAMPLE other than BERNOULLI or SYSTEM with an unsigned number"); }
-tokens.expect("(");
-double percentage = Double.parseDouble(tokens.next().text());
-if (percentage > 100) { throw SqlState.INVALID_TABLESAMPLE_ARGUMENT.toException("sample percentage %s must be between 0 and 100", percentage); }
-tokens.expect(")");
-tokens.refuse("repeatable", "REPEATABLE");
-return percentage;
-}
+    /** Both sampling methods draw each row independently. */
+    private double parseSamplePercentage() {
+        if (!tokens.acceptAny("bernoulli", "system")
+                || tokens.peek(1).kind() != Token.Kind.NUMBER
+                || !tokens.peek(2).matches(")")) {
+            throw tokens.createUnsupportedError("TABLESAMPLE other than BERNOULLI or SYSTEM with an unsigned number");
+        }
+        tokens.expect("(");
+        double percentage = Double.parseDouble(tokens.next().text());
+        if (percentage > 100) {
+            throw SqlState.INVALID_TABLESAMPLE_ARGUMENT.toException(
+                    "sample percentage %s must be between 0 and 100", percentage);
+        }
+        tokens.expect(")");
+        tokens.refuse("repeatable", "REPEATABLE");
+        return percentage;
+    }
 
     TableReference parseTableName() {
         Identifier first = tokens.parseIdentifier();

@@ -1,15 +1,15 @@
 package com.sonmar.sql.parser;
-import java.util.concurrent.atomic.AtomicInteger;
-import com.sonmar.sql.syntax.QueryNode;
 
 import com.sonmar.common.error.SqlState;
 import com.sonmar.sql.parser.Token.Kind;
 import com.sonmar.sql.syntax.Identifier;
+import com.sonmar.sql.syntax.QueryNode;
 import com.sonmar.sql.syntax.SqlException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 
 /** A cursor over the tokens of one SQL text, with the parsing steps that all parts of the grammar share. */
@@ -183,14 +183,21 @@ final class TokenStream {
     }
 
     /** Like {@link #parseList}, for a clause whose entries are compared with each other. */
-<T> List<T> parseClauseList(Supplier<T> itemParser) {
-AtomicInteger itemCount = new AtomicInteger();
-return parseList(() -> {
- if (itemCount.incrementAndGet() > QueryNode.MAX_CLAUSE_ENTRY_COUNT) { throw new SqlException(SqlState.TOO_MANY_COLUMNS, getOffset(), "a clause can have at most %d entries", QueryNode.MAX_CLAUSE_ENTRY_COUNT); }
- return itemParser.get(); });
-}
+    <T> List<T> parseClauseList(Supplier<T> itemParser) {
+        AtomicInteger itemCount = new AtomicInteger();
+        return parseList(() -> {
+            if (itemCount.incrementAndGet() > QueryNode.MAX_CLAUSE_ENTRY_COUNT) {
+                throw new SqlException(
+                        SqlState.TOO_MANY_COLUMNS,
+                        getOffset(),
+                        "a clause can have at most %d entries",
+                        QueryNode.MAX_CLAUSE_ENTRY_COUNT);
+            }
+            return itemParser.get();
+        });
+    }
 
-<T> List<T> parseParenthesizedList(Supplier<T> itemParser) {
+    <T> List<T> parseParenthesizedList(Supplier<T> itemParser) {
         expect("(");
         List<T> items = parseList(itemParser);
         expect(")");

@@ -1,5 +1,4 @@
 package com.sonmar.sql.parser;
-import java.util.stream.Stream;
 
 import com.sonmar.common.error.SqlState;
 import com.sonmar.execution.plan.WindowCall.BoundKind;
@@ -17,6 +16,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Parses the OVER and WINDOW clauses. */
@@ -68,7 +68,11 @@ final class WindowParser {
                 && !tokens.peek().isKeywordIn(UNITS);
         String baseName = hasBase ? tokens.next().text() : null;
         List<ExpressionNode> partitionBy = tokens.acceptSequence("partition", "by")
-                ? tokens.parseClauseList(queries.getExpressionParser()::parseExpression).stream().flatMap(key -> key instanceof ExpressionNode.RowConstructor row ? row.fields().stream() : Stream.of(key)).toList()
+                ? tokens.parseClauseList(queries.getExpressionParser()::parseExpression).stream()
+                        .flatMap(key -> key instanceof ExpressionNode.RowConstructor row
+                                ? row.fields().stream()
+                                : Stream.of(key))
+                        .toList()
                 : List.of();
         List<QueryNode.SortItem> orderBy = queries.parseOrderBy();
         Frame frame = tokens.peek().isKeywordIn(UNITS) ? parseFrame() : null;

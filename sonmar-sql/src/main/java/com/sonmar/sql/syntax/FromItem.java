@@ -20,9 +20,9 @@ public sealed interface FromItem {
     }
 
     /** {@code percentage} is between 0 and 100. */
-record SampledTable(TableReference table, double percentage) implements FromItem {}
+    record SampledTable(TableReference table, double percentage) implements FromItem {}
 
-record AliasedJoin(FromItem join, Alias alias) implements FromItem {}
+    record AliasedJoin(FromItem join, Alias alias) implements FromItem {}
 
     record DerivedTable(QueryNode query, Alias alias, boolean lateral) implements FromItem {}
 

@@ -12,7 +12,7 @@ public record QueryNode(
         @Nullable ExpressionNode limitOffset,
         boolean withTies)
         implements StatementNode, QueryBody {
-public static final int MAX_CLAUSE_ENTRY_COUNT = 1664;
+    public static final int MAX_CLAUSE_ENTRY_COUNT = 1664;
 
     public static QueryNode of(QueryBody body) {
         return body instanceof QueryNode query ? query : new QueryNode(List.of(), body, List.of(), null, null, false);

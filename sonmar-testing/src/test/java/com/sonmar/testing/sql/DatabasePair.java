@@ -17,8 +17,9 @@ import org.postgresql.PGConnection;
 /** A cluster that tiers only on request, and a PostgreSQL server with the same tables. */
 final class DatabasePair implements AutoCloseable {
     private final PostgresOracle oracle = PostgresOracle.start();
-    private final TestCluster cluster = TestCluster.start(
-            options -> options.putSetting("tiering.interval", "24h").setNodeCount(Role.METADATA, 1));
+    private final TestCluster cluster = TestCluster.start(options -> options.putSetting("tiering.interval", "24h")
+            .setNodeCount(Role.METADATA, 1)
+            .setHeapBytes(Long.getLong("cluster.heap-gib", 4) << 30));
 
     /** One session of each system. */
     record Sessions(Connection sonmar, Connection postgres) implements AutoCloseable {
