@@ -27,7 +27,10 @@ public final class IngestBenchmark {
     private static final double MEMORY_BYTES = 6e9;
     private static final double MAX_EXPECTED_ROWS_PER_SECOND = 5e6;
 
-    private final Options options;
+    /** {@code CATCH_UP} pauses tiering during the writes, and then times it. */
+public enum Tiering { PAUSED, ON, CATCH_UP }
+
+private final Options options;
     private final Console console;
     private final Latencies latencies = new Latencies();
     private final AtomicLong nextRequest = new AtomicLong();
@@ -41,7 +44,7 @@ public final class IngestBenchmark {
     public record Options(
             IngestMode mode,
             SonmarTarget.WriteFormat format,
-            boolean pausesTiering,
+            Tiering tiering,
             double rowsPerSecond,
             int clientCount,
             int requestRowCount,
@@ -66,7 +69,7 @@ public final class IngestBenchmark {
                 options.format,
                 console)) {
             target.createTable();
-            if (options.pausesTiering) {
+            if (options.tiering != Tiering.ON) {
                 target.pauseTiering();
             }
             return measureRequests(
@@ -114,7 +117,8 @@ public final class IngestBenchmark {
         console.printLatencyHeader();
         console.printLatencies("acknowledgement", latencies);
         monitor.printReport(console);
-        IngestRequests.Total total = requests.readTotal(totalRowCount.sum());
+        if (options.tiering == Tiering.CATCH_UP && target instanceof SonmarIngestTarget sonmar) { sonmar.measureCatchUp(totalRowCount.sum(), console); }
+IngestRequests.Total total = requests.readTotal(totalRowCount.sum());
         console.printProgress(
                 "%,d rows were acknowledged; %s is %,d, expected %,d",
                 totalRowCount.sum(), total.name(), total.actual(), total.expected());

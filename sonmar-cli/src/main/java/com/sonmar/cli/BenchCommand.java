@@ -1,4 +1,5 @@
 package com.sonmar.cli;
+import com.sonmar.benchmark.IngestBenchmark.Tiering;
 
 import static java.util.Objects.requireNonNull;
 
@@ -82,10 +83,7 @@ final class BenchCommand {
             FLUSS
         }
 
-        enum Tiering {
-            PAUSED,
-            ON
-        }
+        
 
         @Option(
                 names = "--mode",
@@ -99,7 +97,7 @@ final class BenchCommand {
                 description = "arrow (default), json, copy, insert (literal rows) or batch (JDBC).")
         SonmarTarget.WriteFormat format = SonmarTarget.WriteFormat.ARROW;
 
-        @Option(names = "--tiering", paramLabel = "STATE", description = "paused (default) or on.")
+        @Option(names = "--tiering", paramLabel = "STATE", description = "paused (default), on, or catch_up: paused, and timed afterwards.")
         Tiering tiering = Tiering.PAUSED;
 
         @Option(names = "--peer", paramLabel = "PEER", description = "Measure fluss instead of Sonmar.")
@@ -143,7 +141,7 @@ final class BenchCommand {
             IngestBenchmark.Options options = new IngestBenchmark.Options(
                     mode,
                     format,
-                    tiering == Tiering.PAUSED,
+                    tiering,
                     rowsPerSecond,
                     clientCount,
                     mode.isPointStatement() ? 1 : requestRowCount,
@@ -151,7 +149,7 @@ final class BenchCommand {
                     warmUp,
                     duration,
                     seed);
-            if (peer != null && (mode.isPointStatement() || tiering == Tiering.ON)) {
+            if (peer != null && (mode.isPointStatement() || tiering != Tiering.PAUSED)) {
                 throw new ParameterException(
                         requireNonNull(spec).commandLine(),
                         "--peer needs --mode append or upsert, and --tiering paused");

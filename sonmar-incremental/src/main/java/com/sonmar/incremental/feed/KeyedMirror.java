@@ -1,4 +1,5 @@
 package com.sonmar.incremental.feed;
+import com.sonmar.keyed.PartitionedKeyIndex;
 
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.VectorBuilder;
@@ -15,12 +16,12 @@ final class KeyedMirror {
     private static final long DELETED = 0;
 
     private final TableDefinition table;
-    private final KeyIndex handlesByKey;
+    private final PartitionedKeyIndex handlesByKey;
     private final RowStore rows;
 
     KeyedMirror(TableDefinition table, SpillableMemory memory) {
         this.table = table;
-        handlesByKey = new KeyIndex(memory);
+        handlesByKey = new PartitionedKeyIndex(memory);
         handlesByKey.releaseRowsBefore(DELETED + 1);
         rows = new RowStore(table.getColumnTypes(), memory);
     }
@@ -28,7 +29,7 @@ final class KeyedMirror {
     /** Applies changes in order, and returns the rows that they replace or delete. */
     Batch applyChanges(Batch changes, IntPredicate isDelete) {
         KeyDigests keys = KeyDigests.of(changes.selectColumns(table.primaryKey()));
-        handlesByKey.reserve(keys, keys.size());
+        
         List<VectorBuilder> removed = table.getColumnTypes().stream()
                 .map(type -> new VectorBuilder(type, 0))
                 .toList();
