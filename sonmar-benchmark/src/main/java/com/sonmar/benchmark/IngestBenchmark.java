@@ -28,9 +28,13 @@ public final class IngestBenchmark {
     private static final double MAX_EXPECTED_ROWS_PER_SECOND = 5e6;
 
     /** {@code CATCH_UP} pauses tiering during the writes, and then times it. */
-public enum Tiering { PAUSED, ON, CATCH_UP }
+    public enum Tiering {
+        PAUSED,
+        ON,
+        CATCH_UP
+    }
 
-private final Options options;
+    private final Options options;
     private final Console console;
     private final Latencies latencies = new Latencies();
     private final AtomicLong nextRequest = new AtomicLong();
@@ -117,8 +121,10 @@ private final Options options;
         console.printLatencyHeader();
         console.printLatencies("acknowledgement", latencies);
         monitor.printReport(console);
-        if (options.tiering == Tiering.CATCH_UP && target instanceof SonmarIngestTarget sonmar) { sonmar.measureCatchUp(totalRowCount.sum(), console); }
-IngestRequests.Total total = requests.readTotal(totalRowCount.sum());
+        if (options.tiering == Tiering.CATCH_UP && target instanceof SonmarIngestTarget sonmar) {
+            sonmar.measureCatchUp(totalRowCount.sum(), console);
+        }
+        IngestRequests.Total total = requests.readTotal(totalRowCount.sum());
         console.printProgress(
                 "%,d rows were acknowledged; %s is %,d, expected %,d",
                 totalRowCount.sum(), total.name(), total.actual(), total.expected());

@@ -1,9 +1,9 @@
 package com.sonmar.cli;
-import com.sonmar.benchmark.IngestBenchmark.Tiering;
 
 import static java.util.Objects.requireNonNull;
 
 import com.sonmar.benchmark.IngestBenchmark;
+import com.sonmar.benchmark.IngestBenchmark.Tiering;
 import com.sonmar.benchmark.chaos.ChaosCommand;
 import com.sonmar.benchmark.ingest.IngestMode;
 import com.sonmar.benchmark.load.Console;
@@ -83,8 +83,6 @@ final class BenchCommand {
             FLUSS
         }
 
-        
-
         @Option(
                 names = "--mode",
                 paramLabel = "MODE",
@@ -97,7 +95,10 @@ final class BenchCommand {
                 description = "arrow (default), json, copy, insert (literal rows) or batch (JDBC).")
         SonmarTarget.WriteFormat format = SonmarTarget.WriteFormat.ARROW;
 
-        @Option(names = "--tiering", paramLabel = "STATE", description = "paused (default), on, or catch_up: paused, and timed afterwards.")
+        @Option(
+                names = "--tiering",
+                paramLabel = "STATE",
+                description = "paused (default), on, or catch_up: paused, and timed afterwards.")
         Tiering tiering = Tiering.PAUSED;
 
         @Option(names = "--peer", paramLabel = "PEER", description = "Measure fluss instead of Sonmar.")

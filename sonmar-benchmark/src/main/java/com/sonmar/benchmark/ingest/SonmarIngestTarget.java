@@ -1,6 +1,4 @@
 package com.sonmar.benchmark.ingest;
-import com.sonmar.metadata.Role;
-import com.sonmar.localcluster.NodeStatus;
 
 import com.sonmar.benchmark.data.Micros;
 import com.sonmar.benchmark.data.Rows;
@@ -12,6 +10,8 @@ import com.sonmar.benchmark.target.ClusterMonitor;
 import com.sonmar.benchmark.target.SonmarSession;
 import com.sonmar.benchmark.target.SonmarTarget;
 import com.sonmar.benchmark.target.TemporaryCluster;
+import com.sonmar.localcluster.NodeStatus;
+import com.sonmar.metadata.Role;
 import java.math.BigDecimal;
 import java.util.List;
 
@@ -21,7 +21,7 @@ public final class SonmarIngestTarget implements IngestTarget {
 
     private static final double MEBIBYTE = 1 << 20;
 
-private final TemporaryCluster cluster;
+    private final TemporaryCluster cluster;
     private final SonmarTarget target;
     private final Table table;
     private final SonmarTarget.WriteFormat format;
@@ -72,19 +72,21 @@ private final TemporaryCluster cluster;
     }
 
     /** Prints the size of the workers' tails, resumes tiering, and prints how fast it archives {@code rowCount} changes. */
-public void measureCatchUp(long rowCount, Console console) {
- List<NodeStatus> workers = cluster.getNodes(Role.WORKER);
- console.printLine("Tails and key state: %,.0f MiB in native memory, %,.0f MiB spilled",
-   target.sumMetric(workers, "sonmar_worker_native_bytes") / MEBIBYTE, target.sumMetric(workers, "sonmar_worker_spilled_bytes") / MEBIBYTE);
- long start = Micros.readClock();
- runStatement("CALL sonmar.resume_tiering('" + table.getSqlName() + "')");
- isTieringPaused = false;
- tierUnlessPaused();
- double seconds = Micros.toSeconds(Micros.readClock() - start);
- console.printLine("Tiering caught up in %.1f s, at %,.0f rows/s", seconds, rowCount / seconds);
-}
+    public void measureCatchUp(long rowCount, Console console) {
+        List<NodeStatus> workers = cluster.getNodes(Role.WORKER);
+        console.printLine(
+                "Tails and key state: %,.0f MiB in native memory, %,.0f MiB spilled",
+                target.sumMetric(workers, "sonmar_worker_native_bytes") / MEBIBYTE,
+                target.sumMetric(workers, "sonmar_worker_spilled_bytes") / MEBIBYTE);
+        long start = Micros.readClock();
+        runStatement("CALL sonmar.resume_tiering('" + table.getSqlName() + "')");
+        isTieringPaused = false;
+        tierUnlessPaused();
+        double seconds = Micros.toSeconds(Micros.readClock() - start);
+        console.printLine("Tiering caught up in %.1f s, at %,.0f rows/s", seconds, rowCount / seconds);
+    }
 
-void tierUnlessPaused() {
+    void tierUnlessPaused() {
         if (!isTieringPaused) {
             runStatement("CALL sonmar.tier('" + table.getSqlName() + "')");
         }

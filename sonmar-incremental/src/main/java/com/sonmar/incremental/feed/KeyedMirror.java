@@ -1,12 +1,11 @@
 package com.sonmar.incremental.feed;
-import com.sonmar.keyed.PartitionedKeyIndex;
 
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.VectorBuilder;
 import com.sonmar.common.memory.SpillableMemory;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.keyed.KeyDigests;
-import com.sonmar.keyed.KeyIndex;
+import com.sonmar.keyed.PartitionedKeyIndex;
 import java.util.List;
 import java.util.function.IntPredicate;
 
@@ -29,7 +28,7 @@ final class KeyedMirror {
     /** Applies changes in order, and returns the rows that they replace or delete. */
     Batch applyChanges(Batch changes, IntPredicate isDelete) {
         KeyDigests keys = KeyDigests.of(changes.selectColumns(table.primaryKey()));
-        
+
         List<VectorBuilder> removed = table.getColumnTypes().stream()
                 .map(type -> new VectorBuilder(type, 0))
                 .toList();
