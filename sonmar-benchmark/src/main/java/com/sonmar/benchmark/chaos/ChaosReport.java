@@ -61,7 +61,7 @@ final class ChaosReport {
             List<String> violations = new ArrayList<>();
             checker.getValue().checkHistory(history, violations::add);
             console.printLine(
-                    "%-40s %s", checker.getKey(), violations.isEmpty() ? "ok" : violations.size() + " VIOLATIONS");
+                    "%-50s %s", checker.getKey(), violations.isEmpty() ? "ok" : violations.size() + " VIOLATIONS");
             violations.stream()
                     .limit(MAX_PRINTED_VIOLATIONS)
                     .forEach(violation -> console.printLine("  %s", violation));

@@ -25,6 +25,11 @@ public interface Checker {
         checkers.put("sonmar.tier archives earlier writes", new TieringChecker());
         checkers.put("a retry gets the original reply", new AssertionChecker(Assertion.Subject.IDEMPOTENCY));
         checkers.put("the catalog never goes backwards", new AssertionChecker(Assertion.Subject.CATALOG));
+        checkers.put(
+                "schema changes keep rows, retries and saved cuts",
+                new AssertionChecker(Assertion.Subject.SCHEMA_CHANGE));
+        checkers.put("all scans of a statement read one cut", new AssertionChecker(Assertion.Subject.SINGLE_CUT));
+        checkers.put("no internal error", new InternalErrorChecker());
         checkers.put("progress", new ProgressChecker(recoveryTimeout));
         return checkers;
     }

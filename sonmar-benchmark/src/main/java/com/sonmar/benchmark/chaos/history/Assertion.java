@@ -5,7 +5,9 @@ public record Assertion(Subject subject, Interval interval, String request, Stri
     /** The promise that an assertion belongs to. */
     public enum Subject {
         IDEMPOTENCY,
-        CATALOG
+        CATALOG,
+        SCHEMA_CHANGE,
+        SINGLE_CUT
     }
 
     @Override

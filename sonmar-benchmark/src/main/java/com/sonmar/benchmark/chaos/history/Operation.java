@@ -14,12 +14,15 @@ public record Operation(
         EVENT_WRITE(0.25),
         ORDER_WRITE(0.2),
         COUNTER_WRITE(0.1),
-        EVENT_READ(0.2),
+        EVENT_READ(0.17),
+        CACHE_PROBE(0.01),
+        COMPOUND_READ(0.017),
         ORDER_READ(0.08),
         COUNTER_READ(0.06),
         RERUN(0.097),
         MAINTENANCE(0.01),
-        CATALOG(0.003);
+        CATALOG(0.003),
+        SCHEMA_CHANGE(0.003);
 
         private final double share;
 

@@ -31,11 +31,14 @@ import java.util.Random;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Draws random queries, runs them and records their results. */
 final class Readers {
     private static final String CUT_EXPIRED = "72000";
+    private static final String WARNING = "01000";
+    private static final int CACHE_ATTEMPT_COUNT = 4;
     private static final long SECOND_MICROS = 1_000_000;
     private static final Duration MAX_RERUN_AGE = Duration.ofMinutes(1);
     private static final int HTTP_PERCENT = 15;
@@ -148,6 +151,25 @@ final class Readers {
             }
             return new Rerun(original, Interval.endNow(startMicros), gateway.toString(), isCacheEnabled, lines);
         }));
+    }
+
+    /** Fails unless the cache answers one of the workload's aggregates, so that a run which bypasses it cannot pass. */
+    void requireCacheUse(Random random) throws SQLException {
+        Table table = Writers.pickOne(random, Table.EVENTS, Table.ORDERS);
+        Query query = Stream.generate(() -> drawQuery(random, table))
+                .filter(drawn -> drawn.isModelled() && drawn.shape() != Shape.ROWS)
+                .findFirst()
+                .orElseThrow();
+        for (int attempt = 0; attempt < CACHE_ATTEMPT_COUNT; attempt++) {
+            List<String> plan = gateways.sendOnce(
+                    random,
+                    gateway -> gateway.runInSession(
+                            statement -> Gateway.queryLines(statement, "EXPLAIN ANALYZE " + query.toSql())));
+            if (plan.stream().anyMatch(line -> line.contains("Cache: used"))) {
+                return;
+            }
+        }
+        throw new SQLException("the cache did not answer a repeated aggregate of " + table.getSqlName(), WARNING);
     }
 
     /** Reads one bucket at a time, which bounds the size of each result. */

@@ -41,7 +41,7 @@ public final class Workload implements AutoCloseable {
     private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
     private final Writers writers;
     private final Readers readers;
-    private final CatalogClient catalogClient;
+
     private final Queue<Assertion> assertions = new ConcurrentLinkedQueue<>();
     private final List<Future<?>> schedulers = new ArrayList<>();
     private final AtomicInteger taskCount = new AtomicInteger();
@@ -68,7 +68,7 @@ public final class Workload implements AutoCloseable {
         this.gateways = new Gateways(gateways);
         this.random = new Random(options.seed());
         this.writers = new Writers(this.gateways, options.eventsPerWrite(), this::startTask, assertions::add);
-        this.catalogClient = new CatalogClient(this.gateways, assertions::add);
+
         this.readers = new Readers(this.gateways, options.cutRetention());
     }
 
@@ -212,8 +212,15 @@ public final class Workload implements AutoCloseable {
             case EVENT_READ -> readers.runQuery(operationRandom, Readers.drawQuery(operationRandom, Table.EVENTS));
             case ORDER_READ -> readers.runQuery(operationRandom, Readers.drawQuery(operationRandom, Table.ORDERS));
             case COUNTER_READ -> readers.runQuery(operationRandom, Query.ALL_COUNTERS);
+            case CACHE_PROBE -> readers.requireCacheUse(operationRandom);
             case RERUN -> readers.rerunQuery(operationRandom);
-            case CATALOG -> catalogClient.runTableLifecycle(operationRandom);
+            case COMPOUND_READ -> new CompoundReader(gateways, assertions::add).runStatement(operationRandom);
+            case CATALOG ->
+                new CatalogClient(gateways, Assertion.Subject.CATALOG, assertions::add)
+                        .runTableLifecycle(operationRandom);
+            case SCHEMA_CHANGE ->
+                new CatalogClient(gateways, Assertion.Subject.SCHEMA_CHANGE, assertions::add)
+                        .runSchemaChanges(operationRandom);
             case MAINTENANCE -> {
                 String procedure = Writers.pickOne(operationRandom, "tier", "compact", "expire");
                 Table table = Writers.pickOne(operationRandom, Table.values());

@@ -256,6 +256,13 @@ class CheckerTest {
     }
 
     @Test
+    void rejectsInternalErrors() {
+        addOperations(1, "57P03 no confirmed leader");
+        operations.add(new Operation(Operation.Type.EVENT_READ, createInterval(2), "XX000 a split is planned twice"));
+        assertViolation(new InternalErrorChecker(), "planned twice");
+    }
+
+    @Test
     void rejectsTooFewSuccesses() {
         addOperations(1, null);
         addOperations(2, "57P03");
