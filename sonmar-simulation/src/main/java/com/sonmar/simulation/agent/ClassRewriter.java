@@ -27,9 +27,9 @@ import org.jspecify.annotations.Nullable;
 final class ClassRewriter implements ClassFileTransformer {
     private static final String PRODUCT = "com/sonmar/";
     private static final String SIMULATION = "com/sonmar/simulation/";
-    /** Here a thread waits briefly for one of another simulation, with which it shares a library's static cache. */
-    private static final List<String> SHARED_WAITERS = List.of(
-            "com/google/common/util/concurrent/AbstractFuture", "java/util/concurrent/ConcurrentHashMap$TreeBin");
+    // In these a thread may wait for one of another simulation, with which it shares a library's static cache.
+    private static final String GUAVA_FUTURE = "com/google/common/util/concurrent/AbstractFuture";
+    private static final String TREE_BIN = "java/util/concurrent/ConcurrentHashMap$TreeBin";
 
     /** The classes whose threads may block while they hold a monitor. */
     private static final List<String> MONITOR_USERS = List.of(
@@ -88,8 +88,10 @@ final class ClassRewriter implements ClassFileTransformer {
                     List.of("java/util/concurrent/ThreadPerTaskExecutor"),
                     "java/util/concurrent/ConcurrentHashMap.newKeySet",
                     "createThreadSet"),
-            new CallRule(SHARED_WAITERS, "java/util/concurrent/locks/LockSupport.park", "spinOnce"),
-            new CallRule(SHARED_WAITERS, "java/util/concurrent/locks/LockSupport.unpark", "spinOnce"));
+            new CallRule(List.of(GUAVA_FUTURE), "java/util/concurrent/locks/LockSupport.park", "pollOnce"),
+            new CallRule(List.of(TREE_BIN), "java/util/concurrent/locks/LockSupport.park", "spinOnce"),
+            new CallRule(
+                    List.of(GUAVA_FUTURE, TREE_BIN), "java/util/concurrent/locks/LockSupport.unpark", "skipUnpark"));
 
     private static final List<MethodRule> METHOD_RULES = List.of(
             new MethodRule("java/lang/ThreadBuilders", "newVirtualThread", 4, "createVirtualThread"),

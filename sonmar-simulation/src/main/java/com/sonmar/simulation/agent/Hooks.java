@@ -13,6 +13,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** What rewritten classes call. {@link ClassRewriter} names each method's call site. */
 public final class Hooks {
     private static final int SIMULATED_PROCESSOR_COUNT = 2;
+    private static final long POLL_INTERVAL_NANOS = 5_000_000;
 
     private Hooks() {}
 
@@ -145,10 +147,28 @@ public final class Hooks {
         return true;
     }
 
-    /** Replaces both park and unpark where the waiting and the waking thread belong to different simulations. */
-    public static void spinOnce(Object argument) {
+    /**
+     * Replaces park where the waking thread may belong to another simulation. A wait in a library's static cache takes no
+     * simulated time, so that it does not affect the schedule; one in the product's own cache lets other threads run.
+     */
+    public static void pollOnce(Object blocker) {
+        boolean isProductCache = StackWalker.getInstance()
+                .walk(frames -> frames.skip(1)
+                        .map(StackWalker.StackFrame::getClassName)
+                        .filter(name -> !name.startsWith("com.google.common."))
+                        .limit(1)
+                        .anyMatch(name -> name.startsWith("com.sonmar.")));
+        if (isProductCache) {
+            LockSupport.parkNanos(POLL_INTERVAL_NANOS);
+        }
+    }
+
+    /** Must link no lambda, because the caller may be in the middle of a change to the JDK's table of method types. */
+    public static void spinOnce(Object blocker) {
         Thread.onSpinWait();
     }
+
+    public static void skipUnpark(Thread thread) {}
 
     public static void lock(ReentrantLock lock) {
         preemptThread();

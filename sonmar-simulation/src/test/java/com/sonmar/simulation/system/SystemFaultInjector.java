@@ -153,7 +153,7 @@ final class SystemFaultInjector {
             hasSkewedClock = true;
             Consumer<Duration> clock = scheduler.drawChance(0.3)
                     ? scheduler.drawElement(cluster.timeServers)::setClockSkew
-                    : scheduler.drawElement(cluster.workers)::setClockSkew;
+                    : scheduler.drawElement(cluster.listHosts())::setClockSkew;
             clock.accept(Duration.ofSeconds(scheduler.random.nextInt(-3600, 3600)));
             scheduler.schedule(drawDuration(), () -> {
                 clock.accept(Duration.ZERO);

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -249,6 +250,17 @@ class SystemScenarioTest {
                     .hasMessageContaining("a different write");
             assertThat(startQuery(Map.of(), "SELECT amount FROM stock").join().rows())
                     .containsExactly(List.of(1L));
+        });
+    }
+
+    @Test
+    void tieringContinuesAfterACommitWithAClockFarAhead() {
+        runScenario(() -> {
+            for (Duration skew : List.of(Duration.ofDays(1), Duration.ZERO)) {
+                insertRows(EVENTS, 1);
+                triggers.addTrigger(Pattern.compile("PUT .*parquet"), host -> host.setClockSkew(skew));
+                assertThat(startProcedure("tier", EVENTS).join()).isTrue();
+            }
         });
     }
 

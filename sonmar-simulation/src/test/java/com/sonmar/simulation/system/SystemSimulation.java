@@ -32,9 +32,16 @@ final class SystemSimulation {
 
     private static Map<String, String> drawSettings(Scheduler scheduler) {
         return Map.of(
-                "tiering.interval", scheduler.drawElement(List.of("2s", "4s", "8s")),
-                "tiering.offload-interval", scheduler.drawElement(List.of("2s", "1h")),
-                "tiering.round-rows-per-shard", scheduler.drawElement(List.of("1", "1000")));
+                "tiering.interval",
+                scheduler.drawElement(List.of("2s", "4s", "8s")),
+                "tiering.shared-round-rows",
+                scheduler.drawElement(List.of("1", "1000")),
+                "cache.worker-count",
+                scheduler.drawElement(List.of("1", "2")),
+                "tiering.offload-interval",
+                scheduler.drawElement(List.of("2s", "1h")),
+                "tiering.round-rows-per-shard",
+                scheduler.drawElement(List.of("1", "1000")));
     }
 
     private static Outcome runWorkload(SystemCluster cluster) {

@@ -1,0 +1,71 @@
+# Simulating the whole system
+
+## Problem
+
+The log runs on an event loop and had a simulation from the start. Cuts, commits, pins and expiry are blocking code on virtual
+threads, on top of Curator, Iceberg and the S3 client. Their dangerous interleavings need a pause between two particular
+requests, and the fault test on real processes injects about seven faults a minute at arbitrary moments.
+
+## Options
+
+| Option | Assessment |
+| --- | --- |
+| Rewrite those parts as state machines | Not built. It would turn Iceberg's and ZooKeeper's blocking calls into callbacks for the sake of a test. |
+| Simulate a model of the protocols | Not built. Neither product fault below is in a protocol, so a model would have missed both. |
+| A Java agent that puts every thread on one carrier and replaces clocks and randomness | Chosen. It runs the unmodified roles from SQL text down to Parquet bytes. It depends on private members of JDK 25. |
+
+ZooKeeper and S3 are models behind their client interfaces. Threads switch only where they block or take a product lock, so
+data races between plain field accesses are out of reach.
+
+## What broke determinism
+
+Each was found by running a seed twice and comparing the stack traces of the first random draw that differed.
+
+| Cause | Remedy |
+| --- | --- |
+| Identity hash codes and the salt of `Set.of` order hash tables | `-XX:hashCode=2`; a constant salt |
+| A virtual thread's hash code is its ID, which ordered the interrupts of `shutdownNow` | An ordered set in the executor and in `TaskGroup` |
+| Static initializers draw random numbers, in whichever simulation comes first | A draw below `<clinit>` uses another generator |
+
+Three more hung or aborted runs: the JVM's cleaner shut down a crashed process's executor from outside; a thread blocked inside
+`ConcurrentHashMap.compute`, whose monitors are now simulated; and a wait on a Guava cache's load spun for ever once the archive
+used such a cache. The first remedy for the last one walked the stack inside `ConcurrentHashMap`'s tree lock too. One run then had
+two distinct but equal `MethodType` objects, probably because linking the lambda changed the JDK's intern table reentrantly. That
+was not reproduced; the hook there now links nothing.
+
+## What it found
+
+- After a commit by a node whose clock was over a minute ahead, Iceberg rejected every other node's commit, because its snapshot
+  log must be sorted (seed 4). Metadata files now carry no history.
+- An idempotency key was registered with a digest of the statement's plan. After `ALTER TABLE` the retry had another plan and got
+  `22023`, which means that nothing was written, although the first attempt had been applied (seed 1 of the first run with
+  `ALTER TABLE`). The registration now also has a digest of the statement. A retry with another plan returns the recorded row
+  count, or `40003` if there is none. Evaluating the first plan again was rejected: it would have to be stored for an hour.
+- One false alarm: `CALL` waited for its one-hour timeout after a lost message. TCP loses a message only with its connection, so the
+  simulated network now resets such a call after 30 seconds.
+
+## Removing rules
+
+| Removed rule | First failing seed |
+| --- | --- |
+| A fence reports accepted entries (log simulation) | 248 |
+| A fenced follower refuses (log simulation) | 83 |
+| Deduplication; highest barrier; retention from a pin's end; supersession; no cached state for an earlier cut | 0 |
+| Files of a held lease stay | 1 |
+| Conflict check of updates | 27. Increments rarely overlapped, so the workload now sends them in pairs. |
+| Expiry stops at an open pin | None of 40. The ended pins' retention hid it, and the checker allowed any query older than the retention to fail. It now allows that only after the gateway lost its session. |
+| A commit is checked against the head | None of 40. The lease and the pointer's compare-and-set leave one case: a lost reply, then another writer's commit. |
+
+The last two are each caught by a scripted scenario. The first version of the second one passed without the rule, because a
+5-second outage ended before the commit gave up; only removing the rule showed that.
+
+## Review of the fault test against the documents
+
+| Gap | Now |
+| --- | --- |
+| Nothing showed that the cache answered any query | A probe. With a single attempt, the cache answered 110 of 118 drawn aggregates through 29 faults. |
+| Up to half of the operations could fail with an internal error | Any such error is a violation |
+| Every query had one scan | Self-joins, subqueries, windows, cursors, and cached joins with a changing table |
+| No `ALTER TABLE`, `TRUNCATE`, `ROLLBACK`, saved cut or reused key | A scripted table life cycle, each step on any gateway |
+
+Kafka sources, table retention and restore have scripted tests, but no random faults.
