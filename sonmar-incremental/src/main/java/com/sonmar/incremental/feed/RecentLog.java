@@ -1,4 +1,5 @@
 package com.sonmar.incremental.feed;
+import java.util.concurrent.CountDownLatch;
 
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SonmarException;
@@ -57,15 +58,14 @@ public final class RecentLog implements AutoCloseable {
     /** Returns committed positions that are at least {@code knownPositions}, without waiting. */
     public List<Long> getRecentPositions(List<Long> knownPositions) {
         return IntStream.range(0, knownPositions.size())
-                .mapToObj(shard -> Math.max(
-                        knownPositions.get(shard),
-                        followers
-                                .computeIfAbsent(shard, _ -> new ShardFollower(shard, knownPositions.get(shard)))
-                                .getEnd()))
-                .toList();
-    }
+                .mapToObj(shard -> getRecentPosition(shard, knownPositions.get(shard))).toList();
+}
 
-    @Override
+long getRecentPosition(int shard, long knownPosition) {
+return Math.max(knownPosition, followers.computeIfAbsent(shard, _ -> new ShardFollower(shard, knownPosition)).getEnd());
+}
+
+@Override
     public void close() {
         followers.values().forEach(follower -> follower.thread.interrupt());
     }
@@ -92,7 +92,8 @@ public final class RecentLog implements AutoCloseable {
         private final Thread thread = Thread.ofVirtual().unstarted(this::followShard);
         private final Deque<DataEntry> entries = new ArrayDeque<>();
         private long start;
-        private long end;
+        private volatile long end;
+private volatile CountDownLatch nextArrival = new CountDownLatch(1);
         private long retainedBytes;
         private volatile long lastUseNanos = System.nanoTime();
 
@@ -103,22 +104,20 @@ public final class RecentLog implements AutoCloseable {
             thread.start();
         }
 
-        synchronized long getEnd() {
-            lastUseNanos = System.nanoTime();
-            return end;
-        }
+        long getEnd() { lastUseNanos = System.nanoTime(); return end; }
 
-        /** Returns null if the range starts before the retained entries, or its end does not arrive soon. */
-        synchronized @Nullable List<DataEntry> findEntries(long tableId, LogRange range) {
-            long deadline = System.nanoTime() + FOLLOWER_WAIT.toNanos();
-            try {
-                while (getEnd() < range.end() && System.nanoTime() < deadline) {
-                    TimeUnit.NANOSECONDS.timedWait(this, deadline - System.nanoTime());
-                }
-            } catch (InterruptedException e) {
-                throw Futures.toCancellation(e);
-            }
-            if (start > range.start() || end < range.end()) {
+/** Returns null if the range starts before the retained entries, or its end does not arrive soon. */
+@Nullable List<DataEntry> findEntries(long tableId, LogRange range) {
+long deadline = System.nanoTime() + FOLLOWER_WAIT.toNanos();
+try {
+CountDownLatch arrival = nextArrival;
+while (getEnd() < range.end() && arrival.await(deadline - System.nanoTime(), TimeUnit.NANOSECONDS)) { arrival = nextArrival; }
+} catch (InterruptedException e) { throw Futures.toCancellation(e); }
+return selectEntries(tableId, range);
+}
+
+private synchronized @Nullable List<DataEntry> selectEntries(long tableId, LogRange range) {
+if (start > range.start() || end < range.end()) {
                 return null;
             }
             List<DataEntry> found = new ArrayList<>();
@@ -160,7 +159,7 @@ public final class RecentLog implements AutoCloseable {
                 retainedBytes -= ENTRY_OVERHEAD_BYTES + oldest.payload().length;
                 start = oldest.position() + 1;
             }
-            notifyAll();
+            CountDownLatch arrival = nextArrival; nextArrival = new CountDownLatch(1); arrival.countDown();
         }
     }
 }

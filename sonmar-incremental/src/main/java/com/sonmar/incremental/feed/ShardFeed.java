@@ -1,4 +1,7 @@
 package com.sonmar.incremental.feed;
+import java.util.concurrent.atomic.AtomicReference;
+import com.sonmar.common.concurrent.Futures;
+import java.util.concurrent.CompletableFuture;
 
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.error.SqlState;
@@ -21,7 +24,7 @@ final class ShardFeed {
     private final RecentLog log;
     private final @Nullable KeyedMirror mirror;
     private final LongConsumer memoryAccount;
-    private final ReentrantLock lock = new ReentrantLock();
+    private final AtomicReference<@Nullable CompletableFuture<Boolean>> runningRead = new AtomicReference<>();
     private EntryDelta lastEntry;
     private volatile long position;
     /** Stays set if applying an entry fails, because the mirror is then between two positions. */
@@ -51,28 +54,28 @@ final class ShardFeed {
         return lastEntry;
     }
 
-    void readUpTo(long endPosition) {
-        if (position >= endPosition) {
-            return;
-        }
-        lock.lock();
-        try {
-            if (isApplying) {
-                throw SqlState.SYSTEM_ERROR.toException("the feed of table %s failed in shard %d", table.name(), shard);
-            }
-            if (position < endPosition) {
-                List<DataEntry> entries = log.readEntries(table.id(), new LogRange(shard, position, endPosition));
-                isApplying = true;
-                entries.forEach(this::applyEntry);
-                isApplying = false;
-                position = endPosition;
-            }
-        } finally {
-            lock.unlock();
-        }
-    }
+    /** One caller reads all that has arrived. The others resume together; with a lock, each would wait for its turn on a core. */
+void readUpTo(long endPosition) {
+while (position < endPosition) {
+CompletableFuture<Boolean> read = new CompletableFuture<>();
+CompletableFuture<Boolean> running = runningRead.compareAndExchange(null, read);
+if (running != null) { Futures.getResult(running); continue; }
+try { readEntries(log.getRecentPosition(shard, endPosition)); } finally { runningRead.set(null); read.complete(true); }
+}
+}
 
-    private void applyEntry(DataEntry entry) {
+private void readEntries(long endPosition) {
+if (isApplying) { throw SqlState.SYSTEM_ERROR.toException("the feed of table %s failed in shard %d", table.name(), shard); }
+if (position < endPosition) {
+List<DataEntry> entries = log.readEntries(table.id(), new LogRange(shard, position, endPosition));
+isApplying = true;
+entries.forEach(this::applyEntry);
+isApplying = false;
+position = endPosition;
+}
+}
+
+private void applyEntry(DataEntry entry) {
         RowChanges changes = RowChanges.decode(table, entry);
         List<TimeRows> rows = new ArrayList<>();
         Batch added = changes.rows();
