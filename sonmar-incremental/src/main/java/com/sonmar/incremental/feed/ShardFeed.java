@@ -1,4 +1,5 @@
 package com.sonmar.incremental.feed;
+import com.sonmar.common.concurrent.SingleFlight;
 import java.util.concurrent.atomic.AtomicReference;
 import com.sonmar.common.concurrent.Futures;
 import java.util.concurrent.CompletableFuture;
@@ -24,7 +25,7 @@ final class ShardFeed {
     private final RecentLog log;
     private final @Nullable KeyedMirror mirror;
     private final LongConsumer memoryAccount;
-    private final AtomicReference<@Nullable CompletableFuture<Boolean>> runningRead = new AtomicReference<>();
+    private final SingleFlight reads = new SingleFlight();
     private EntryDelta lastEntry;
     private volatile long position;
     /** Stays set if applying an entry fails, because the mirror is then between two positions. */
@@ -54,14 +55,8 @@ final class ShardFeed {
         return lastEntry;
     }
 
-    /** One caller reads all that has arrived. The others resume together; with a lock, each would wait for its turn on a core. */
-void readUpTo(long endPosition) {
-while (position < endPosition) {
-CompletableFuture<Boolean> read = new CompletableFuture<>();
-CompletableFuture<Boolean> running = runningRead.compareAndExchange(null, read);
-if (running != null) { Futures.getResult(running); continue; }
-try { readEntries(log.getRecentPosition(shard, endPosition)); } finally { runningRead.set(null); read.complete(true); }
-}
+    void readUpTo(long endPosition) {
+while (position < endPosition) { reads.runOrAwait(() -> readEntries(log.getRecentPosition(shard, endPosition))); }
 }
 
 private void readEntries(long endPosition) {

@@ -1,4 +1,5 @@
 package com.sonmar.incremental.feed;
+import java.util.concurrent.locks.ReentrantLock;
 
 import com.sonmar.common.concurrent.TaskGroup;
 import com.sonmar.common.error.SqlState;
@@ -42,12 +43,14 @@ public final class TableFeed {
     /** The versions that have left the history, oldest first. */
     private final Deque<RetiredVersion> retiredVersions = new ArrayDeque<>();
 
-    private final RecentLog log;
+    private final ReentrantLock versionLock = new ReentrantLock();
+private final RecentLog log;
     private final List<ShardFeed> shards;
     /** Oldest first. */
     private volatile List<Version> versions;
 
-    private volatile long headTime = Slice.NULL_TIME;
+    private List<Long> lastFollowedPositions;
+private volatile long headTime = Slice.NULL_TIME;
 
     private record RetiredVersion(WeakReference<Version> version, long retiredNanos) {}
 
@@ -55,7 +58,7 @@ public final class TableFeed {
     public TableFeed(
             TableSource source, List<Long> positions, RecentLog log, SpillableMemory memory, long budgetBytes) {
         this.budgetBytes = budgetBytes;
-        this.log = log;
+        this.log = log; lastFollowedPositions = positions;
         table = source.getDefinition();
         ShardFeed[] feeds = new ShardFeed[BucketRouter.getUsedShardCount(table, positions.size())];
         forEachShard(feeds.length, shard -> {
@@ -75,21 +78,21 @@ public final class TableFeed {
         for (int shard = 0; shard < shards.size(); shard++) {
             shards.get(shard).readUpTo(positions.get(shard));
         }
-        if (isVersionDue(positions)) {
-            addVersion(positions);
-        }
-        return findVersion(version -> Version.isAtOrBefore(version.getPositions(), positions));
+        addVersion(positions, VERSION_INTERVAL_NANOS);
+return findVersion(version -> Version.isAtOrBefore(version.getPositions(), positions));
     }
 
     /** Advances to what has been committed, if no query has done so lately, and returns the newest version. */
     public Version followLog() {
         Version newest = versions.getLast();
-        if (newest.getAgeNanos() > 4 * VERSION_INTERVAL_NANOS) {
-            List<Long> positions = log.getRecentPositions(newest.getPositions());
-            forEachShard(shards.size(), shard -> shards.get(shard).readUpTo(positions.get(shard)));
-            advanceTo(positions);
-        }
-        newest.getDelta().stream()
+        List<Long> positions = log.getRecentPositions(newest.getPositions());
+// Delayed queries add versions too, so only its positions show whether the newest version is recent.
+if (newest.getAgeNanos() > 4 * VERSION_INTERVAL_NANOS || !Version.isAtOrBefore(lastFollowedPositions, newest.getPositions())) {
+forEachShard(shards.size(), shard -> shards.get(shard).readUpTo(positions.get(shard)));
+addVersion(positions, 0);
+}
+lastFollowedPositions = positions;
+newest.getDelta().stream()
                 .filter(rows -> rows.getSign() == TimeRows.Sign.ADDED)
                 .forEach(rows -> headTime = rows.getMedianTime());
         return versions.getLast();
@@ -114,17 +117,22 @@ public final class TableFeed {
         return headTime;
     }
 
-    private boolean isVersionDue(List<Long> positions) {
+    private boolean isVersionDue(List<Long> positions, long minAgeNanos) {
         Version newest = versions.getLast();
-        return newest.getAgeNanos() > VERSION_INTERVAL_NANOS
+        return newest.getAgeNanos() >= minAgeNanos
                 && !newest.getPositions().equals(positions)
                 && Version.isAtOrBefore(newest.getPositions(), positions);
     }
 
-    /** Retains each version until its successor is {@link #HISTORY_NANOS} old. */
-    private synchronized void addVersion(List<Long> positions) {
-        if (isVersionDue(positions)) {
-            List<Version> retained = new ArrayList<>(versions);
+    private void addVersion(List<Long> positions, long minAgeNanos) {
+if (isVersionDue(positions, minAgeNanos) && versionLock.tryLock()) {
+try { if (isVersionDue(positions, minAgeNanos)) { appendVersion(positions); } } finally { versionLock.unlock(); }
+}
+}
+
+/** Retains each version until its successor is {@link #HISTORY_NANOS} old. */
+private void appendVersion(List<Long> positions) {
+List<Version> retained = new ArrayList<>(versions);
             retained.add(retained.getLast().createNext(table, positions, totalBytes.get()));
             while (retained.get(1).getAgeNanos() > HISTORY_NANOS) {
                 retiredVersions.addLast(
@@ -134,9 +142,7 @@ public final class TableFeed {
             while (!retiredVersions.isEmpty()
                     && System.nanoTime() - retiredVersions.getFirst().retiredNanos() > RELEASE_NANOS) {
                 Optional.ofNullable(retiredVersions.removeFirst().version().get())
-                        .ifPresent(Version::release);
-            }
-        }
+                        .ifPresent(Version::release); }
     }
 
     private void addBytes(long byteCount) {

@@ -1,4 +1,5 @@
 package com.sonmar.union.tail;
+import com.sonmar.common.concurrent.SingleFlight;
 
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SqlState;
@@ -28,6 +29,7 @@ public final class ShardTail {
     private final int shard;
     private final LogClient log;
     private final ReentrantLock writerLock = new ReentrantLock();
+private final SingleFlight reads = new SingleFlight();
     /** Null after a failure in the middle of an entry. */
     private volatile @Nullable TailWriter writer;
 
@@ -65,8 +67,7 @@ public final class ShardTail {
 
     /** Reads up to the committed position {@code endPosition}, and possibly further. */
     public void readUpTo(long endPosition) {
-        readUpTo(endPosition, Long.MAX_VALUE);
-    }
+        while (published.getEndPosition() < endPosition) { reads.runOrAwait(() -> readUpTo(endPosition, Long.MAX_VALUE)); } }
 
     /**
      * Reads up to the committed position {@code endPosition}, but stops after the read that brings the number of changes
