@@ -117,7 +117,7 @@ final class DashboardRun implements AutoCloseable {
     private void openDashboards(DashboardLoad dashboards) {
         long start = Micros.readClock();
         long deadline = start + FILL_TIMEOUT_MICROS;
-console.printProgress("Opening the dashboards on a cold cache");
+        console.printProgress("Opening the dashboards on a cold cache");
         dashboards.openDashboards(computeHourShiftSeconds(new MeasuredInterval(deadline, deadline)), deadline);
         isCacheCold = false;
         console.printProgress(

@@ -108,7 +108,9 @@ final class JvmOptions {
                         16,
                         31_744,
                         List.of("-XX:+UseZGC", "-XX:ThreadPriorityPolicy=1", "-XX:JavaPriority1_To_OSPriority=10"));
-            case GATEWAY -> new Profile(10, 16_384, shortPauses);
+            // A heap that has shrunk while idle would be collected many times a second under load.
+            case GATEWAY ->
+                new Profile(10, 16_384, List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20", "-XX:MaxHeapFreeRatio=100"));
             // Only tiering may lag, so it yields the cores to the other roles of its host.
             case TIERING ->
                 new Profile(

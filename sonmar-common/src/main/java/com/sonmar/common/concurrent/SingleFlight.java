@@ -1,6 +1,7 @@
 package com.sonmar.common.concurrent;
-import java.util.concurrent.atomic.AtomicReference;
+
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,13 +9,21 @@ import org.jspecify.annotations.Nullable;
  * a lock resume one after the other, each after its own wait for a core. Thread-safe.
  */
 public final class SingleFlight {
-private final AtomicReference<@Nullable CompletableFuture<Boolean>> running = new AtomicReference<>();
+    private final AtomicReference<@Nullable CompletableFuture<Boolean>> running = new AtomicReference<>();
 
-/** Runs {@code action}, or instead waits for the end of another caller's, whether or not that succeeds. */
-public void runOrAwait(Runnable action) {
-CompletableFuture<Boolean> own = new CompletableFuture<>();
-CompletableFuture<Boolean> other = running.compareAndExchange(null, own);
-if (other != null) { Futures.getResult(other); return; }
-try { action.run(); } finally { running.set(null); own.complete(true); }
-}
+    /** Runs {@code action}, or instead waits for the end of another caller's, whether or not that succeeds. */
+    public void runOrAwait(Runnable action) {
+        CompletableFuture<Boolean> own = new CompletableFuture<>();
+        CompletableFuture<Boolean> other = running.compareAndExchange(null, own);
+        if (other != null) {
+            Futures.getResult(other);
+            return;
+        }
+        try {
+            action.run();
+        } finally {
+            running.set(null);
+            own.complete(true);
+        }
+    }
 }

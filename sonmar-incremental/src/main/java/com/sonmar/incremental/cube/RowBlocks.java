@@ -78,9 +78,9 @@ final class RowBlocks {
             Set<Integer> allColumns = new TreeSet<>(columns);
             allColumns.add(Slice.findTimeColumn(table).orElseThrow());
             if (!variants.isEmpty()) {
-// Cubes are still arriving, so take every column that they use elsewhere, instead of scanning for each.
-blocks.values().forEach(others -> others.forEach(other -> allColumns.addAll(other.columns)));
-}
+                // Cubes are still arriving, so take every column that they use elsewhere, instead of scanning for each.
+                blocks.values().forEach(others -> others.forEach(other -> allColumns.addAll(other.columns)));
+            }
             for (int step = 1; step <= 2; step++) {
                 blocks.getOrDefault(slice.shift(-step * slice.getLength()), List.of())
                         .forEach(previous -> allColumns.addAll(previous.usedColumns));

@@ -13,8 +13,8 @@ import com.sonmar.incremental.feed.Version;
 import com.sonmar.incremental.time.Slice;
 import com.sonmar.incremental.time.SliceLevels;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,7 +36,7 @@ final class SharedScan {
     private static final int MAX_UNSAMPLED_SLICE_COUNT = 3;
 
     private static final int MAX_SMALL_REQUEST_COUNT = 16;
-    private static final int MAX_SLICE_COUNT = 128;
+    private static final int MAX_REQUEST_COUNT = 400;
     private static final int MAX_CONCURRENT_SCANS = 16;
 
     /** A node cannot start at an older version, which the feed would release before the node is refreshed. */
@@ -45,6 +45,7 @@ final class SharedScan {
     private final Semaphore largeScanPermits;
     private final Map<SliceNode<StateRun>, Request> requestsByNode = new LinkedHashMap<>();
     private final TableFeed feed;
+    private final long headTime;
     private TableSource source;
     private Version version;
 
@@ -53,6 +54,7 @@ final class SharedScan {
     SharedScan(ReadContext context, Semaphore largeScanPermits) {
         this.largeScanPermits = largeScanPermits;
         feed = context.feed();
+        headTime = context.headTime();
         source = context.source();
         version = context.getScanVersion();
     }
@@ -124,16 +126,22 @@ final class SharedScan {
             return;
         }
         bySlice.sort(Comparator.comparingLong(group -> group.getFirst().slice().start()));
-        // The slice that most cubes need is usually the densest; among equals, the latest is.
-        List<Request> sample = Collections.max(bySlice.reversed(), Comparator.comparingInt(List::size));
+        // The latest slice that has passed is usually the densest.
+        List<Request> sample = bySlice.reversed().stream()
+                .filter(group -> group.getFirst().slice().end() <= headTime)
+                .findFirst()
+                .orElse(bySlice.getFirst());
         bySlice.remove(sample);
         long requestBytes = scanWithPermit(sample, mayBeLarge) / sample.size();
-        long sliceBytes = requestBytes * requests.size() / (bySlice.size() + 1);
-        int sliceCount = Math.clamp(TARGET_OUTPUT_BYTES / (sliceBytes + 1), 1, MAX_SLICE_COUNT);
-        for (List<List<Request>> part : Lists.partition(bySlice, sliceCount)) {
-            List<Request> partRequests = part.stream().flatMap(List::stream).toList();
-            tasks.submit(
-                    () -> scanWithPermit(partRequests, requestBytes * partRequests.size() > TARGET_OUTPUT_BYTES / 4));
+        long maxRequestCount = Math.min(MAX_REQUEST_COUNT, TARGET_OUTPUT_BYTES / (requestBytes + 1));
+        for (Iterator<List<Request>> remaining = bySlice.iterator(); remaining.hasNext(); ) {
+            List<Request> part = new ArrayList<>(remaining.next());
+            while (part.size() < maxRequestCount && remaining.hasNext()) {
+                part.addAll(remaining.next());
+            }
+            boolean isLarge =
+                    part.size() > MAX_REQUEST_COUNT / 4 || requestBytes * part.size() > TARGET_OUTPUT_BYTES / 2;
+            tasks.submit(() -> scanWithPermit(part, isLarge));
         }
     }
 

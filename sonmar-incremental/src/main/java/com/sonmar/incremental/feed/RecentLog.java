@@ -1,5 +1,4 @@
 package com.sonmar.incremental.feed;
-import java.util.concurrent.CountDownLatch;
 
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SonmarException;
@@ -16,6 +15,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
@@ -58,14 +58,19 @@ public final class RecentLog implements AutoCloseable {
     /** Returns committed positions that are at least {@code knownPositions}, without waiting. */
     public List<Long> getRecentPositions(List<Long> knownPositions) {
         return IntStream.range(0, knownPositions.size())
-                .mapToObj(shard -> getRecentPosition(shard, knownPositions.get(shard))).toList();
-}
+                .mapToObj(shard -> getRecentPosition(shard, knownPositions.get(shard)))
+                .toList();
+    }
 
-long getRecentPosition(int shard, long knownPosition) {
-return Math.max(knownPosition, followers.computeIfAbsent(shard, _ -> new ShardFollower(shard, knownPosition)).getEnd());
-}
+    long getRecentPosition(int shard, long knownPosition) {
+        return Math.max(
+                knownPosition,
+                followers
+                        .computeIfAbsent(shard, _ -> new ShardFollower(shard, knownPosition))
+                        .getEnd());
+    }
 
-@Override
+    @Override
     public void close() {
         followers.values().forEach(follower -> follower.thread.interrupt());
     }
@@ -93,7 +98,7 @@ return Math.max(knownPosition, followers.computeIfAbsent(shard, _ -> new ShardFo
         private final Deque<DataEntry> entries = new ArrayDeque<>();
         private long start;
         private volatile long end;
-private volatile CountDownLatch nextArrival = new CountDownLatch(1);
+        private volatile CountDownLatch nextArrival = new CountDownLatch(1);
         private long retainedBytes;
         private volatile long lastUseNanos = System.nanoTime();
 
@@ -104,20 +109,28 @@ private volatile CountDownLatch nextArrival = new CountDownLatch(1);
             thread.start();
         }
 
-        long getEnd() { lastUseNanos = System.nanoTime(); return end; }
+        long getEnd() {
+            lastUseNanos = System.nanoTime();
+            return end;
+        }
 
-/** Returns null if the range starts before the retained entries, or its end does not arrive soon. */
-@Nullable List<DataEntry> findEntries(long tableId, LogRange range) {
-long deadline = System.nanoTime() + FOLLOWER_WAIT.toNanos();
-try {
-CountDownLatch arrival = nextArrival;
-while (getEnd() < range.end() && arrival.await(deadline - System.nanoTime(), TimeUnit.NANOSECONDS)) { arrival = nextArrival; }
-} catch (InterruptedException e) { throw Futures.toCancellation(e); }
-return selectEntries(tableId, range);
-}
+        /** Returns null if the range starts before the retained entries, or its end does not arrive soon. */
+        @Nullable
+        List<DataEntry> findEntries(long tableId, LogRange range) {
+            long deadline = System.nanoTime() + FOLLOWER_WAIT.toNanos();
+            try {
+                CountDownLatch arrival = nextArrival;
+                while (getEnd() < range.end() && arrival.await(deadline - System.nanoTime(), TimeUnit.NANOSECONDS)) {
+                    arrival = nextArrival;
+                }
+            } catch (InterruptedException e) {
+                throw Futures.toCancellation(e);
+            }
+            return selectEntries(tableId, range);
+        }
 
-private synchronized @Nullable List<DataEntry> selectEntries(long tableId, LogRange range) {
-if (start > range.start() || end < range.end()) {
+        private synchronized @Nullable List<DataEntry> selectEntries(long tableId, LogRange range) {
+            if (start > range.start() || end < range.end()) {
                 return null;
             }
             List<DataEntry> found = new ArrayList<>();
@@ -159,7 +172,9 @@ if (start > range.start() || end < range.end()) {
                 retainedBytes -= ENTRY_OVERHEAD_BYTES + oldest.payload().length;
                 start = oldest.position() + 1;
             }
-            CountDownLatch arrival = nextArrival; nextArrival = new CountDownLatch(1); arrival.countDown();
+            CountDownLatch arrival = nextArrival;
+            nextArrival = new CountDownLatch(1);
+            arrival.countDown();
         }
     }
 }

@@ -1,10 +1,7 @@
 package com.sonmar.incremental.feed;
-import com.sonmar.common.concurrent.SingleFlight;
-import java.util.concurrent.atomic.AtomicReference;
-import com.sonmar.common.concurrent.Futures;
-import java.util.concurrent.CompletableFuture;
 
 import com.sonmar.common.batch.Batch;
+import com.sonmar.common.concurrent.SingleFlight;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.incremental.rows.TimeRows;
@@ -13,7 +10,6 @@ import com.sonmar.log.entry.RowChanges;
 import com.sonmar.union.LogRange;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -56,21 +52,25 @@ final class ShardFeed {
     }
 
     void readUpTo(long endPosition) {
-while (position < endPosition) { reads.runOrAwait(() -> readEntries(log.getRecentPosition(shard, endPosition))); }
-}
+        while (position < endPosition) {
+            reads.runOrAwait(() -> readEntries(log.getRecentPosition(shard, endPosition)));
+        }
+    }
 
-private void readEntries(long endPosition) {
-if (isApplying) { throw SqlState.SYSTEM_ERROR.toException("the feed of table %s failed in shard %d", table.name(), shard); }
-if (position < endPosition) {
-List<DataEntry> entries = log.readEntries(table.id(), new LogRange(shard, position, endPosition));
-isApplying = true;
-entries.forEach(this::applyEntry);
-isApplying = false;
-position = endPosition;
-}
-}
+    private void readEntries(long endPosition) {
+        if (isApplying) {
+            throw SqlState.SYSTEM_ERROR.toException("the feed of table %s failed in shard %d", table.name(), shard);
+        }
+        if (position < endPosition) {
+            List<DataEntry> entries = log.readEntries(table.id(), new LogRange(shard, position, endPosition));
+            isApplying = true;
+            entries.forEach(this::applyEntry);
+            isApplying = false;
+            position = endPosition;
+        }
+    }
 
-private void applyEntry(DataEntry entry) {
+    private void applyEntry(DataEntry entry) {
         RowChanges changes = RowChanges.decode(table, entry);
         List<TimeRows> rows = new ArrayList<>();
         Batch added = changes.rows();

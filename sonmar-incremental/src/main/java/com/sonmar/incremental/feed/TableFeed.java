@@ -1,5 +1,4 @@
 package com.sonmar.incremental.feed;
-import java.util.concurrent.locks.ReentrantLock;
 
 import com.sonmar.common.concurrent.TaskGroup;
 import com.sonmar.common.error.SqlState;
@@ -17,6 +16,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -44,13 +44,13 @@ public final class TableFeed {
     private final Deque<RetiredVersion> retiredVersions = new ArrayDeque<>();
 
     private final ReentrantLock versionLock = new ReentrantLock();
-private final RecentLog log;
+    private final RecentLog log;
     private final List<ShardFeed> shards;
     /** Oldest first. */
     private volatile List<Version> versions;
 
     private List<Long> lastFollowedPositions;
-private volatile long headTime = Slice.NULL_TIME;
+    private volatile long headTime = Slice.NULL_TIME;
 
     private record RetiredVersion(WeakReference<Version> version, long retiredNanos) {}
 
@@ -58,7 +58,8 @@ private volatile long headTime = Slice.NULL_TIME;
     public TableFeed(
             TableSource source, List<Long> positions, RecentLog log, SpillableMemory memory, long budgetBytes) {
         this.budgetBytes = budgetBytes;
-        this.log = log; lastFollowedPositions = positions;
+        this.log = log;
+        lastFollowedPositions = positions;
         table = source.getDefinition();
         ShardFeed[] feeds = new ShardFeed[BucketRouter.getUsedShardCount(table, positions.size())];
         forEachShard(feeds.length, shard -> {
@@ -79,20 +80,21 @@ private volatile long headTime = Slice.NULL_TIME;
             shards.get(shard).readUpTo(positions.get(shard));
         }
         addVersion(positions, VERSION_INTERVAL_NANOS);
-return findVersion(version -> Version.isAtOrBefore(version.getPositions(), positions));
+        return findVersion(version -> Version.isAtOrBefore(version.getPositions(), positions));
     }
 
     /** Advances to what has been committed, if no query has done so lately, and returns the newest version. */
     public Version followLog() {
         Version newest = versions.getLast();
         List<Long> positions = log.getRecentPositions(newest.getPositions());
-// Delayed queries add versions too, so only its positions show whether the newest version is recent.
-if (newest.getAgeNanos() > 4 * VERSION_INTERVAL_NANOS || !Version.isAtOrBefore(lastFollowedPositions, newest.getPositions())) {
-forEachShard(shards.size(), shard -> shards.get(shard).readUpTo(positions.get(shard)));
-addVersion(positions, 0);
-}
-lastFollowedPositions = positions;
-newest.getDelta().stream()
+        // Delayed queries add versions too, so only its positions show whether the newest version is recent.
+        if (newest.getAgeNanos() > 4 * VERSION_INTERVAL_NANOS
+                || !Version.isAtOrBefore(lastFollowedPositions, newest.getPositions())) {
+            forEachShard(shards.size(), shard -> shards.get(shard).readUpTo(positions.get(shard)));
+            addVersion(positions, 0);
+        }
+        lastFollowedPositions = positions;
+        newest.getDelta().stream()
                 .filter(rows -> rows.getSign() == TimeRows.Sign.ADDED)
                 .forEach(rows -> headTime = rows.getMedianTime());
         return versions.getLast();
@@ -125,24 +127,29 @@ newest.getDelta().stream()
     }
 
     private void addVersion(List<Long> positions, long minAgeNanos) {
-if (isVersionDue(positions, minAgeNanos) && versionLock.tryLock()) {
-try { if (isVersionDue(positions, minAgeNanos)) { appendVersion(positions); } } finally { versionLock.unlock(); }
-}
-}
-
-/** Retains each version until its successor is {@link #HISTORY_NANOS} old. */
-private void appendVersion(List<Long> positions) {
-List<Version> retained = new ArrayList<>(versions);
-            retained.add(retained.getLast().createNext(table, positions, totalBytes.get()));
-            while (retained.get(1).getAgeNanos() > HISTORY_NANOS) {
-                retiredVersions.addLast(
-                        new RetiredVersion(new WeakReference<>(retained.removeFirst()), System.nanoTime()));
+        if (isVersionDue(positions, minAgeNanos) && versionLock.tryLock()) {
+            try {
+                if (isVersionDue(positions, minAgeNanos)) {
+                    appendVersion(positions);
+                }
+            } finally {
+                versionLock.unlock();
             }
-            versions = retained;
-            while (!retiredVersions.isEmpty()
-                    && System.nanoTime() - retiredVersions.getFirst().retiredNanos() > RELEASE_NANOS) {
-                Optional.ofNullable(retiredVersions.removeFirst().version().get())
-                        .ifPresent(Version::release); }
+        }
+    }
+
+    /** Retains each version until its successor is {@link #HISTORY_NANOS} old. */
+    private void appendVersion(List<Long> positions) {
+        List<Version> retained = new ArrayList<>(versions);
+        retained.add(retained.getLast().createNext(table, positions, totalBytes.get()));
+        while (retained.get(1).getAgeNanos() > HISTORY_NANOS) {
+            retiredVersions.addLast(new RetiredVersion(new WeakReference<>(retained.removeFirst()), System.nanoTime()));
+        }
+        versions = retained;
+        while (!retiredVersions.isEmpty()
+                && System.nanoTime() - retiredVersions.getFirst().retiredNanos() > RELEASE_NANOS) {
+            Optional.ofNullable(retiredVersions.removeFirst().version().get()).ifPresent(Version::release);
+        }
     }
 
     private void addBytes(long byteCount) {

@@ -1,7 +1,7 @@
 package com.sonmar.union.tail;
-import com.sonmar.common.concurrent.SingleFlight;
 
 import com.sonmar.common.concurrent.Futures;
+import com.sonmar.common.concurrent.SingleFlight;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.memory.SpillableMemory;
 import com.sonmar.common.schema.TableDefinition;
@@ -29,7 +29,7 @@ public final class ShardTail {
     private final int shard;
     private final LogClient log;
     private final ReentrantLock writerLock = new ReentrantLock();
-private final SingleFlight reads = new SingleFlight();
+    private final SingleFlight reads = new SingleFlight();
     /** Null after a failure in the middle of an entry. */
     private volatile @Nullable TailWriter writer;
 
@@ -67,7 +67,10 @@ private final SingleFlight reads = new SingleFlight();
 
     /** Reads up to the committed position {@code endPosition}, and possibly further. */
     public void readUpTo(long endPosition) {
-        while (published.getEndPosition() < endPosition) { reads.runOrAwait(() -> readUpTo(endPosition, Long.MAX_VALUE)); } }
+        while (published.getEndPosition() < endPosition) {
+            reads.runOrAwait(() -> readUpTo(endPosition, Long.MAX_VALUE));
+        }
+    }
 
     /**
      * Reads up to the committed position {@code endPosition}, but stops after the read that brings the number of changes
