@@ -34,7 +34,14 @@ public final class Batches {
     }
 
     /** Returns the rows in batches of at most {@link Batch#TARGET_ROW_COUNT}, each copied when it is read. */
-    public static BatchStream splitRows(Batch batch) {
+    public static BatchStream splitRows(Batch batch) { return splitByRowCount(batch, Batch.TARGET_ROW_COUNT); }
+
+/** Like {@link #splitRows}, with fewer rows if a batch of rows of the mean size would exceed {@code maxBytes}. */
+public static BatchStream splitBySize(Batch batch, long maxBytes) {
+return splitByRowCount(batch, Math.clamp(maxBytes * batch.rowCount() / Math.max(getFlatSizeInBytes(batch), 1), 1, Batch.TARGET_ROW_COUNT));
+}
+
+private static BatchStream splitByRowCount(Batch batch, int maxRowCount) {
         return new BatchStream() {
             private int start;
 
@@ -43,7 +50,7 @@ public final class Batches {
                 if (start == batch.rowCount()) {
                     return null;
                 }
-                int end = start + Math.min(batch.rowCount() - start, Batch.TARGET_ROW_COUNT);
+                int end = start + Math.min(batch.rowCount() - start, maxRowCount);
                 Batch slice = batch.slice(start, end);
                 start = end;
                 return slice;

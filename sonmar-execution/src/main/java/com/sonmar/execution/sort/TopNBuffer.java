@@ -30,6 +30,8 @@ public final class TopNBuffer implements AutoCloseable {
     /** A merge holds one batch of each run. */
     private static final int MAX_MERGED_RUN_COUNT = 16;
 
+private static final long MAX_RUN_BATCH_BYTES = 1 << 20;
+
     private final List<DataType> types;
     private final List<SortKey> keys;
     private final long limit;
@@ -116,14 +118,18 @@ public final class TopNBuffer implements AutoCloseable {
 
     private void spillRun(BatchStream sortedRows) {
         SpillBuffer run = new SpillBuffer(budget);
-        run.spillRows(sortedRows);
+        run.spillRows(sortedRows.flatMap(rows -> Batches.splitBySize(rows, getRunBatchBytes())));
         runs.add(run);
     }
 
-    private BatchStream mergeRuns() {
+    /** Returns the size at which the batches that a merge holds take at most an eighth of the limit. */
+private long getRunBatchBytes() { return Math.min(budget.getLimitBytes() / (8 * MAX_MERGED_RUN_COUNT), MAX_RUN_BATCH_BYTES); }
+
+private BatchStream mergeRuns() {
         spillRun(Batches.splitRows(takeRowsInMemory()));
         reservation.close();
-        while (runs.size() > MAX_MERGED_RUN_COUNT) {
+        reservation.resize(Math.min(runs.size(), MAX_MERGED_RUN_COUNT) * getRunBatchBytes());
+while (runs.size() > MAX_MERGED_RUN_COUNT) {
             spillRun(mergeFirstRuns(Math.min(MAX_MERGED_RUN_COUNT, runs.size() - MAX_MERGED_RUN_COUNT + 1)));
         }
         return mergeFirstRuns(runs.size());
