@@ -26,8 +26,10 @@ state per thread, and would miss on data that spans years. With the table, compi
 **Dictionaries are used for whole subexpressions, not in each function.** Any subexpression of one string column is evaluated once
 per entry. A predicate that can fail sees only the entries that the selected rows use.
 
-**Regular expressions use RE2/J.** It runs in linear time and offers POSIX's longest match. `java.util.regex` would add back
-references and lookaround, which are now 0A000, but one pattern could occupy a worker without bound.
+**JSON access skips bytes.** `->` first parsed the whole value into a tree. Stored text is valid, so a member is found by
+counting brackets. Two steps over 200,000 rows fell from 1,743 to 268 ms of wall time on a loaded machine; PostgreSQL took 37 to 68.
+
+Regular expressions have [their own entry](regular-expressions.md).
 
 ## Measurements
 

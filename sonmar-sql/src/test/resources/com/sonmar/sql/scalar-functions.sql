@@ -64,3 +64,9 @@ WITH d (x) AS (VALUES (date '2024-01-01'), ('2024-01-02'), ('2024-01-03'), (NULL
 SELECT 1 / coalesce(store_id, 0) FROM generate_series(1, 2) n LEFT JOIN stores ON store_id = n
 SELECT sum(1 / coalesce(store_id, 0)) FROM generate_series(0, 2) n LEFT JOIN stores ON store_id = n WHERE store_id IS NOT NULL
 SELECT 1 / coalesce(store_id, 0) FROM generate_series(0, 2) n LEFT JOIN stores ON store_id = n
+SELECT s, p, regexp_match(s, p), regexp_count(s, p, 1, 'in') FROM unnest(ARRAY[E'a_1 \013-é\nB]\\', '']) s, unnest(ARRAY['\m.', '.\M', '\Y.', '\s+', '[^\w\s]+', '[\d-]+', '[[:punct:][:digit:]]+', '\A.|.\Z', '^.|.$', '[]\\]+', '\W\D\S', 'a{0}_', '()|a']) p
+SELECT repeat('a', 5000) ~ '^(a+)+b', count(*) FILTER (WHERE md5(n::text) ~ '[0-7].{12}[a-f]$') FROM generate_series(1, 3000) n
+SELECT 'a' ~ '[b-a]'
+SELECT 'a' ~ 'a**'
+SELECT 'a' ~ '[a'
+SELECT j -> 'a"', j ->> 'é', j #>> '{b,-1}', j::json -> 'b' -> 0 FROM (SELECT '{"a\"": "]}\\", "é": "x\ny", "b": [[], {"c": "[,"}]}'::jsonb) t (j)

@@ -34,14 +34,21 @@ public final class Batches {
     }
 
     /** Returns the rows in batches of at most {@link Batch#TARGET_ROW_COUNT}, each copied when it is read. */
-    public static BatchStream splitRows(Batch batch) { return splitByRowCount(batch, Batch.TARGET_ROW_COUNT); }
+    public static BatchStream splitRows(Batch batch) {
+        return splitByRowCount(batch, Batch.TARGET_ROW_COUNT);
+    }
 
-/** Like {@link #splitRows}, with fewer rows if a batch of rows of the mean size would exceed {@code maxBytes}. */
-public static BatchStream splitBySize(Batch batch, long maxBytes) {
-return splitByRowCount(batch, Math.clamp(maxBytes * batch.rowCount() / Math.max(getFlatSizeInBytes(batch), 1), 1, Batch.TARGET_ROW_COUNT));
-}
+    /** Like {@link #splitRows}, with fewer rows if a batch of rows of the mean size would exceed {@code maxBytes}. */
+    public static BatchStream splitBySize(Batch batch, long maxBytes) {
+        return splitByRowCount(
+                batch,
+                Math.clamp(
+                        maxBytes * batch.rowCount() / Math.max(getFlatSizeInBytes(batch), 1),
+                        1,
+                        Batch.TARGET_ROW_COUNT));
+    }
 
-private static BatchStream splitByRowCount(Batch batch, int maxRowCount) {
+    private static BatchStream splitByRowCount(Batch batch, int maxRowCount) {
         return new BatchStream() {
             private int start;
 

@@ -30,7 +30,7 @@ public final class TopNBuffer implements AutoCloseable {
     /** A merge holds one batch of each run. */
     private static final int MAX_MERGED_RUN_COUNT = 16;
 
-private static final long MAX_RUN_BATCH_BYTES = 1 << 20;
+    private static final long MAX_RUN_BATCH_BYTES = 1 << 20;
 
     private final List<DataType> types;
     private final List<SortKey> keys;
@@ -123,13 +123,15 @@ private static final long MAX_RUN_BATCH_BYTES = 1 << 20;
     }
 
     /** Returns the size at which the batches that a merge holds take at most an eighth of the limit. */
-private long getRunBatchBytes() { return Math.min(budget.getLimitBytes() / (8 * MAX_MERGED_RUN_COUNT), MAX_RUN_BATCH_BYTES); }
+    private long getRunBatchBytes() {
+        return Math.min(budget.getLimitBytes() / (8 * MAX_MERGED_RUN_COUNT), MAX_RUN_BATCH_BYTES);
+    }
 
-private BatchStream mergeRuns() {
+    private BatchStream mergeRuns() {
         spillRun(Batches.splitRows(takeRowsInMemory()));
         reservation.close();
         reservation.resize(Math.min(runs.size(), MAX_MERGED_RUN_COUNT) * getRunBatchBytes());
-while (runs.size() > MAX_MERGED_RUN_COUNT) {
+        while (runs.size() > MAX_MERGED_RUN_COUNT) {
             spillRun(mergeFirstRuns(Math.min(MAX_MERGED_RUN_COUNT, runs.size() - MAX_MERGED_RUN_COUNT + 1)));
         }
         return mergeFirstRuns(runs.size());

@@ -1,6 +1,7 @@
 package com.sonmar.functions.regex;
 
 import com.sonmar.functions.regex.RegexNode.Preference;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +45,7 @@ final class GroupFinder {
         RegexNode body = repetition.body();
         int lastStart = start;
         for (int count = 1; count < repetition.maxCount() && start < end; count++) {
-            RegexNode rest = repetition.maxCount() == RegexNode.UNBOUNDED
+            RegexNode rest = repetition.maxCount() == Term.UNBOUNDED
                     ? node
                     : RegexParser.repeatNode(body, 0, repetition.maxCount() - count, Preference.LONGEST);
             int split = findSplit(body, rest, lastStart, text.offsetByCodePoints(lastStart, 1), end);
@@ -60,21 +61,14 @@ final class GroupFinder {
 
     /** Returns the preferred index, from {@code minSplit} on, at which {@code first} ends and {@code rest} starts. One must exist. */
     private int findSplit(RegexNode first, RegexNode rest, int start, int minSplit, int end) {
-        if (first.getPreference() == Preference.SHORTEST) {
-            int split = Math.max(minSplit, first.findShortestEnd(text, start));
-            while (!rest.matchesRange(text, split, end) || !first.matchesRange(text, start, split)) {
-                split = text.offsetByCodePoints(split, 1);
+        BitSet lengths = first.findLengths(text, start, end);
+        lengths.clear(0, minSplit - start);
+        while (true) {
+            int length = first.getPreference() == Preference.SHORTEST ? lengths.nextSetBit(0) : lengths.length() - 1;
+            lengths.clear(length);
+            if (lengths.isEmpty() || rest.matchesRange(text, start + length, end)) {
+                return start + length;
             }
-            return split;
         }
-        int split = first.findLongestEnd(text, start, end);
-        while (first.getPreference() != Preference.NONE) {
-            int shorter = first.findLongestEnd(text, start, split - 1);
-            if (shorter < minSplit || rest.matchesRange(text, split, end)) {
-                break;
-            }
-            split = shorter;
-        }
-        return split;
     }
 }

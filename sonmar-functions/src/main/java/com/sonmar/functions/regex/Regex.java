@@ -1,24 +1,23 @@
 package com.sonmar.functions.regex;
 
-import com.google.re2j.Matcher;
-import com.google.re2j.Pattern;
-import com.google.re2j.PatternSyntaxException;
 import com.sonmar.common.error.SqlState;
-import com.sonmar.functions.regex.RegexNode.Preference;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** A regular expression with PostgreSQL's syntax and results. RE2 searches in linear time, so back references and lookaround are refused. It is thread-safe. */
+/** A regular expression with PostgreSQL's syntax and results. A DFA matches it, so back references and lookaround are refused. It is thread-safe. */
 public final class Regex {
     private static final int MAX_LENGTH = 32_768;
     private static final Pattern EMBEDDED_FLAGS = Pattern.compile("\\(\\?([a-z]+)\\)");
 
     private final RegexNode root;
-    private final Pattern pattern;
-    private final boolean isSimple;
+    /** Accepts each prefix of a text that ends with a match. */
+    private final Automaton search;
+
+    private final int groupCount;
 
     public Regex(String regex, String flags) {
         if (regex.length() > MAX_LENGTH) {
@@ -29,53 +28,45 @@ public final class Regex {
         RegexParser parser = embedded.lookingAt()
                 ? createParser(regex.substring(embedded.end()), flags + embedded.group(1))
                 : createParser(regex, flags);
-        try {
-            root = parser.parseRegex();
-            pattern = Pattern.compile(
-                    root.getSource(), root.getPreference() == Preference.SHORTEST ? 0 : Pattern.LONGEST_MATCH);
-        } catch (PatternSyntaxException e) {
-            throw SqlState.INVALID_REGULAR_EXPRESSION.toException(
-                    "invalid regular expression \"%s\": %s", regex, e.getDescription());
-        }
-        isSimple = parser.isSimple();
+        root = parser.parseRegex();
+        search = new Automaton(
+                new Term.Concatenation(new Term.Repeat(Term.ANY_CHARACTER, 0, Term.UNBOUNDED), root.getTerm()));
+        groupCount = parser.getGroupCount();
     }
 
     /** A match at {@code [start, end)}. */
     public record Match(int start, int end) {}
 
     public boolean hasMatch(String text) {
-        return pattern.matcher(text).find();
+        return findFirstEnd(text, 0) >= 0;
     }
 
     /** Returns the first {@code maxCount} matches from the index {@code start} on. */
     public List<Match> findMatches(String text, int start, int maxCount) {
         List<Match> matches = new ArrayList<>();
-        Matcher matcher = pattern.matcher(text);
         int index = start;
-        while (matches.size() < maxCount && index <= text.length() && matcher.find(index)) {
-            index = root.getPreference() == Preference.SHORTEST
-                    ? root.findShortestEnd(text, matcher.start())
-                    : matcher.end();
-            matches.add(new Match(matcher.start(), index));
-            if (matcher.start() == index) {
-                index = index < text.length() ? text.offsetByCodePoints(index, 1) : index + 1;
+        while (matches.size() < maxCount && index <= text.length() && findFirstEnd(text, index) >= 0) {
+            int end = root.findPreferredEnd(text, index);
+            while (end < 0) {
+                index = text.offsetByCodePoints(index, 1);
+                end = root.findPreferredEnd(text, index);
             }
+            matches.add(new Match(index, end));
+            index = end > index ? end : end < text.length() ? text.offsetByCodePoints(end, 1) : end + 1;
         }
         return matches;
     }
 
     /** Returns the whole match and then each group, which is null if it has no part in the match. */
     public List<@Nullable String> findGroups(String text, Match match) {
-        List<@Nullable String> groups =
-                new ArrayList<@Nullable String>(Collections.nCopies(pattern.groupCount() + 1, null));
+        List<@Nullable String> groups = new ArrayList<@Nullable String>(Collections.nCopies(groupCount + 1, null));
         groups.set(0, text.substring(match.start(), match.end()));
-        Matcher matcher = pattern.matcher(text);
-        if (isSimple && root.hasGroups() && matcher.find(match.start())) {
-            IntStream.range(1, groups.size()).forEach(number -> groups.set(number, matcher.group(number)));
-        } else {
-            new GroupFinder(text, groups).assignGroups(root, match.start(), match.end());
-        }
+        new GroupFinder(text, groups).assignGroups(root, match.start(), match.end());
         return groups;
+    }
+
+    private int findFirstEnd(String text, int start) {
+        return search.visitEnds(text, start, text.length(), _ -> true);
     }
 
     /** Of two flags that contradict each other, the later one counts. */

@@ -1,16 +1,12 @@
 package com.sonmar.functions.regex;
 
-import com.google.re2j.Matcher;
-import com.google.re2j.Pattern;
-import com.sonmar.common.concurrent.Futures;
-import java.nio.CharBuffer;
+import com.google.common.base.Suppliers;
+import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 
 /** A part of a regular expression, which can match a range of a text by itself. */
 final class RegexNode {
-    static final int UNBOUNDED = Integer.MAX_VALUE;
 
     /** Which of several possible matches PostgreSQL gives a part. One without a preference has a fixed length. */
     enum Preference {
@@ -32,23 +28,20 @@ final class RegexNode {
     /** Up to {@code maxCount} matches of {@code body}, of which the last one sets the groups. */
     record Repetition(RegexNode body, int maxCount) implements Structure {}
 
-    private final String source;
+    private final Term term;
     private final Preference preference;
     private final Structure structure;
-    private final Map<Variant, Pattern> patterns = new ConcurrentHashMap<>();
+    private final Supplier<Automaton> automaton;
 
-    /** A range is matched together with its adjacent characters, on which anchors and word boundaries depend. */
-    private record Variant(boolean hasPrevious, boolean hasNext, int flags) {}
-
-    /** {@code source} is in RE2's syntax. */
-    RegexNode(String source, Preference preference, Structure structure) {
-        this.source = source;
+    RegexNode(Term term, Preference preference, Structure structure) {
+        this.term = term;
         this.preference = preference;
         this.structure = structure;
+        automaton = Suppliers.memoize(() -> new Automaton(term));
     }
 
-    String getSource() {
-        return source;
+    Term getTerm() {
+        return term;
     }
 
     Preference getPreference() {
@@ -64,42 +57,21 @@ final class RegexNode {
     }
 
     boolean matchesRange(String text, int start, int end) {
-        return findEnd(text, start, end, Pattern.LONGEST_MATCH) == end;
+        return automaton.get().visitEnds(text, start, end, _ -> false) == end;
     }
 
-    /** Returns the end of the longest match from {@code start} that ends at {@code limit} or before, or -1. */
-    int findLongestEnd(String text, int start, int limit) {
-        return findEnd(text, start, limit, Pattern.LONGEST_MATCH);
+    /** Returns the end of the preferred match from {@code start}, or -1. */
+    int findPreferredEnd(String text, int start) {
+        return automaton.get().visitEnds(text, start, text.length(), _ -> preference == Preference.SHORTEST);
     }
 
-    /** Returns the end of the shortest match from {@code start}, which must exist. */
-    int findShortestEnd(String text, int start) {
-        int shortest = -1;
-        for (int end = findEnd(text, start, text.length(), 0); end >= 0; end = findEnd(text, start, end - 1, 0)) {
-            shortest = end;
-        }
-        return shortest;
-    }
-
-    private int findEnd(String text, int start, int limit, int flags) {
-        if (Thread.currentThread().isInterrupted()) {
-            throw Futures.toCancellation(new InterruptedException());
-        }
-        if (limit < start) {
-            return -1;
-        }
-        Variant variant = new Variant(start > 0, limit < text.length(), flags);
-        int inputStart = variant.hasPrevious() ? text.offsetByCodePoints(start, -1) : start;
-        int inputEnd = variant.hasNext() ? text.offsetByCodePoints(limit, 1) : limit;
-        Matcher matcher = patterns.computeIfAbsent(
-                        variant,
-                        _ -> Pattern.compile(
-                                "\\A" + (variant.hasPrevious() ? "(?s:.)" : "") + "(?:" + source + ")"
-                                        + (variant.hasNext() ? "(?s:.)" : ""),
-                                flags))
-                .matcher(CharBuffer.wrap(text, inputStart, inputEnd));
-        return matcher.lookingAt()
-                ? text.offsetByCodePoints(inputStart + matcher.end(), variant.hasNext() ? -1 : 0)
-                : -1;
+    /** Returns the length of each match from {@code start} that ends at {@code limit} or before. */
+    BitSet findLengths(String text, int start, int limit) {
+        BitSet lengths = new BitSet();
+        automaton.get().visitEnds(text, start, limit, end -> {
+            lengths.set(end - start);
+            return false;
+        });
+        return lengths;
     }
 }

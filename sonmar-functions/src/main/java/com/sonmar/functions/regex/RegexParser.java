@@ -1,31 +1,34 @@
 package com.sonmar.functions.regex;
 
-import com.google.common.base.Ascii;
-import com.google.re2j.PatternSyntaxException;
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.sonmar.common.error.SqlState;
 import com.sonmar.functions.regex.RegexNode.NoGroups;
 import com.sonmar.functions.regex.RegexNode.Preference;
+import com.sonmar.functions.regex.Term.Neighbor;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Predicate;
+import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.function.IntPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Parses PostgreSQL's advanced regular expressions, and translates them to RE2's syntax. */
+/** Parses PostgreSQL's advanced regular expressions. */
 final class RegexParser {
     private static final int MAX_GROUP_COUNT = 200;
     private static final int MAX_REPETITION_COUNT = 255;
     private static final Pattern QUANTIFIER =
             Pattern.compile("(?:(?<symbol>[*+?])|\\{(?<min>\\d{1,9})(?<comma>,(?<max>\\d{1,9})?)?})(?<lazy>\\?)?");
-    private static final Pattern CHARACTER =
-            Pattern.compile("\\\\(?:u\\p{XDigit}{4}|x\\p{XDigit}+|.)|.", Pattern.DOTALL);
+    private static final Pattern CHARACTER = Pattern.compile(CharacterSets.CHARACTER);
     private static final Pattern BRACKETS =
             Pattern.compile("\\[(\\^?+)(]?+(?:\\[:\\w++:]|\\\\.|[^]])*+)]", Pattern.DOTALL);
-    private static final Pattern WORD_EDGE = Pattern.compile("\\\\m(?=\\w(?![*?{]))|(?<=\\w)(?<!\\\\\\w)\\\\M");
+    private static final Pattern ASSERTION = Pattern.compile("[$^]|\\\\[AZmMyY]");
+    private static final Pattern UNSUPPORTED =
+            Pattern.compile("\\(\\?(?:<?[=!]|#)|\\*\\*\\*|\\[\\[:[<>]:]]|\\[\\[[.=]");
 
     private final String regex;
     private final boolean ignoresCase;
@@ -34,7 +37,6 @@ final class RegexParser {
     private int groupCount;
     private int parenthesisCount;
     private int lazyQuantifierCount;
-    private boolean isSimple = true;
 
     RegexParser(String regex, boolean ignoresCase, boolean isMultiline) {
         this.regex = regex;
@@ -43,14 +45,21 @@ final class RegexParser {
     }
 
     RegexNode parseRegex() {
-        RegexNode root = parseAlternatives();
-        checkSyntax(index == regex.length(), "parentheses are not balanced");
-        return root;
+        try {
+            RegexNode root = parseAlternatives();
+            checkArgument(index == regex.length(), "parentheses are not balanced");
+            return root;
+        } catch (IllegalArgumentException e) {
+            throw SqlState.INVALID_REGULAR_EXPRESSION.toException(
+                    "invalid regular expression \"%s\": %s", regex, e.getMessage());
+        } catch (UnsupportedOperationException e) {
+            throw SqlState.FEATURE_NOT_SUPPORTED.toException(
+                    "\"%s\" in regular expression \"%s\" is not supported", e.getMessage(), regex);
+        }
     }
 
-    /** Returns whether there were only greedy quantifiers of single characters and no alternatives. RE2's groups are then PostgreSQL's. */
-    boolean isSimple() {
-        return isSimple;
+    int getGroupCount() {
+        return groupCount;
     }
 
     private RegexNode parseAlternatives() {
@@ -58,11 +67,11 @@ final class RegexParser {
         do {
             branches.add(parseBranch());
         } while (acceptText("|"));
-        isSimple &= branches.size() == 1;
         return branches.size() == 1
                 ? branches.getFirst()
                 : new RegexNode(
-                        branches.stream().map(RegexNode::getSource).collect(Collectors.joining("|")),
+                        new Term.Choice(
+                                branches.stream().map(RegexNode::getTerm).toList()),
                         Preference.LONGEST,
                         branches.stream().anyMatch(RegexNode::hasGroups)
                                 ? new RegexNode.Alternatives(branches)
@@ -75,7 +84,9 @@ final class RegexParser {
         boolean canExtendPart = false;
         while (index < regex.length() && "|)".indexOf(regex.charAt(index)) < 0) {
             int previousLazyCount = lazyQuantifierCount;
-            RegexNode atom = parseQuantifier(parseAtom());
+            RegexNode atom = acceptPattern(ASSERTION) instanceof Matcher assertion
+                    ? createLeaf(new Term.Assertion(getCondition(assertion.group())))
+                    : parseQuantifier(parseAtom());
             boolean isPlain = !atom.hasGroups()
                     && (lazyQuantifierCount == previousLazyCount || atom.getPreference() == Preference.SHORTEST);
             boolean conflicts = canExtendPart
@@ -86,7 +97,7 @@ final class RegexParser {
         }
         return parts.reversed().stream()
                 .reduce((rest, first) -> concatenateNodes(first, rest))
-                .orElseGet(() -> createLeaf(""));
+                .orElseGet(() -> createLeaf(Term.EMPTY));
     }
 
     private RegexNode parseQuantifier(RegexNode atom) {
@@ -101,13 +112,10 @@ final class RegexParser {
                 ? min
                 : "?".equals(symbol)
                         ? 1
-                        : quantifier.group("max") == null
-                                ? RegexNode.UNBOUNDED
-                                : Integer.parseInt(quantifier.group("max"));
-        checkSyntax(min <= Math.min(max, MAX_REPETITION_COUNT), "invalid repetition count");
+                        : quantifier.group("max") == null ? Term.UNBOUNDED : Integer.parseInt(quantifier.group("max"));
+        checkArgument(min <= Math.min(max, MAX_REPETITION_COUNT), "invalid repetition count");
         boolean isLazy = quantifier.group("lazy") != null;
         lazyQuantifierCount += isLazy ? 1 : 0;
-        isSimple &= !isLazy && !atom.getSource().startsWith("(");
         return repeatNode(
                 atom,
                 min,
@@ -124,46 +132,51 @@ final class RegexParser {
                         ? new RegexNode.Repetition(atom, max)
                         : new RegexNode.Sequence(
                                 repeatNode(
-                                        createLeaf(atom.getSource()),
+                                        createLeaf(atom.getTerm()),
                                         min - 1,
-                                        max == RegexNode.UNBOUNDED ? max : max - 1,
+                                        max == Term.UNBOUNDED ? max : max - 1,
                                         preference),
                                 atom);
-        return new RegexNode(
-                "%s{%d,%s}%s"
-                        .formatted(
-                                atom.getSource(),
-                                min,
-                                max == RegexNode.UNBOUNDED ? "" : max,
-                                preference == Preference.SHORTEST ? "?" : ""),
-                preference,
-                structure);
+        return new RegexNode(new Term.Repeat(atom.getTerm(), min, max), preference, structure);
     }
 
     private RegexNode parseAtom() {
-        checkSupported(!regex.startsWith("***", index), "***");
-        checkSyntax(acceptPattern(QUANTIFIER) == null, "a quantifier has no operand");
+        if (acceptPattern(UNSUPPORTED) instanceof Matcher syntax) {
+            throw new UnsupportedOperationException(syntax.group());
+        }
+        checkArgument(acceptPattern(QUANTIFIER) == null, "a quantifier has no operand");
         if (acceptText("(")) {
             return parseGroup();
         }
+        if (acceptText(".")) {
+            return createCharacters("", true);
+        }
         if (acceptPattern(BRACKETS) instanceof Matcher brackets) {
-            return createLeaf(translateBrackets(brackets.group(1), brackets.group(2)));
+            return createCharacters(brackets.group(2), !brackets.group(1).isEmpty());
         }
-        if (acceptPattern(WORD_EDGE) != null) {
-            return createLeaf("\\b");
-        }
-        String character = Objects.requireNonNull(acceptPattern(CHARACTER)).group();
-        checkSyntax(
-                !character.equals("[") && !character.equals("\\"), "a bracket expression or an escape is not complete");
-        return createLeaf(
-                switch (character) {
-                    case "." -> isMultiline ? "." : "[\\s\\S]";
-                    case "^", "$" -> isMultiline ? "(?m:" + character + ")" : character;
-                    default ->
-                        ignoresCase && character.matches("[A-Za-z]|\\\\[ux].+")
-                                ? translateBrackets("", character)
-                                : translateCharacter(character);
-                });
+        checkArgument(!acceptText("["), "brackets are not balanced");
+        return createCharacters(Objects.requireNonNull(acceptPattern(CHARACTER)).group(), false);
+    }
+
+    private RegexNode createCharacters(String members, boolean isNegated) {
+        IntPredicate written = CharacterSets.parseMembers(members);
+        IntPredicate set = ignoresCase ? CharacterSets.addOtherCase(written) : written;
+        return createLeaf(new Term.Characters(
+                isNegated ? character -> !set.test(character) && !(isMultiline && character == '\n') : set));
+    }
+
+    private BiPredicate<Neighbor, Neighbor> getCondition(String assertion) {
+        Set<Neighbor> lineEdges = isMultiline && assertion.length() == 1
+                ? Set.of(Neighbor.NONE, Neighbor.NEWLINE)
+                : Set.of(Neighbor.NONE);
+        return (previous, next) -> switch (assertion) {
+            case "^", "\\A" -> lineEdges.contains(previous);
+            case "$", "\\Z" -> lineEdges.contains(next);
+            case "\\m" -> previous != Neighbor.WORD && next == Neighbor.WORD;
+            case "\\M" -> previous == Neighbor.WORD && next != Neighbor.WORD;
+            case "\\y" -> (previous == Neighbor.WORD) != (next == Neighbor.WORD);
+            default -> (previous == Neighbor.WORD) == (next == Neighbor.WORD);
+        };
     }
 
     private RegexNode parseGroup() {
@@ -172,63 +185,22 @@ final class RegexParser {
                     "a regular expression can have at most %d groups", MAX_GROUP_COUNT);
         }
         int number = acceptText("?:") ? 0 : ++groupCount;
-        checkSupported(number == 0 || !acceptText("?"), "(?");
+
         RegexNode body = parseAlternatives();
-        checkSyntax(acceptText(")"), "parentheses are not balanced");
+        checkArgument(acceptText(")"), "parentheses are not balanced");
         return new RegexNode(
-                (number == 0 ? "(?:" : "(") + body.getSource() + ")",
+                body.getTerm(),
                 body.getPreference(),
                 number == 0 ? body.getStructure() : new RegexNode.Group(number, body));
     }
 
-    /** In the C locale only ASCII letters have a case, so RE2's own option would ignore too much. */
-    private String translateBrackets(String negation, String members) {
-        String translated = CHARACTER
-                .matcher(members)
-                .results()
-                .map(member ->
-                        member.end() == members.length() && member.group().equals("-")
-                                ? "\\-"
-                                : translateCharacter(member.group()))
-                .collect(Collectors.joining());
-        StringBuilder brackets =
-                new StringBuilder("[" + negation + translated + (isMultiline && !negation.isEmpty() ? "\\n" : ""));
-        if (ignoresCase) {
-            Predicate<String> isOutside = com.google.re2j.Pattern.compile("[^" + translated + "]")::matches;
-            for (char letter = 'a'; letter <= 'z'; letter++) {
-                String cases = "" + letter + Ascii.toUpperCase(letter);
-                if (!cases.chars().mapToObj(Character::toString).allMatch(isOutside)) {
-                    brackets.append(cases);
-                }
-            }
-        }
-        return brackets + "]";
-    }
-
-    private String translateCharacter(String character) {
-        if (character.matches("\\\\[ux].+")) {
-            return "\\x{" + character.substring(2) + "}";
-        }
-        return switch (character) {
-            case "\\y" -> "\\b";
-            case "\\Y" -> "\\B";
-            case "\\Z" -> "\\z";
-            case "\\b" -> "\\x08";
-            case "\\B" -> "\\\\";
-            default -> {
-                checkSupported(!character.startsWith("\\") || character.matches("\\\\[AdDsSwWnrtfv\\W_]"), character);
-                yield character.replaceFirst("^\\\\(?=\\P{ASCII})", "");
-            }
-        };
-    }
-
-    private static RegexNode createLeaf(String source) {
-        return new RegexNode(source, Preference.NONE, new NoGroups());
+    private static RegexNode createLeaf(Term term) {
+        return new RegexNode(term, Preference.NONE, new NoGroups());
     }
 
     private static RegexNode concatenateNodes(RegexNode first, RegexNode rest) {
         return new RegexNode(
-                first.getSource() + rest.getSource(),
+                new Term.Concatenation(first.getTerm(), rest.getTerm()),
                 first.getPreference() == Preference.NONE ? rest.getPreference() : first.getPreference(),
                 first.hasGroups() || rest.hasGroups() ? new RegexNode.Sequence(first, rest) : new NoGroups());
     }
@@ -246,18 +218,5 @@ final class RegexParser {
         }
         index = matcher.end();
         return matcher;
-    }
-
-    private void checkSyntax(boolean condition, String problem) {
-        if (!condition) {
-            throw new PatternSyntaxException(problem);
-        }
-    }
-
-    private void checkSupported(boolean condition, String syntax) {
-        if (!condition) {
-            throw SqlState.FEATURE_NOT_SUPPORTED.toException(
-                    "\"%s\" in regular expression \"%s\" is not supported", syntax, regex);
-        }
     }
 }

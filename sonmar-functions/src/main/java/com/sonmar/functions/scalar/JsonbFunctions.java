@@ -6,7 +6,6 @@ import static com.sonmar.common.type.DataType.JSONB;
 import static com.sonmar.common.type.DataType.TEXT;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.primitives.Ints;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.type.DataType;
 import com.sonmar.functions.format.Jsonb;
@@ -16,24 +15,11 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The access and containment operators of {@code jsonb}. */
+/** The functions that test or describe a JSON value. */
 final class JsonbFunctions {
     private JsonbFunctions() {}
 
     static void register(FunctionRegistry registry) {
-        defineAccess(
-                registry,
-                "->",
-                TEXT,
-                row -> readTree(row, 0) instanceof Map<?, ?> members ? members.get(row.getText(1)) : null);
-        defineAccess(
-                registry,
-                "->",
-                INTEGER,
-                row -> readTree(row, 0) instanceof Map<?, ?>
-                        ? null
-                        : findElement(toElements(readTree(row, 0)), row.getInt(1)));
-        defineAccess(registry, "#>", DataType.ofArray(TEXT), JsonbFunctions::followPath);
         registry.define("@>")
                 .withParameters(JSONB, JSONB)
                 .withResult(BOOLEAN)
@@ -67,26 +53,6 @@ final class JsonbFunctions {
         return tree instanceof Map<?, ?> members ? members.keySet() : toElements(tree);
     }
 
-    /** Defines {@code symbol}, which returns jsonb, and the same symbol with a further {@code >}, which returns text. */
-    private static void defineAccess(
-            FunctionRegistry registry, String symbol, DataType keyType, Kernels.RowFunction access) {
-        registry.define(symbol)
-                .withParameters(JSONB, keyType)
-                .withResult(JSONB)
-                .withTraits(ScalarFunction.Trait.NEVER_FAILS)
-                .implementBoxed(row -> access.apply(row) instanceof Object tree ? Jsonb.format(tree) : null);
-        registry.define(symbol + ">")
-                .withParameters(JSONB, keyType)
-                .withResult(TEXT)
-                .withTraits(ScalarFunction.Trait.NEVER_FAILS)
-                .implementBoxed(row -> {
-                    Object tree = access.apply(row);
-                    return tree == null || tree == Jsonb.NULL
-                            ? null
-                            : tree instanceof String ? tree : Jsonb.format(tree);
-                });
-    }
-
     static Object readTree(Row row, int argument) {
         return Jsonb.parse(row.getText(argument));
     }
@@ -94,28 +60,6 @@ final class JsonbFunctions {
     /** PostgreSQL stores a top-level scalar as an array of one element, and some operators treat it as one. */
     static List<?> toElements(Object tree) {
         return tree instanceof List<?> elements ? elements : List.of(tree);
-    }
-
-    static @Nullable Object findElement(List<?> elements, int index) {
-        return index >= elements.size() || index < -elements.size()
-                ? null
-                : elements.get(Math.floorMod(index, elements.size()));
-    }
-
-    private static @Nullable Object followPath(Row row) {
-        Object tree = readTree(row, 0);
-        for (Object step : row.getList(1)) {
-            if (step != null && tree instanceof Map<?, ?> members) {
-                tree = members.get(step.toString());
-            } else if (step != null
-                    && tree instanceof List<?> elements
-                    && Ints.tryParse(step.toString()) instanceof Integer index) {
-                tree = findElement(elements, index);
-            } else {
-                return null;
-            }
-        }
-        return tree;
     }
 
     private static boolean containsAtRoot(Object container, Object part) {

@@ -34,12 +34,12 @@ final class JsonValueWriter {
         }
         switch (type.kind()) {
             case BOOLEAN -> json.writeBoolean(getLong(vector, row) != 0);
-            case SMALLINT, INTEGER, BIGINT -> json.writeNumber(getLong(vector, row));
+            case SMALLINT, INTEGER, BIGINT, OID -> json.writeNumber(getLong(vector, row));
             // Jackson quotes NaN and the infinities.
             case REAL -> json.writeNumber((float) ((DoubleVector) vector).values()[row]);
             case DOUBLE -> json.writeNumber(((DoubleVector) vector).values()[row]);
             case TIMESTAMP, TIMESTAMPTZ -> json.writeString(formatTimestamp(type, vector, row));
-            case JSONB -> json.writeRawValue(textFormat.format(type, vector, row));
+            case JSON, JSONB -> json.writeRawValue(textFormat.format(type, vector, row));
             case ARRAY ->
                 writeArray(requireNonNull(type.elementType()), (List<?>) ((ObjectVector) vector).values()[row]);
             default -> json.writeString(textFormat.format(type, vector, row));

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,19 +55,22 @@ public final class SystemTable<T> {
         return Collections.unmodifiableList(columns);
     }
 
-    /** Returns one constant for each column, so that the cost of rewriting a plan does not grow with the row count. */
-    PlanNode readRows(SystemContext context) {
+    /** Reads the rows, and returns their plan for a given test of which column indexes are needed. The other columns are NULL. */
+    Function<IntPredicate, PlanNode> readRows(SystemContext context) {
         Collection<T> sources = rowSource.apply(context);
-        List<Expression> arrays = new ArrayList<>();
-        for (Column column : columns) {
-            DataType type = DataType.ofArray(column.type());
-            arrays.add(new Expression.Constant(new Value(
-                    type,
-                    toBoxedValue(
-                            sources.stream().map(accessors.get(arrays.size())).toList(), type))));
-        }
-        return new PlanNode.TableFunction(
-                "unnest", arrays, columns.stream().map(Column::type).toList());
+        return isNeeded -> {
+            // With one constant for each column, the cost of rewriting a plan does not grow with the row count.
+            List<Expression> arrays = new ArrayList<>();
+            for (Column column : columns) {
+                DataType type = DataType.ofArray(column.type());
+                List<?> values = isNeeded.test(arrays.size())
+                        ? sources.stream().map(accessors.get(arrays.size())).toList()
+                        : Collections.nCopies(arrays.isEmpty() ? sources.size() : 0, null);
+                arrays.add(new Expression.Constant(new Value(type, toBoxedValue(values, type))));
+            }
+            return new PlanNode.TableFunction(
+                    "unnest", arrays, columns.stream().map(Column::type).toList());
+        };
     }
 
     private static @Nullable Object toBoxedValue(@Nullable Object value, DataType type) {

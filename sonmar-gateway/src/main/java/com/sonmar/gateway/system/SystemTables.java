@@ -2,11 +2,16 @@ package com.sonmar.gateway.system;
 
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.execution.plan.Plans;
+import com.sonmar.functions.expression.Expression;
+import com.sonmar.functions.expression.Expressions;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -46,15 +51,35 @@ public final class SystemTables {
      */
     public PlanNode inlineRows(PlanNode plan, SystemContext context) {
         return Plans.containsNode(plan, node -> findReadTable(node) != null)
-                ? inlineRows(plan, context, new HashMap<>())
+                ? inlineRows(plan, _ -> true, context, new HashMap<>())
                 : plan;
     }
 
-    private PlanNode inlineRows(PlanNode plan, SystemContext context, Map<String, PlanNode> rowsByName) {
+    private PlanNode inlineRows(
+            PlanNode plan,
+            IntPredicate isNeeded,
+            SystemContext context,
+            Map<String, Function<IntPredicate, PlanNode>> rowsByName) {
         SystemTable<?> table = findReadTable(plan);
-        return table == null
-                ? Plans.rewriteNode(plan, input -> inlineRows(input, context, rowsByName), UnaryOperator.identity())
-                : rowsByName.computeIfAbsent(table.getQualifiedName(), _ -> table.readRows(context));
+        if (table != null) {
+            return rowsByName
+                    .computeIfAbsent(table.getQualifiedName(), _ -> table.readRows(context))
+                    .apply(isNeeded);
+        }
+        IntPredicate isInputNeeded = switch (plan) {
+            case PlanNode.Project project -> column -> readsColumn(project.expressions(), column);
+            case PlanNode.Filter filter -> isNeeded.or(column -> readsColumn(List.of(filter.predicate()), column));
+            default -> _ -> true;
+        };
+        return Plans.rewriteNode(
+                plan, input -> inlineRows(input, isInputNeeded, context, rowsByName), UnaryOperator.identity());
+    }
+
+    private static boolean readsColumn(List<Expression> expressions, int column) {
+        return expressions.stream()
+                .anyMatch(expression -> Expressions.anyMatch(
+                        expression,
+                        node -> node instanceof Expression.ColumnReference reference && reference.index() == column));
     }
 
     private @Nullable SystemTable<?> findReadTable(PlanNode node) {
