@@ -152,8 +152,17 @@ final class ArrayEditFunctions {
         if (streamElements(row, 1).anyMatch(Objects::isNull)) {
             throw SqlState.NULL_VALUE_NOT_ALLOWED.toException("thresholds array must not contain NULLs");
         }
-        return streamElements(row, 1)
-                .takeWhile(threshold -> Value.compare(threshold, row.getObject(0)) <= 0)
-                .count();
+        List<?> thresholds = row.getList(1);
+        int low = 0;
+        int high = thresholds.size();
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            if (Value.compare(row.getObject(0), Objects.requireNonNull(thresholds.get(middle))) < 0) {
+                high = middle;
+            } else {
+                low = middle + 1;
+            }
+        }
+        return low;
     }
 }

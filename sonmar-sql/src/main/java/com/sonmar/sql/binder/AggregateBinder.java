@@ -46,7 +46,12 @@ final class AggregateBinder {
         coercions = binder.getEnvironment().context().getCoercions();
         arguments = call.arguments().stream().map(this::bindArgument).toList();
         sortKeys = call.orderBy().stream()
-                .map(item -> coercions.resolveUnknown(binder.bind(item.expression())))
+                .map(item -> binder.bind(item.expression()))
+                .map(key -> key.type().kind() == TypeKind.UNKNOWN && call.name().equals("percentile_cont")
+                        ? coercions.convert(key, DataType.DOUBLE)
+                        : call.withinGroup() && WindowBinder.isWindowFunction(call.name())
+                                ? key
+                                : coercions.resolveUnknown(key))
                 .toList();
         filter = call.filter() == null
                 ? null

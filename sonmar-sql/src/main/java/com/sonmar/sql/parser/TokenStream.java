@@ -44,7 +44,10 @@ final class TokenStream {
                     throw createNestingError(token);
                 }
                 open[depth++] = current;
-                if (tokens.get(current + 1).isKeywordIn(QUERY_STARTS)) {
+                // Without a row after it, VALUES is the name of a column.
+                Token first = tokens.get(current + 1);
+                if (first.isKeywordIn(QUERY_STARTS)
+                        && (!first.matches("values") || tokens.get(current + 2).matches("("))) {
                     parenthesizedQueries.set(current);
                 }
             } else if (token.matches(")") && depth > 0) {
