@@ -1,4 +1,6 @@
 package com.sonmar.archive;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
@@ -54,8 +56,8 @@ final class GroupRewriter {
     private static final class Edit {
         private final List<FileGroup> groups = new ArrayList<>();
         private final List<WrittenFile> addedFiles = new ArrayList<>();
-        private int removedFileCount;
-        private boolean hasNewDeletionVector;
+        private final Set<String> pathsWithNewDeletes = new HashSet<>();
+ private int removedFileCount;
 
         boolean changesFiles() {
             return removedFileCount > 0 || !addedFiles.isEmpty();
@@ -93,13 +95,13 @@ final class GroupRewriter {
 
     /** Removes files of the parent, with their deletion vectors. */
     void removeFiles(Collection<ArchiveFile> files) {
-        findEdits(files).forEach(edit -> edit.removedFileCount++);
+        findEdits(files).values().forEach(edit -> edit.removedFileCount++);
         files.forEach(file -> removedPaths.add(file.path()));
     }
 
     /** Sets or replaces the deletion vectors of files of the parent. */
     void setDeletionVectors(Map<ArchiveFile, DeleteFile> deletionVectors) {
-        findEdits(deletionVectors.keySet()).forEach(edit -> edit.hasNewDeletionVector = true);
+        findEdits(deletionVectors.keySet()).forEach((file, edit) -> edit.pathsWithNewDeletes.add(file.path()));
         deletionVectors.forEach((file, deletionVector) -> newDeletionVectors.put(file.path(), deletionVector));
     }
 
@@ -110,26 +112,24 @@ final class GroupRewriter {
                 .toList();
         try (TaskGroup tasks = new TaskGroup(Manifests.PARALLELISM)) {
             edits.stream()
-                    .filter(edit -> edit.changesFiles() || edit.hasNewDeletionVector)
+                    .filter(edit -> edit.changesFiles() || !edit.pathsWithNewDeletes.isEmpty())
                     .forEach(edit -> tasks.submit(() -> applyEdit(edit)));
             tasks.awaitCompletion();
         }
         return edits.stream().flatMap(edit -> edit.groups.stream()).toList();
     }
 
-    private List<Edit> findEdits(Collection<ArchiveFile> files) {
+    private Map<ArchiveFile, Edit> findEdits(Collection<ArchiveFile> files) {
         Map<ArchiveFile, Integer> groupIndexes = parent.locateFiles(files);
         checkArgument(
                 groupIndexes.size() == files.size(),
                 "the parent snapshot has only %s of the %s changed files",
                 groupIndexes.size(),
                 files.size());
-        return groupIndexes.entrySet().stream()
-                .map(entry -> getEdit(entry.getKey(), entry.getValue()))
-                .toList();
-    }
+        return Maps.transformEntries(groupIndexes, this::getEdit);
+}
 
-    private Edit getEdit(ArchiveFile file, int groupIndex) {
+private Edit getEdit(ArchiveFile file, int groupIndex) {
         return editsBySpec.get(IcebergSchemas.getSpecId(file)).get(groupIndex);
     }
 
@@ -171,7 +171,7 @@ final class GroupRewriter {
         if (!edit.changesFiles()) {
             FileGroup group = edit.groups.getFirst();
             Stream<String> paths =
-                    parent.listFiles(group, Long.MAX_VALUE).stream().map(ArchiveFile::path);
+                    Sets.union(oldDeletionVectors.keySet(), edit.pathsWithNewDeletes).stream();
             edit.groups.set(0, createGroup(group.getDataManifest(), paths, oldDeletionVectors));
             return;
         }
