@@ -1,11 +1,11 @@
 package com.sonmar.archive;
-import com.google.common.collect.Maps;
-import com.google.common.collect.Sets;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
 import com.sonmar.common.concurrent.TaskGroup;
 import com.sonmar.common.schema.Column;
@@ -57,7 +57,7 @@ final class GroupRewriter {
         private final List<FileGroup> groups = new ArrayList<>();
         private final List<WrittenFile> addedFiles = new ArrayList<>();
         private final Set<String> pathsWithNewDeletes = new HashSet<>();
- private int removedFileCount;
+        private int removedFileCount;
 
         boolean changesFiles() {
             return removedFileCount > 0 || !addedFiles.isEmpty();
@@ -127,9 +127,9 @@ final class GroupRewriter {
                 groupIndexes.size(),
                 files.size());
         return Maps.transformEntries(groupIndexes, this::getEdit);
-}
+    }
 
-private Edit getEdit(ArchiveFile file, int groupIndex) {
+    private Edit getEdit(ArchiveFile file, int groupIndex) {
         return editsBySpec.get(IcebergSchemas.getSpecId(file)).get(groupIndex);
     }
 
@@ -170,8 +170,7 @@ private Edit getEdit(ArchiveFile file, int groupIndex) {
         }
         if (!edit.changesFiles()) {
             FileGroup group = edit.groups.getFirst();
-            Stream<String> paths =
-                    Sets.union(oldDeletionVectors.keySet(), edit.pathsWithNewDeletes).stream();
+            Stream<String> paths = Sets.union(oldDeletionVectors.keySet(), edit.pathsWithNewDeletes).stream();
             edit.groups.set(0, createGroup(group.getDataManifest(), paths, oldDeletionVectors));
             return;
         }

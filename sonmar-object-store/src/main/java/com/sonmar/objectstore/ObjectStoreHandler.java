@@ -53,9 +53,11 @@ public final class ObjectStoreHandler implements HttpHandler {
                     : execute(request)) {
                 // A client that is still sending would see a reset connection instead of the error.
                 request.body().transferTo(OutputStream.nullOutputStream());
-                if (failure != FaultInjector.Failure.LOST_REPLY) {
-                    response.send(exchange);
+                if (failure == FaultInjector.Failure.LOST_REPLY) {
+                    // Closing the exchange closes the connection too, but only an exception makes the server free it.
+                    throw new IOException("injected lost reply");
                 }
+                response.send(exchange);
             }
         }
     }
