@@ -139,7 +139,9 @@ final class SlicedAggregateCollector implements OutputCollector {
                 starts[slice + 2]++;
             }
         }
-        Arrays.parallelPrefix(starts, Integer::sum);
+        for (int index = 1; index < starts.length; index++) {
+            starts[index] += starts[index - 1];
+        }
         int[] rows = new int[starts[starts.length - 1]];
         for (int row = 0; rows.length > 0 && row < slices.length; row++) {
             if (slices[row] >= 0) {

@@ -76,6 +76,10 @@ final class ClassRewriter implements ClassFileTransformer {
     private static final List<CallRule> CALL_RULES = List.of(
             new CallRule(CLOCK_USERS, "java/lang/System.nanoTime", "getNanos"),
             new CallRule(CLOCK_USERS, "java/lang/System.currentTimeMillis", "getMillis"),
+            new CallRule(
+                    List.of(PRODUCT),
+                    "java/util/concurrent/CompletableFuture.delayedExecutor",
+                    "createDelayedExecutor"),
             new CallRule(List.of(PRODUCT), "java/lang/Runtime.availableProcessors", "getProcessorCount"),
             new CallRule(List.of(PRODUCT), "java/util/concurrent/locks/ReentrantLock.lock", "lock"),
             new CallRule(

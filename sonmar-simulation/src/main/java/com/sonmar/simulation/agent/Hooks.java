@@ -100,6 +100,11 @@ public final class Hooks {
         return isSimulated() ? new CopyOnWriteArraySet<>() : ConcurrentHashMap.newKeySet();
     }
 
+    public static Executor createDelayedExecutor(long delay, TimeUnit unit, Executor executor) {
+        return task ->
+                getProcess().scheduleTimeout(Duration.ofNanos(unit.toNanos(delay)), () -> executor.execute(task));
+    }
+
     public static void rejectPinnedPark() {
         throw new IllegalStateException("a simulated thread parked while pinned, as in a static initializer");
     }

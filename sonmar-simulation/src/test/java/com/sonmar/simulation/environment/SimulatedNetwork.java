@@ -130,9 +130,8 @@ public final class SimulatedNetwork {
                         result, host, process.name, () -> failCall(result, RpcException.Delivery.NOT_DELIVERED));
                 return;
             }
-            server.process.deliver(() -> server.handlers
-                    .get(method.name())
-                    .apply(request)
+            server.process.deliver(() -> CompletableFuture.completedFuture(request)
+                    .thenCompose(copy -> server.handlers.get(method.name()).apply(copy))
                     .whenComplete((reply, failure) -> {
                         if (failure == null) {
                             replyObserver.accept(request, reply);
