@@ -11,6 +11,7 @@ import com.sonmar.common.settings.Settings;
 import java.io.ByteArrayInputStream;
 import java.io.EOFException;
 import java.io.IOException;
+import java.net.ProxySelector;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -19,6 +20,12 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
+import org.apache.hc.client5.http.HttpRoute;
+import org.apache.hc.client5.http.impl.routing.SystemDefaultRoutePlanner;
+import org.apache.hc.client5.http.protocol.HttpClientContext;
+import org.apache.hc.core5.http.HttpException;
+import org.apache.hc.core5.http.HttpHost;
+import org.apache.hc.core5.http.protocol.HttpContext;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
@@ -31,6 +38,7 @@ import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.exception.SdkServiceException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
+import software.amazon.awssdk.http.apache5.ProxyConfiguration;
 import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
@@ -76,7 +84,12 @@ public final class ObjectStore implements AutoCloseable {
                 .expectContinueEnabled(false);
         ClusterTls.load(settings)
                 .ifPresent(tls -> http.tlsKeyManagersProvider(tls::getKeyManagers)
-                        .tlsTrustManagersProvider(tls::createTrustManagersWithDefaults));
+                        .tlsTrustManagersProvider(tls::createTrustManagersWithDefaults)
+                        .proxyConfiguration(ProxyConfiguration.builder()
+                                .useSystemPropertyValues(false)
+                                .useEnvironmentVariableValues(false)
+                                .build())
+                        .httpRoutePlanner(ObjectStore::planRoute));
         return S3Client.builder()
                 .endpointOverride(endpoint)
                 .region(Region.of(settings.get(ArchiveSettings.REGION)))
@@ -90,6 +103,12 @@ public final class ObjectStore implements AutoCloseable {
                         .defaultProfileFile(ProfileFile.aggregator().build()))
                 .httpClientBuilder(http)
                 .build();
+    }
+
+    /** HttpClient reuses a connection with a client certificate only for requests of the same user token, and the SDK has no other hook to set one. */
+    private static HttpRoute planRoute(HttpHost target, HttpContext context) throws HttpException {
+        HttpClientContext.cast(context).setUserToken("node");
+        return new SystemDefaultRoutePlanner(ProxySelector.getDefault()).determineRoute(target, context);
     }
 
     public String toLocation(String key) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import com.sonmar.archive.ObjectStore;
 import com.sonmar.cli.Sonmar;
 import com.sonmar.common.security.ClusterTls;
 import com.sonmar.common.settings.Settings;
@@ -11,11 +12,15 @@ import com.sonmar.localcluster.NodeLayout;
 import com.sonmar.metadata.Role;
 import com.sonmar.metadata.zookeeper.Ensemble;
 import com.sonmar.testing.SqlClient;
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsParameters;
+import com.sun.net.httpserver.HttpsServer;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.net.ConnectException;
+import java.net.InetSocketAddress;
 import java.net.http.HttpRequest;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -24,10 +29,14 @@ import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.Base64;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -268,6 +277,37 @@ class SecurityTest {
     }
 
     @Test
+    void objectStoreRequestsShareAConnectionWithAClientCertificate() throws Exception {
+        Set<InetSocketAddress> clientAddresses = ConcurrentHashMap.newKeySet();
+        HttpsServer server = HttpsServer.create(new InetSocketAddress(SecuredCluster.HOST, 0), 0, "/", exchange -> {
+            try (exchange) {
+                clientAddresses.add(exchange.getRemoteAddress());
+                exchange.getRequestBody().readAllBytes();
+                exchange.sendResponseHeaders(200, -1);
+            }
+        });
+        server.setHttpsConfigurator(new HttpsConfigurator(loadContext(directory)) {
+            @Override
+            public void configure(HttpsParameters connection) {
+                SSLParameters parameters = getSSLContext().getDefaultSSLParameters();
+                parameters.setNeedClientAuth(true);
+                connection.setSSLParameters(parameters);
+            }
+        });
+        server.start();
+        Map<String, String> settings = new HashMap<>(createKeySettings(directory));
+        settings.put(
+                "object-store.endpoints",
+                "https://" + SecuredCluster.HOST + ":" + server.getAddress().getPort());
+        try (ObjectStore store = new ObjectStore(new Settings(settings))) {
+            List.of("a", "b", "c").forEach(key -> store.write(store.toLocation(key), new byte[1]));
+        } finally {
+            server.stop(0);
+        }
+        assertThat(clientAddresses).hasSize(1);
+    }
+
+    @Test
     void promisesHoldAfterNodesRestartWithReissuedKeys() throws Exception {
         cluster.writeFiles(directory);
         cluster.restartNodes(List.of(
@@ -318,16 +358,17 @@ class SecurityTest {
 
     /** Returns a context that trusts this cluster and presents the host key in {@code keyDirectory}. */
     private static SSLContext loadContext(Path keyDirectory) {
-        return ClusterTls.load(new Settings(Map.of(
-                        "security.key-store",
-                        keyDirectory
-                                .resolve(SecuredCluster.HOST)
-                                .resolve("host.p12")
-                                .toString(),
-                        "security.ca-file",
-                        directory.resolve("ca.pem").toString())))
+        return ClusterTls.load(new Settings(createKeySettings(keyDirectory)))
                 .orElseThrow()
                 .getContext();
+    }
+
+    private static Map<String, String> createKeySettings(Path keyDirectory) {
+        return Map.of(
+                "security.key-store",
+                keyDirectory.resolve(SecuredCluster.HOST).resolve("host.p12").toString(),
+                "security.ca-file",
+                directory.resolve("ca.pem").toString());
     }
 
     /** In TLS 1.2, unlike 1.3, a client's handshake ends only after the server has accepted its certificate. */

@@ -3,11 +3,11 @@ export const DEMO_TABLES = ['events', 'orders', 'holidays', 'stores'];
 
 export const DEMO_PANELS = [
   {
-    title: 'Refunds per channel: the last ten minutes versus ten minutes of this hour on holidays since 2019',
-    sql: `SELECT channel, 'last ten minutes' AS period, count(*)::double precision AS refunds
+    title: 'Percent of refunds per channel: the last ten minutes versus this hour on holidays since 2019',
+    sql: `SELECT channel, 'last ten minutes' AS period, round(100 * count(*) / sum(count(*)) OVER (), 1) AS percent
           FROM events WHERE kind = 'refund' AND event_time >= now() - interval '10 minutes' GROUP BY 1
           UNION ALL
-          SELECT f.channel, 'holiday average', count(*)::double precision / 6 / (SELECT count(*) FROM holidays)
+          SELECT f.channel, 'holiday average', round(100 * count(*) / sum(count(*)) OVER (), 1)
           FROM events f JOIN holidays h
             ON f.event_time >= (h.holiday_date + extract(hour FROM now() AT TIME ZONE h.time_zone)::integer * interval '1 hour') AT TIME ZONE h.time_zone
            AND f.event_time < (h.holiday_date + (extract(hour FROM now() AT TIME ZONE h.time_zone)::integer + 1) * interval '1 hour') AT TIME ZONE h.time_zone
