@@ -36,11 +36,13 @@ was not reproduced; the hook there now links nothing.
 ## What it found
 
 - After a commit by a node whose clock was over a minute ahead, Iceberg rejected every other node's commit, because its snapshot
-  log must be sorted (seed 4). Metadata files now carry no history.
+  log must be sorted (seed 4). Metadata files now carry no history. The first fix removed it after applying a schema change,
+  so a commit after `ALTER TABLE` still failed (seed 116).
 - An idempotency key was registered with a digest of the statement's plan. After `ALTER TABLE` the retry had another plan and got
   `22023`, which means that nothing was written, although the first attempt had been applied (seed 1 of the first run with
   `ALTER TABLE`). The registration now also has a digest of the statement. A retry with another plan returns the recorded row
   count, or `40003` if there is none. Evaluating the first plan again was rejected: it would have to be stored for an hour.
+- A sliced aggregate forked a prefix sum of a few integers to the common pool for each batch, which a simulation cannot schedule.
 - One false alarm: `CALL` waited for its one-hour timeout after a lost message. TCP loses a message only with its connection, so the
   simulated network now resets such a call after 30 seconds.
 

@@ -52,16 +52,18 @@ final class IcebergSchemas {
         return builder.build();
     }
 
-    /** Returns {@code metadata} with the name and the columns that ALTER TABLE has given {@code table} since. */
+    /**
+     * Returns {@code metadata} without its snapshots, and with the name and the columns that ALTER TABLE has given {@code
+     * table} since. Each catalog version names its own metadata file, so that file needs no history, and Iceberg rejects
+     * any change to metadata whose history is ahead of this node's clock.
+     */
     static TableMetadata updateMetadata(TableMetadata metadata, TableDefinition table) {
-        Schema schema = createSchema(table);
-        return schema.sameSchema(metadata.schema())
-                        && table.name().equals(metadata.properties().get(NAME_PROPERTY))
-                ? metadata
-                : TableMetadata.buildFrom(metadata)
-                        .setCurrentSchema(schema, metadata.lastColumnId())
-                        .setProperties(Map.of(NAME_PROPERTY, table.name()))
-                        .build();
+        return TableMetadata.buildFrom(metadata)
+                .setPreviousFileLocation(null)
+                .removeSnapshots(metadata.snapshots())
+                .setCurrentSchema(createSchema(table), metadata.lastColumnId())
+                .setProperties(Map.of(NAME_PROPERTY, table.name()))
+                .build();
     }
 
     private static Schema createSchema(TableDefinition table) {

@@ -79,16 +79,8 @@ final class SnapshotWriter {
         return new ArchivePointer(metadataLocation, snapshot.snapshotId(), offsetsLocation);
     }
 
-    /**
-     * Each catalog version names its own metadata file, so that file needs no history. Iceberg would also reject a history
-     * whose timestamps, from nodes with different clocks, are out of order.
-     */
     private TableMetadata createMetadata(Snapshot snapshot) {
-        TableMetadata withoutHistory = TableMetadata.buildFrom(manifests.metadata())
-                .setPreviousFileLocation(null)
-                .removeSnapshots(manifests.metadata().snapshots())
-                .build();
-        return TableMetadata.buildFrom(withoutHistory)
+        return TableMetadata.buildFrom(manifests.metadata())
                 .setBranchSnapshot(snapshot, SnapshotRef.MAIN_BRANCH)
                 .build();
     }

@@ -258,6 +258,7 @@ class SystemScenarioTest {
         runScenario(() -> {
             for (Duration skew : List.of(Duration.ofDays(1), Duration.ZERO)) {
                 insertRows(EVENTS, 1);
+                client.executeUntilSuccess("ALTER TABLE events ADD COLUMN note_" + skew.toDays() + " bigint");
                 triggers.addTrigger(Pattern.compile("PUT .*parquet"), host -> host.setClockSkew(skew));
                 assertThat(startProcedure("tier", EVENTS).join()).isTrue();
             }
