@@ -181,6 +181,7 @@ final class RecordingClient {
         Map<String, String> settings = new HashMap<>(cutSettings);
         settings.put("sonmar.cache", scheduler.drawChance(query.isAggregate() ? 0.8 : 0.4) ? "on" : "off");
         long startNanos = scheduler.getNanos();
+        long retentionStartNanos = findRetentionStart(gateway, startNanos);
         Optional<Read> read = call(
                         gateway,
                         original == null ? sql : "rerun of " + original,
@@ -190,7 +191,7 @@ final class RecordingClient {
                         query,
                         startNanos,
                         scheduler.getNanos(),
-                        findRetentionStart(gateway, startNanos),
+                        findRetentionStart(gateway, retentionStartNanos),
                         result,
                         original));
         read.ifPresent(history.reads::add);
@@ -200,6 +201,7 @@ final class RecordingClient {
     private <T> Optional<T> call(
             RoleHost gateway, String description, long cutNanos, Function<SimulatedGateway, T> action) {
         long startNanos = scheduler.getNanos();
+        long retentionStartNanos = findRetentionStart(gateway, cutNanos);
         boolean isCanceled = scheduler.drawChance(cancellationRate);
         try {
             return Optional.of(Futures.getResult(gateway.submit(SimulatedGateway.class, service -> {
@@ -218,7 +220,7 @@ final class RecordingClient {
                             .isEmpty();
             long endNanos = scheduler.getNanos();
             history.failures.add(new SystemHistory.Failure(
-                    description, heldPin ? endNanos : findRetentionStart(gateway, cutNanos), endNanos, e));
+                    description, heldPin ? endNanos : findRetentionStart(gateway, retentionStartNanos), endNanos, e));
             return Optional.empty();
         }
     }
