@@ -14,6 +14,7 @@ import com.sonmar.benchmark.load.LiveIngest;
 import com.sonmar.benchmark.load.LoadPart;
 import com.sonmar.benchmark.load.MeasuredInterval;
 import com.sonmar.benchmark.load.QueryClient;
+import com.sonmar.benchmark.load.Target;
 import com.sonmar.benchmark.load.Timeline;
 import com.sonmar.benchmark.model.Sample;
 import com.sonmar.benchmark.query.Measure;
@@ -113,9 +114,8 @@ public final class ClusterLoad implements AutoCloseable {
                     "run \"%s\" began at %s; start all its parts within 10 s, and give each run a new name",
                     options.runName, Micros.toInstant(start));
         }
-        if (part.sendsChanges() && values.putIfAbsent(STREAM_START, start, Long.class) != start) {
-            throw SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.toException(
-                    "an earlier run has sent the live changes; use --queries-only");
+        if (part.sendsChanges()) {
+            values.putIfAbsent(STREAM_START, start, Long.class);
         }
         Dataset dataset =
                 history.createDataset(values.findValue(STREAM_START, Long.class).orElse(start));
@@ -147,7 +147,8 @@ public final class ClusterLoad implements AutoCloseable {
         List<Sample> samples;
         AtomicLong measuredRowCount = new AtomicLong();
         Micros.sleepUntil(start);
-        try (LiveIngest ingest = new LiveIngest(cluster, dataset, part);
+        try (LiveIngest ingest = new LiveIngest(
+                        cluster, dataset, part, part.sendsChanges() ? readEndOffsets(options.timeout) : Map.of());
                 TaskGroup tasks = new TaskGroup(2)) {
             QueryClient client =
                     new QueryClient(cluster, ingest, (interval.endMicros() - start) * part.count() / SAMPLES_PER_CLASS);
@@ -200,6 +201,16 @@ public final class ClusterLoad implements AutoCloseable {
                 measuredRowCount.get(),
                 samples.size(),
                 Workloads.countWrongAnswers(dataset, samples, console));
+    }
+
+    private Map<Table, long[]> readEndOffsets(Duration timeout) {
+        long deadline = Micros.readClock() + Micros.fromDuration(timeout);
+        Panel noRows =
+                Panel.create(QueryClass.AD_HOC, Table.EVENTS, new TimeScope.Range(0, Micros.SECOND), Measure.ROW_COUNT);
+        try (Target.Session session = cluster.openSession(deadline)) {
+            session.runQuery(new Query(noRows, 0, 0), deadline);
+            return session.readLastCut().endOffsets();
+        }
     }
 
     /** Queries each table's totals, so that every acknowledged change is checked, also in a run without dashboards. */

@@ -113,7 +113,9 @@ final class ClusterLoadCommands {
         @Option(names = "--parts", paramLabel = "N", description = "The number of parts (default 1).")
         int partCount = 1;
 
-        @Option(names = "--queries-only", description = "Send no changes; only one run on a cluster can.")
+        @Option(
+                names = "--queries-only",
+                description = "Send no changes. Only one run at a time may; it continues where the last one stopped.")
         boolean sendsOnlyQueries;
 
         @Option(

@@ -22,6 +22,7 @@ import com.sonmar.metadata.Member;
 import com.sonmar.metadata.Membership;
 import com.sonmar.metadata.TableEntry;
 import com.sonmar.rpc.RpcClient;
+import com.sonmar.rpc.RpcException;
 import com.sonmar.rpc.RpcMethod;
 import com.sonmar.union.LogRange;
 import com.sonmar.union.Split;
@@ -250,7 +251,15 @@ final class WorkerClient {
         if (!isTransient(failure) || System.nanoTime() - firstFailureNanos > retryTimeout.toNanos()) {
             throw failure;
         }
-        directory.recordFailure(worker);
+        // A substitute must first read the tails from the log, so moving work off a busy worker overloads the others
+        // too.
+        boolean isOnlySlow = failure instanceof RpcException lostReply
+                && lostReply.getDelivery() == RpcException.Delivery.UNKNOWN
+                && directory.hasRepliedWithin(
+                        worker, workerTimeout.multipliedBy(9).dividedBy(10));
+        if (!isOnlySlow) {
+            directory.recordFailure(worker);
+        }
         if (attempt.failureCount() > 0) {
             Futures.sleep(RETRY_DELAY.multipliedBy(attempt.getBackoffFactor()));
         }

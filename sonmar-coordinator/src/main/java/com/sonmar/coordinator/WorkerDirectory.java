@@ -22,7 +22,7 @@ final class WorkerDirectory {
     private final Cache<Member, Boolean> suspects =
             Caffeine.newBuilder().expireAfterWrite(SUSPICION_PERIOD).build();
 
-    private final Cache<Member, Boolean> recentRepliers =
+    private final Cache<Member, Long> recentRepliers =
             Caffeine.newBuilder().expireAfterWrite(SILENCE_TIMEOUT).build();
 
     WorkerDirectory(Membership membership, Duration timeout) {
@@ -57,7 +57,12 @@ final class WorkerDirectory {
     }
 
     void recordReply(Member worker) {
-        recentRepliers.put(worker, true);
+        recentRepliers.put(worker, System.nanoTime());
+    }
+
+    boolean hasRepliedWithin(Member worker, Duration period) {
+        Long replyNanos = recentRepliers.getIfPresent(worker);
+        return replyNanos != null && System.nanoTime() - replyNanos < period.toNanos();
     }
 
     /** Returns whether the worker is available, or only slow. Moving its cache would cost more than waiting for it. */

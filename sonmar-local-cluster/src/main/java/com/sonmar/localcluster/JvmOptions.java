@@ -81,6 +81,8 @@ final class JvmOptions {
         options.add(String.format(Locale.ROOT, "-XX:MaxRAMPercentage=%.3f", heapPercent));
         options.add("-XX:ErgoHeapSizeLimit=" + profile.maxHeapMib() + "m");
         options.addAll(profile.options());
+// The metadata role needs the optimizing compiler for TLS.
+options.add("-XX:TieredStopAtLevel=4");
         return options;
     }
 
@@ -101,7 +103,7 @@ final class JvmOptions {
             case METADATA -> new Profile(1, 1024, List.of("-Xms32m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"));
             case LOG -> new Profile(4, 4096, shortPauses);
 
-            case SCANNER -> new Profile(16, 31_744, List.of("-XX:+UseParallelGC"));
+            case SCANNER -> new Profile(16, 31_744, List.of("-XX:+UseG1GC"));
             // The policy maps the low priority of scan threads to the operating system's.
             case WORKER ->
                 new Profile(

@@ -19,6 +19,12 @@ import java.util.stream.Collectors;
  *     ports
  */
 public record NodeLayout(String name, Role role, String zone, String host, int firstPort) {
+    /**
+     * ZooKeeper's client retries a connection after a third of this. With the default, the TLS handshakes of a thousand
+     * scanners time out in the servers' queues and are repeated without end. See journal/scale.md.
+     */
+    private static final String SCANNER_SESSION_TIMEOUT = "40s";
+
     static final String OBJECT_STORE_ENDPOINTS_KEY = "object-store.endpoints";
 
     public int getHttpPort() {
@@ -52,7 +58,8 @@ public record NodeLayout(String name, Role role, String zone, String host, int f
         if (!endpoints.isEmpty()) {
             values.put(OBJECT_STORE_ENDPOINTS_KEY, endpoints);
         }
-        values.putAll(settings);
+        if (role == Role.SCANNER) { values.put(MetadataSettings.SESSION_TIMEOUT.key(), SCANNER_SESSION_TIMEOUT); }
+values.putAll(settings);
         return values;
     }
 

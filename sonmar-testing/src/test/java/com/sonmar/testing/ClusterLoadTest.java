@@ -29,6 +29,7 @@ class ClusterLoadTest {
                     .contains("Report of 2 of 2 parts", ": 0 wrong")
                     .containsPattern("all panels +16 +0 ");
             assertThat(secondOutput.join()).contains("Report of 1 of 2 parts").containsPattern("all panels +8 +0 ");
+            assertThat(runCommand(load.replace("--parts 2", "--run resumed"))).contains(": 0 wrong");
         }
     }
 

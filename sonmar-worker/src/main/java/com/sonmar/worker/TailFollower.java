@@ -22,6 +22,9 @@ final class TailFollower implements Runnable {
     private static final Duration BUSY_INTERVAL = Duration.ofMillis(100);
     private static final Duration IDLE_INTERVAL = Duration.ofSeconds(1);
 
+    /** A read of this many entries may have ended at its size limit, before the committed end. */
+    private static final int MIN_TRUNCATED_READ_ENTRY_COUNT = 4;
+
     private final long tableId;
     private final int shard;
     private final CatalogStore catalogStore;
@@ -33,6 +36,7 @@ final class TailFollower implements Runnable {
     private record Coverage(long position, long seenNanos) {}
 
     private final Deque<Coverage> coverages = new ArrayDeque<>();
+    private long lastCatchUpNanos = System.nanoTime();
 
     TailFollower(
             long tableId, int shard, CatalogStore catalogStore, Archive archive, TailStore tails, Duration trimDelay) {
@@ -70,6 +74,13 @@ final class TailFollower implements Runnable {
         while (!coverages.isEmpty() && now - coverages.getFirst().seenNanos() > trimDelay.toNanos()) {
             tail.trim(coverages.removeFirst().position());
         }
-        return tail.readCommitted();
+        long earlierEnd = tail.getView().getEndPosition();
+        boolean hasChanges = tail.readCommitted();
+        if (tail.getView().getEndPosition() - earlierEnd >= MIN_TRUNCATED_READ_ENTRY_COUNT
+                && now - lastCatchUpNanos > IDLE_INTERVAL.toNanos()) {
+            lastCatchUpNanos = now;
+            tail.readToCommittedEnd();
+        }
+        return hasChanges;
     }
 }

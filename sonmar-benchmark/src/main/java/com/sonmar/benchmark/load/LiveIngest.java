@@ -53,19 +53,28 @@ public final class LiveIngest implements AutoCloseable {
 
     /** Starts sending, from the beginning of the dataset's streams. */
     public LiveIngest(Target target, Dataset dataset) {
-        this(target, dataset, LoadPart.WHOLE);
+        this(target, dataset, LoadPart.WHOLE, Map.of());
     }
 
-    /** Starts sending the buckets of {@code part}. In the others, nothing counts as acknowledged, and all that is due as sent. */
-    public LiveIngest(Target target, Dataset dataset, LoadPart part) {
+    /** Starts sending the buckets of {@code part}. In the others, nothing counts as acknowledged, and all that is due as sent.
+     *
+     * @param storedOffsets the end offsets that an earlier run has reached, from which this one catches up at full speed
+     */
+    public LiveIngest(Target target, Dataset dataset, LoadPart part, Map<Table, long[]> storedOffsets) {
         this.target = target;
         startMicros = dataset.getStartMicros();
         double rowsPerSecond = dataset.getEventStream().rowsPerSecond()
                 + dataset.getOrderStream().rowsPerSecond();
-        catchUpFactor = Math.max(MIN_CATCH_UP_FACTOR, MAX_CATCH_UP_ROWS_PER_SECOND / rowsPerSecond);
+        catchUpFactor = !storedOffsets.isEmpty()
+                ? Double.POSITIVE_INFINITY
+                : Math.max(MIN_CATCH_UP_FACTOR, MAX_CATCH_UP_ROWS_PER_SECOND / rowsPerSecond);
         PRODUCER_COUNTS.forEach((table, count) -> {
             for (int number = 0; number < count * part.count(); number++) {
-                Producer producer = new Producer(dataset.getStream(table), number, count * part.count());
+                Producer producer = new Producer(
+                        dataset.getStream(table),
+                        number,
+                        count * part.count(),
+                        storedOffsets.getOrDefault(table, new long[Table.BUCKET_COUNT]));
                 allProducers.add(producer);
                 if (part.sendsChanges() && number % part.count() == part.index()) {
                     producers.add(producer);
@@ -154,10 +163,12 @@ public final class LiveIngest implements AutoCloseable {
         private final ChangeStream stream;
         private final int number;
         private final int producerCount;
+        private final long[] remainingStoredCounts;
         private volatile long sentTick;
         private volatile long acknowledgedTick;
 
-        Producer(ChangeStream stream, int number, int producerCount) {
+        Producer(ChangeStream stream, int number, int producerCount, long[] storedOffsets) {
+            remainingStoredCounts = storedOffsets.clone();
             this.stream = stream;
             this.number = number;
             this.producerCount = producerCount;
@@ -174,7 +185,8 @@ public final class LiveIngest implements AutoCloseable {
                 Rows rows = generateRows(getIndex(startTick), getIndex(endTick));
                 sentTick = endTick;
                 if (rows.getRowCount() > 0) {
-                    writeWithRetry(rows, stream.getTable().getSqlName() + "-" + number + "-" + startTick);
+                    writeWithRetry(
+                            rows, stream.getTable().getSqlName() + "-" + launchMicros + "-" + number + "-" + startTick);
                     recordLatencies(startTick, endTick);
                 }
                 acknowledgedTick = endTick;
@@ -210,7 +222,8 @@ public final class LiveIngest implements AutoCloseable {
         private Rows generateRows(long start, long end) {
             int[] buckets = stream.getBuckets(start, end);
             int[] offsets = IntStream.range(0, buckets.length)
-                    .filter(offset -> StreamProgress.getProducer(buckets[offset], producerCount) == number)
+                    .filter(offset -> StreamProgress.getProducer(buckets[offset], producerCount) == number
+                            && remainingStoredCounts[buckets[offset]]-- <= 0)
                     .toArray();
             Rows rows = new Rows(stream.getTable(), offsets.length);
             for (int offset : offsets) {

@@ -19,7 +19,6 @@ import com.sonmar.rpc.NodeAddress;
 import com.sonmar.rpc.RpcClient;
 import java.time.InstantSource;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Supplier;
@@ -169,10 +168,16 @@ public final class ZooKeeperMetadataClient implements MetadataClient, AutoClosea
                     Znodes.TASKS,
                     Znodes.TASK_LEASES,
                     Znodes.EPOCHS));
-            Arrays.stream(Role.values()).forEach(role -> emptyPaths.add(ZooKeeperMembership.getRolePath(role)));
+
             IntStream.range(0, shardCount).forEach(shard -> emptyPaths.add(Znodes.getPath(Znodes.EPOCHS, shard)));
             emptyPaths.forEach(path -> operations.add(Znodes.createPersistent(path, Znodes.NO_DATA)));
             zooKeeper.multi(operations);
+        }
+        for (Role role : Role.values()) {
+            String path = ZooKeeperMembership.getRolePath(role);
+            if (zooKeeper.exists(path, false) == null) {
+                zooKeeper.multi(List.of(Znodes.createPersistent(path, Znodes.NO_DATA)));
+            }
         }
         return Znodes.decode(zooKeeper.getData(Znodes.ROOT, false, null), ClusterInfo.class);
     }

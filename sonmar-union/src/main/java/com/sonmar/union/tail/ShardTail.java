@@ -102,6 +102,10 @@ public final class ShardTail {
         return hasChanges.get();
     }
 
+    public void readToCommittedEnd() {
+        readUpTo(Futures.getResult(log.runCutRound()).positions().get(shard));
+    }
+
     /** Frees the changes before {@code position}. */
     public void trim(long position) {
         runLocked(lockedWriter -> {
