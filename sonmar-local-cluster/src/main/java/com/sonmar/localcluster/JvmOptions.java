@@ -81,8 +81,8 @@ final class JvmOptions {
         options.add(String.format(Locale.ROOT, "-XX:MaxRAMPercentage=%.3f", heapPercent));
         options.add("-XX:ErgoHeapSizeLimit=" + profile.maxHeapMib() + "m");
         options.addAll(profile.options());
-// The metadata role needs the optimizing compiler for TLS.
-options.add("-XX:TieredStopAtLevel=4");
+        // The metadata role needs the optimizing compiler for TLS.
+        options.add("-XX:TieredStopAtLevel=4");
         return options;
     }
 

@@ -58,8 +58,10 @@ public record NodeLayout(String name, Role role, String zone, String host, int f
         if (!endpoints.isEmpty()) {
             values.put(OBJECT_STORE_ENDPOINTS_KEY, endpoints);
         }
-        if (role == Role.SCANNER) { values.put(MetadataSettings.SESSION_TIMEOUT.key(), SCANNER_SESSION_TIMEOUT); }
-values.putAll(settings);
+        if (role == Role.SCANNER) {
+            values.put(MetadataSettings.SESSION_TIMEOUT.key(), SCANNER_SESSION_TIMEOUT);
+        }
+        values.putAll(settings);
         return values;
     }
 
