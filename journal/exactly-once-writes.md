@@ -25,7 +25,8 @@ only writes without a key split a refused part in four to isolate a hot key.
 **Hot keys: a local queue and a shrinking backoff.** Purely optimistic retries let N sessions do N evaluations per commit. A
 fair lock per key stripe makes that two per statement on one gateway. Between gateways one writer always wins, and the
 backoff shrinks with each lost round. This does not help an `UPDATE` against a stream of blind upserts to its key that arrive
-faster than one cut round and read: it fails with 40001 after `ingest.conflict-timeout`. That needs a reservation on the leader.
+faster than one cut round and read: it fails with 40001 after `ingest.conflict-timeout`. That needs a reservation on the leader,
+which [hot-keys.md](hot-keys.md) added; the backoff is gone.
 
 **After a failure, wait for the parts in flight.** Returning the first refusal at once would report "nothing written" while
 another shard commits. A retry that finds its key registered starts as "possibly written".
@@ -53,4 +54,4 @@ runs after two warm-ups. Parsing runs on the request's thread; routing and compr
 | CSV | 80 | 1.58, 1.54, 1.68 | 1.15, 1.13, 1.12 |
 | JSON Lines | 176 | 0.95, 0.83, 0.74 | 0.77, 0.69, 0.60 |
 
-Entries hold 18 bytes a row. Not tried yet: column-at-a-time Arrow conversion, and parsing one text request on several cores.
+Entries hold 18 bytes a row. Later work is in [ingest-cost.md](ingest-cost.md).
