@@ -46,6 +46,8 @@ was not reproduced; the hook there now links nothing.
 - A gateway that had had no session for longer than the retention took a cut on an expired version, 10 ms before it restored its
   pin, and the query failed with `72000` (seed 144). That is the price of serving without the metadata, and is now documented. The
   checker meant to allow it, but looked for the pin only at the query's end.
+- A request that reached a worker during its shutdown failed the query with an internal error (seed 164). A closed executor now
+  gives `57P01` on every role, and the gateway moves the scan.
 - One false alarm: `CALL` waited for its one-hour timeout after a lost message. TCP loses a message only with its connection, so the
   simulated network now resets such a call after 30 seconds.
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.RejectedExecutionException;
 import org.jspecify.annotations.Nullable;
 
 /** An error with a SQLSTATE. The state and the message reach the client unchanged, also from another node. */
@@ -29,6 +30,9 @@ public class SonmarException extends RuntimeException {
         Throwable cause = failure.getCause();
         if (cause != null && (failure instanceof CompletionException || failure instanceof ExecutionException)) {
             return from(cause);
+        }
+        if (failure instanceof RejectedExecutionException) {
+            return new SonmarException(SqlState.ADMIN_SHUTDOWN, "the node is shutting down", failure);
         }
         return failure instanceof StackOverflowError
                 ? new SonmarException(SqlState.STATEMENT_TOO_COMPLEX, "stack depth limit exceeded", failure)
