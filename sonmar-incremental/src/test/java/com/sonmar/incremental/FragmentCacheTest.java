@@ -213,6 +213,27 @@ class FragmentCacheTest {
     }
 
     @Test
+    void cubeWithAGroupForEachRowIsRejected() {
+        for (long first = 0; first < 1_200_000; first += 100_000) {
+            tables.get("events")
+                    .appendRows(
+                            LongStream.range(first, first + 100_000)
+                                    .mapToObj(id -> List.<Object>of(
+                                            id * 1009, START_TIME, id % 9, ByteString.ofUtf8("web"), id, 0.0))
+                                    .toList(),
+                            _ -> false);
+        }
+        Cut cut = new Cut(1, log.runCutRound().join().positions(), START_TIME);
+        String sql = "SELECT id, store, sum(amount) FROM events GROUP BY 1, 2 ORDER BY 3 DESC LIMIT 3";
+        List<List<Object>> expected = runQuery(sql, cut, false);
+
+        IntStream.range(0, 4).forEach(_ -> assertThat(runQuery(sql, cut, true)).isEqualTo(expected));
+
+        assertThat(missCount).hasValue(4);
+        assertThat(tables.get("events").getScanCount()).isOne();
+    }
+
+    @Test
     void maximumIsExactAfterEveryKeptValueIsDeleted() {
         List<List<Object>> rows = LongStream.range(0, 200)
                 .mapToObj(id -> List.<Object>of(id, START_TIME, 1L, ByteString.ofUtf8("web"), 1000 - id, 0.0))

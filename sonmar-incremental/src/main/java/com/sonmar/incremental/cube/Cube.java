@@ -36,7 +36,9 @@ final class Cube {
 
     /** A cube evaluates rows that a query excludes, and keeps more groups, so it can fail where the query does not. */
     static boolean isCausedByDefinition(SonmarException failure) {
-        return failure.getState().getCode().startsWith("2") || failure.getState() == SqlState.OUT_OF_MEMORY;
+        return failure.getState().getCode().startsWith("2")
+                || failure.getState() == SqlState.OUT_OF_MEMORY
+                || failure.getState() == SqlState.PROGRAM_LIMIT_EXCEEDED;
     }
 
     /** Records that a shape has moved to another cube. Other shapes may still use this one. */

@@ -61,10 +61,16 @@ final class CubeAggregator implements Layers<StateRun> {
         return stateTypes;
     }
 
-    /** Merges batches that start with the state columns. */
+    /** Merges batches that start with the state columns. Returns null if they have too many groups. */
+    @Nullable
     StateRun mergeBatches(List<Batch> batches) {
         GroupTable groups = aggregator.createTable();
-        batches.forEach(groups::mergeStates);
+        for (Batch batch : batches) {
+            groups.mergeStates(batch);
+            if (NodeSizeLimits.isTooLarge(groups)) {
+                return null;
+            }
+        }
         return createRun(groups, !batches.isEmpty());
     }
 

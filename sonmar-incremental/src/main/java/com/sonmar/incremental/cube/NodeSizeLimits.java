@@ -2,6 +2,10 @@ package com.sonmar.incremental.cube;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.error.SqlState;
+import com.sonmar.execution.aggregate.GroupTable;
+import com.sonmar.incremental.feed.OutdatedCuts;
 import com.sonmar.incremental.time.Slice;
 import com.sonmar.incremental.time.SliceLevels;
 import java.time.Duration;
@@ -11,11 +15,14 @@ import java.time.Duration;
  * by store, gains nothing from long slices: a lookup reads about as many states in the short ones. Thread-safe.
  */
 final class NodeSizeLimits {
-    private static final long MAX_SCANNED_TABLE_BYTES = 12 << 20;
+    /** A cube with a larger node that cannot be divided is rejected: several tables of this size exist at once. */
+    private static final long MAX_TABLE_BYTES = Runtime.getRuntime().maxMemory() / 32;
+
+    private static final long MAX_SCANNED_TABLE_BYTES = Math.min(12 << 20, MAX_TABLE_BYTES / 2);
     private static final long MAX_DIVIDED_LENGTH = 3600 * SliceLevels.SECOND;
     private static final long SMALL_MERGE_BYTES = 6 << 20;
-    private static final long TRIAL_MERGE_BYTES = 48 << 20;
-    private static final long LARGE_MERGE_BYTES = 256 << 20;
+    private static final long TRIAL_MERGE_BYTES = Math.min(48 << 20, MAX_TABLE_BYTES / 8);
+    private static final long LARGE_MERGE_BYTES = Math.min(256 << 20, MAX_TABLE_BYTES / 2);
     private static final double MIN_COMPRESSION_RATIO = 1.8;
 
     private final boolean hasLookup;
@@ -28,13 +35,21 @@ final class NodeSizeLimits {
     }
 
     long getMaxTableBytes(Slice slice) {
-        return hasLookup && slice.getLength() > SliceLevels.HEAD_LENGTH && slice.getLength() <= MAX_DIVIDED_LENGTH
-                ? MAX_SCANNED_TABLE_BYTES
-                : Long.MAX_VALUE;
+        return isDivisible(slice) ? MAX_SCANNED_TABLE_BYTES : MAX_TABLE_BYTES / 2;
     }
 
-    void markOversized(Slice slice) {
+    /** Records that a slice exceeded {@link #getMaxTableBytes}, and returns the failure of its node. */
+    SonmarException markOversized(Slice slice) {
+        if (!isDivisible(slice)) {
+            return SqlState.PROGRAM_LIMIT_EXCEEDED.toException(
+                    "the groups of %s exceed %d bytes", slice, getMaxTableBytes(slice));
+        }
         oversizedSlices.put(slice, true);
+        return OutdatedCuts.createError(slice + " has to be scanned in parts");
+    }
+
+    static boolean isTooLarge(GroupTable groups) {
+        return groups.getSizeInBytes() > MAX_TABLE_BYTES;
     }
 
     boolean isOversized(Slice slice) {
@@ -50,5 +65,9 @@ final class NodeSizeLimits {
             maxMergedBytes =
                     childrenBytes > parentBytes * MIN_COMPRESSION_RATIO ? LARGE_MERGE_BYTES : SMALL_MERGE_BYTES;
         }
+    }
+
+    private boolean isDivisible(Slice slice) {
+        return hasLookup && slice.getLength() > SliceLevels.HEAD_LENGTH && slice.getLength() <= MAX_DIVIDED_LENGTH;
     }
 }

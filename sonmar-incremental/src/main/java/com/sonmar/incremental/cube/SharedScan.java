@@ -199,13 +199,15 @@ final class SharedScan {
         for (int cube = 0; cube < byCube.size(); cube++) {
             for (Request request : byCube.get(cube)) {
                 long tag = (long) cube * slices.size() + slices.indexOf(request.slice());
-                if (batchesByTag.containsKey(~tag)) {
-                    request.cube().getSizeLimits().markOversized(request.slice());
+                StateRun run = batchesByTag.containsKey(~tag)
+                        ? null
+                        : request.cube().mergeBatches(batchesByTag.getOrDefault(tag, List.of()));
+                if (run == null) {
                     request.base()
                             .completeExceptionally(
-                                    OutdatedCuts.createError(request.slice() + " has to be scanned in parts"));
+                                    request.cube().getSizeLimits().markOversized(request.slice()));
                 } else {
-                    request.base().complete(request.cube().mergeBatches(batchesByTag.getOrDefault(tag, List.of())));
+                    request.base().complete(run);
                 }
             }
         }

@@ -20,10 +20,11 @@ import org.jspecify.annotations.Nullable;
 final class SliceLoader {
     private static final long MIN_SPACING_NANOS = Duration.ofMillis(50).toNanos();
     private static final int SPACING_FACTOR = 6;
+    private static final long HEAP_BYTES_PER_LARGE_SCAN = 3L << 30;
 
     /** Bounds the memory of the tables that large scans fill. */
     private final Semaphore largeScanPermits =
-            new Semaphore(Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 2, 4), true);
+            new Semaphore(Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_LARGE_SCAN, 2, 8), true);
 
     /** The start times of the running scans, oldest first. */
     private final List<Long> runningNanos = new ArrayList<>();
