@@ -126,7 +126,7 @@ public final class IngestBenchmark {
         }
         IngestRequests.Total total = requests.readTotal(totalRowCount.sum());
         console.printProgress(
-                "%,d rows were acknowledged; %s is %,d, expected %,d",
+                "%,d rows were acknowledged; for %s the table has %,d, expected %,d",
                 totalRowCount.sum(), total.name(), total.actual(), total.expected());
         boolean isRight = total.actual() == total.expected();
         console.printLine(
