@@ -83,8 +83,7 @@ Creating a `GroupTable`, merging 60 partials of 4 groups and finishing takes 10 
 
 ## Limits
 
-- There is no exchange and no spill. A build side above 32 MiB brings the probe side to the gateway, and a query that
-  exceeds `query.memory-limit` fails with SQLSTATE 53200. A result is sorted whole before its first row is sent.
+- The first version had no exchange and no spill; see [hash-exchange.md](hash-exchange.md). A result is sorted whole before its first row is sent.
 - Joins run in the order written, so listing two unrelated tables before the table that connects them builds their product.
 - A condition with neither an equality nor a range among its conjuncts is tested on every pair.
 - `jsonb` values are grouped and ordered by their text.

@@ -24,6 +24,8 @@ import com.sonmar.execution.exchange.Shuffle;
 import com.sonmar.execution.exchange.ShuffleResult;
 import com.sonmar.execution.fragment.ExchangeFragment;
 import com.sonmar.execution.fragment.Fragment;
+import com.sonmar.execution.fragment.FragmentOutput;
+import com.sonmar.execution.fragment.WorkerTask;
 import com.sonmar.execution.memory.MemoryBudget;
 import com.sonmar.metadata.Member;
 import com.sonmar.metadata.TableEntry;
@@ -53,6 +55,7 @@ import org.jspecify.annotations.Nullable;
 final class QueryExchange implements AutoCloseable {
     private static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(3);
     private static final int MAX_RECOVERY_COUNT = 8;
+    private static final long MAX_TOTAL_BROADCAST_BYTES = 1L << 30;
     private static final List<Integer> PARTITIONS =
             IntStream.range(0, HashPartitioner.PARTITION_COUNT).boxed().toList();
 
@@ -79,7 +82,8 @@ final class QueryExchange implements AutoCloseable {
         this.budget = budget;
     }
 
-    ShuffleResult shuffleScan(TableEntry table, Fragment fragment, List<Split> splits, Partitioning partitioning) {
+    ShuffleResult shuffleScan(TableEntry table, Fragment fragment, List<Split> splits, Partitioning requested) {
+        Partitioning partitioning = limitBroadcast(fragment, requested);
         TilingCheck tiling = new TilingCheck(splits);
         List<Output> outputs = produceOutputs(
                 splits,
@@ -95,7 +99,8 @@ final class QueryExchange implements AutoCloseable {
         return collectOutputs(outputs, partitioning);
     }
 
-    ShuffleResult shuffleExchange(ExchangeFragment fragment, Partitioning partitioning) {
+    ShuffleResult shuffleExchange(ExchangeFragment fragment, Partitioning requested) {
+        Partitioning partitioning = limitBroadcast(fragment, requested);
         return collectOutputs(
                 produceOutputs(PARTITIONS, this::assignPartitions, partitioning, createRequest(fragment)),
                 partitioning);
@@ -139,6 +144,14 @@ final class QueryExchange implements AutoCloseable {
                 return outputs;
             });
         });
+    }
+
+    /** Inline rows may become a join's build side, of which the gateway encodes one copy for each scanner. */
+    private Partitioning limitBroadcast(WorkerTask task, Partitioning partitioning) {
+        long maxBytes = task.output() instanceof FragmentOutput.Rows
+                ? MAX_TOTAL_BROADCAST_BYTES / Math.max(1, workers.getScannerCount())
+                : Long.MAX_VALUE;
+        return partitioning.withMaxInlineBytes(Math.min(partitioning.maxInlineBytes(), maxBytes));
     }
 
     /** If any worker's output is large, the workers with small ones run again, to hold theirs too. */

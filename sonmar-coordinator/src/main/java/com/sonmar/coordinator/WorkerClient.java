@@ -151,6 +151,10 @@ final class WorkerClient {
         rpc.call(location.worker().rpcAddress(), WorkerProtocol.CANCEL, location.scanId(), workerTimeout);
     }
 
+    int getScannerCount() {
+        return directory.getScanners().size();
+    }
+
     static long createScanId() {
         return ThreadLocalRandom.current().nextLong();
     }
