@@ -46,7 +46,9 @@ break the row order on which positions and supersession marks rely.
 
 **The archive cache holds the tail's format.** Parquet's delta pages have no random access, skewed dictionary pages are compressed, and
 our files have one page a chunk. Converting once gives one decoder for both tiers and a minimum and maximum for each 8,192 rows. The
-cost is an extra encoding on a miss, which was not measured by itself. The disk tier is a ring in one file: mapped slabs live as long
+cost is an extra encoding on a miss, which is larger than guessed: with the cache disabled, the four simplest queries run at 0.34 to 0.42
+times DuckDB's rate (9M rows, one sample), where the old reader reached 0.56 to 1.31 (36M rows). Converting a column only on its second
+read is untried. The disk tier is a ring in one file: mapped slabs live as long
 as any entry in them, so their total would have no bound.
 
 **Hedging** moves its delay up after a slow read and down after a fast one, in the ratio that hedges 5% of reads. Its gain was not measured.
