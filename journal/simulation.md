@@ -66,6 +66,12 @@ was not reproduced; the hook there now links nothing.
 The last two are each caught by a scripted scenario. The first version of the second one passed without the rule, because a
 5-second outage ended before the commit gave up; only removing the rule showed that.
 
+## Cost
+
+On 20 shared cores at a load average of about 130, 192 system seeds and 16 runs for the determinism check took 622 CPU seconds,
+much of it JIT compilation. In a warm JVM at a load of about 70, 8 threads ran 128 seeds in 32 s. So the build runs thousands of
+seeds only for the log. The system's seeds 116, 144 and 164 each found something that the first hundred had not.
+
 ## Review of the fault test against the documents
 
 | Gap | Now |
@@ -75,4 +81,5 @@ The last two are each caught by a scripted scenario. The first version of the se
 | Every query had one scan | Self-joins, subqueries, windows, cursors, and cached joins with a changing table |
 | No `ALTER TABLE`, `TRUNCATE`, `ROLLBACK`, saved cut or reused key | A scripted table life cycle, each step on any gateway |
 
+With these checks, seeds 11 and 12 found no violation in 23,193 operations and 67 faults.
 Kafka sources, table retention and restore have scripted tests, but no random faults.
