@@ -58,3 +58,6 @@ scan curves were measured before that was fixed.
   to be divided by shard, as the design first had it. Even at 100,000 changes/s a cold start takes minutes, because only two
   large scans run at a time, whatever the size of the scan pool.
 - **Shard and cache owners are an index modulo the number of workers,** so one worker that leaves the membership moves most tails.
+- **`sonmar.cut_offsets` and `sonmar.tiering` take tens of seconds at this rate.** Workers waited for log reads in their tails. The
+  suspect is that the tail of every table, idle ones too, makes the log node read the whole shard to filter it. An index of each table's
+  positions on the log node would avoid that.
