@@ -1,4 +1,5 @@
 package com.sonmar.execution;
+import com.sonmar.execution.memory.SpillBuffer;
 
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BatchStream;
@@ -43,14 +44,12 @@ final class ExpansionStream implements BatchStream {
                 .toList();
     }
 
-    static Relation createRelation(
-            PlanNode.Expansion node, Batch input, TableFunctionResolver resolver, EvaluationContext context) {
-        List<DataType> types = node.getOutputTypes();
-        Source.Local source = new Source.Local(
-                () -> new ExpansionStream(node, input, resolver, context),
-                types.size(),
-                ESTIMATED_ROWS_PER_INPUT_ROW * input.rowCount());
-        return Relation.of(Pipeline.createLocal(source, types));
+    static Relation createRelation(PlanNode.Expansion node, Relation input, PipelineRunner runner, TableFunctionResolver resolver, EvaluationContext context) {
+SpillBuffer inputRows = new SpillBuffer(runner.getBudget());
+runner.streamRows(input).forEach(inputRows::addRows);
+List<DataType> types = node.getOutputTypes();
+Source.Local source = new Source.Local(() -> inputRows.readRows().flatMap(rows -> new ExpansionStream(node, rows, resolver, context)), types.size(), ESTIMATED_ROWS_PER_INPUT_ROW * inputRows.getRowCount());
+return Relation.of(Pipeline.createLocal(source, types));
     }
 
     @Override

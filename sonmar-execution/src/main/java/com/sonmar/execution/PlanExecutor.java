@@ -113,7 +113,7 @@ public final class PlanExecutor {
             case PlanNode.Window window -> executeWindow(window);
             case PlanNode.Expansion expansion ->
                 ExpansionStream.createRelation(
-                        expansion, subplans.collectRows(expansion.input()), tableFunctions, context);
+                        expansion, executeNode(expansion.input()), runner, tableFunctions, context);
             case PlanNode.Recursion recursion -> new RecursionExecutor(subplans, context, budget, recursion).execute();
             case PlanNode.WorkingTable table ->
                 throw new IllegalArgumentException("no recursion has the ID " + table.id());

@@ -1,4 +1,5 @@
 package com.sonmar.execution;
+import com.sonmar.functions.expression.Expression;
 
 import static com.sonmar.execution.TestPlans.CONTEXT;
 import static com.sonmar.execution.TestPlans.createAggregate;
@@ -68,8 +69,11 @@ class SpillTest {
                 joinType, FIRST, SECOND, createCall("=", getColumn(FIRST, 1), getColumn(FIRST, SECOND, 4))));
     }
 
-    @Test
-    void failsAtSpillLimit() {
+    @Test void expandsMoreRowsThanFit() {
+Expression bound = getColumn(FIRST, 1);
+assertSpills(new PlanNode.Expansion(FIRST, List.of(new PlanNode.TableFunction("generate_series", List.of(bound, bound), List.of(DataType.BIGINT))))); }
+
+@Test void failsAtSpillLimit() {
         MemoryPool pool = new MemoryPool(AMPLE_BYTES, LIMIT_BYTES, new SpillSpace(directory, 100_000));
         assertThatThrownBy(() -> executeInPool(FIRST, pool)).extracting("state").isEqualTo(SqlState.DISK_FULL);
         assertThat(pool.getReservedBytes()).isZero();

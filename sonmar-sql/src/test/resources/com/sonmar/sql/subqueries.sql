@@ -87,3 +87,6 @@ SELECT 1 WHERE 1 IN (SELECT store_id FROM stores)
 SELECT event_id FROM events WHERE (store_id, amount) >= (SELECT min(store_id), max(total) FROM stores, orders)
 SELECT event_id FROM events WHERE CASE WHEN event_id > 100 THEN 1 / (SELECT count(*) FROM vacant) END IS NULL
 SELECT name, event_id FROM stores JOIN events USING (store_id) WHERE store_id IN (SELECT line FROM orders) AND amount >= (SELECT min(total) FROM orders)
+WITH w AS (SELECT store_id, random() r FROM events GROUP BY 1) SELECT a.r = b.r FROM w a, w b WHERE a.store_id + 0 = b.store_id AND a.store_id = 9
+WITH w AS (SELECT event_id, name, random() r FROM events LEFT JOIN stores USING (store_id)) SELECT a.r = b.r FROM w a JOIN w b USING (event_id) WHERE a.name = 'Beta'
+WITH w AS (SELECT event_id, rank() OVER (ORDER BY amount) n, (SELECT max(line) FROM orders) m, random() r FROM events) SELECT a.n, b.m, a.r = b.r FROM w a JOIN w b USING (event_id)

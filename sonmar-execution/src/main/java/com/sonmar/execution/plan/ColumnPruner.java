@@ -46,14 +46,14 @@ public final class ColumnPruner {
                                         .toList()),
                         required);
             case PlanNode.Filter filter -> {
-                Pruned input = pruneNode(filter.input(), addColumns(required, List.of(filter.predicate())));
+                Pruned input = pruneInput(filter, required);
                 yield new Pruned(
                         new PlanNode.Filter(input.plan(), input.columns().mapExpression(filter.predicate())),
                         input.columns());
             }
             case PlanNode.Project project -> {
                 List<Expression> expressions = selectElements(project.expressions(), required);
-                Pruned input = pruneNode(project.input(), ColumnMapping.findColumns(expressions));
+                Pruned input = pruneInput(new PlanNode.Project(project.input(), expressions), new BitSet());
                 yield new Pruned(
                         createProject(input.plan(), Plans.rewriteAll(expressions, input.columns()::mapExpression)),
                         required);
@@ -79,14 +79,22 @@ public final class ColumnPruner {
         };
     }
 
-    private static Pruned pruneAggregate(PlanNode.Aggregate aggregate, BitSet required) {
+    /** Keeps the columns that {@code node} reads, and {@code required}. */
+private static Pruned pruneInput(PlanNode node, BitSet required) {
+PlanNode input = Plans.getInputs(node).getFirst();
+// Removing an unused operator would change the row identities that random() hashes.
+boolean keepsAll = Plans.isVolatile(node) && Plans.containsNode(input, part -> part instanceof PlanNode.Window || part instanceof PlanNode.Apply);
+return pruneNode(input, keepsAll ? createRange(0, input.getOutputTypes().size()) : addColumns(required, Plans.getExpressions(node)));
+}
+
+private static Pruned pruneAggregate(PlanNode.Aggregate aggregate, BitSet required) {
         int keyCount = aggregate.groupKeys().size();
         List<AggregateCall> calls = selectElements(aggregate.aggregates(), skipColumns(required, keyCount));
         if (keyCount == 0 && calls.isEmpty()) {
             return new Pruned(PlanNode.Values.SINGLE_ROW, required);
         }
         PlanNode node = new PlanNode.Aggregate(aggregate.input(), aggregate.groupKeys(), calls);
-        Pruned input = pruneNode(aggregate.input(), ColumnMapping.findColumns(Plans.getExpressions(node)));
+        Pruned input = pruneInput(node, new BitSet());
         BitSet columns = createRange(0, keyCount);
         columns.or(required);
         return new Pruned(Plans.rewriteNode(node, _ -> input.plan(), input.columns()::mapExpression), columns);

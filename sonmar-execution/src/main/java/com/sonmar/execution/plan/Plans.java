@@ -1,4 +1,6 @@
 package com.sonmar.execution.plan;
+import com.sonmar.functions.resolve.Volatility;
+import com.sonmar.functions.resolve.FunctionResolver;
 
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
@@ -83,7 +85,10 @@ public final class Plans {
         return expressions;
     }
 
-    public static PlanNode rewriteInputs(PlanNode plan, UnaryOperator<PlanNode> rewriter) {
+    /** Returns whether an expression of this one node calls a function such as {@code random()}. */
+public static boolean isVolatile(PlanNode plan) { return getExpressions(plan).stream().anyMatch(expression -> FunctionResolver.getVolatility(expression) == Volatility.VOLATILE); }
+
+public static PlanNode rewriteInputs(PlanNode plan, UnaryOperator<PlanNode> rewriter) {
         return rewriteNode(plan, rewriter, expression -> expression);
     }
 

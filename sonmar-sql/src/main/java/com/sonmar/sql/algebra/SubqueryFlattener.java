@@ -42,8 +42,7 @@ final class SubqueryFlattener {
 
     private PlanNode flatten() {
         while (isCorrelated(base)) {
-            if (Plans.getExpressions(base).stream()
-                    .anyMatch(expression -> FunctionResolver.getVolatility(expression) == Volatility.VOLATILE)) {
+            if (Plans.isVolatile(base)) {
                 return apply;
             }
             switch (base) {
