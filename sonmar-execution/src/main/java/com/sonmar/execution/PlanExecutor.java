@@ -179,9 +179,12 @@ public final class PlanExecutor {
                 partitioning,
                 buffered.rows()::addRows);
         if (rows == null) {
-            return Relation.of(
-                    WindowEvaluator.appendResults(window, runner.collectRows(buffered), context, budget),
-                    window.getOutputTypes());
+            BatchStream sortedRows = runner.streamRows(buffered.toRelation());
+buffered.rows().close();
+SpillBuffer results = new SpillBuffer(budget);
+WindowEvaluator.evaluateStream(window, sortedRows, context, budget, results::addRows);
+List<DataType> types = window.getOutputTypes();
+return Relation.of(Pipeline.createLocal(new Source.Local(results::readRows, types.size(), results.getRowCount()), types));
         }
         PlanNode.Window overLayout = new PlanNode.Window(
                 new PlanNode.Values(rows.types(), List.of()),

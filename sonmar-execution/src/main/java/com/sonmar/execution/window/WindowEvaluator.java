@@ -1,4 +1,9 @@
 package com.sonmar.execution.window;
+import java.util.function.Consumer;
+import com.sonmar.execution.sort.RowComparator;
+import com.sonmar.execution.batch.Batches;
+import com.sonmar.common.batch.BatchStream;
+import com.sonmar.execution.plan.SortKey;
 
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.DoubleVector;
@@ -51,7 +56,38 @@ public final class WindowEvaluator {
         frames = new Frames(rows, partitions, window, context);
     }
 
-    /** Appends the result of each call to {@code rows}, which are sorted by {@link PlanNode.Window#getSortKeys}. */
+    /** Like {@link #appendResults}, but holds only the partitions of about one batch in memory. */
+public static void evaluateStream(PlanNode.Window window, BatchStream sortedRows, EvaluationContext context, MemoryBudget budget, Consumer<Batch> output) {
+List<SortKey> partitionKeys = window.getSortKeys().subList(0, window.partitionColumns().size());
+List<DataType> types = window.input().getOutputTypes();
+List<Batch> pending = new ArrayList<>();
+Runnable evaluatePending = () -> { Batch partitions = Batch.concatenate(types, pending); pending.clear(); Batches.splitRows(appendResults(window, partitions, context, budget)).forEach(output); };
+try (MemoryBudget.Reservation memory = budget.createReservation()) {
+ sortedRows.flatMap(Batches::splitRows).forEach(rows -> {
+  int boundary = pending.isEmpty() ? rows.rowCount() : countContinuingRows(pending.getLast(), rows, partitionKeys);
+  if (boundary < rows.rowCount()) {
+   pending.add(rows.slice(0, boundary));
+   evaluatePending.run();
+   memory.resize(0);
+   pending.add(rows.slice(boundary, rows.rowCount()));
+  } else if (rows.rowCount() > 0) {
+   pending.add(rows);
+  }
+  memory.grow(Batches.getFlatSizeInBytes(rows));
+ });
+ evaluatePending.run();
+}
+}
+
+/** Returns how many of {@code rows} are in the partition of the last row of {@code previous}. */
+private static int countContinuingRows(Batch previous, Batch rows, List<SortKey> partitionKeys) {
+RowComparator comparator = RowComparator.create(previous, rows, partitionKeys);
+int count = 0;
+while (count < rows.rowCount() && comparator.compareRows(previous.rowCount() - 1, count) == 0) { count++; }
+return count;
+}
+
+/** Appends the result of each call to {@code rows}, which are sorted by {@link PlanNode.Window#getSortKeys}. */
     public static Batch appendResults(
             PlanNode.Window window, Batch rows, EvaluationContext context, MemoryBudget budget) {
         try (MemoryBudget.Reservation memory = budget.createReservation()) {
