@@ -16,6 +16,8 @@ PostgreSQL, and that its full pipeline takes 1.0 to 1.4 ms a query: about 3 core
 
 ## What Calcite sees
 
+Calcite was later removed; see [correlated-subqueries.md](correlated-subqueries.md). This entry describes the first design.
+
 The binder builds Calcite operators, but each expression is one opaque call over the columns that it reads, and every
 column has the type `ANY`. Calcite can therefore move predicates and prune columns, and cannot do anything else. The
 alternative, an operator table and a type system that mirror PostgreSQL's, was not built: every simplification in

@@ -1,5 +1,4 @@
 package com.sonmar.execution;
-import com.sonmar.execution.memory.SpillBuffer;
 
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BatchStream;
@@ -9,6 +8,7 @@ import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Value;
 import com.sonmar.execution.batch.Projection;
 import com.sonmar.execution.memory.Cancellation;
+import com.sonmar.execution.memory.SpillBuffer;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.functions.expression.EvaluationContext;
 import com.sonmar.functions.expression.Expression;
@@ -44,12 +44,20 @@ final class ExpansionStream implements BatchStream {
                 .toList();
     }
 
-    static Relation createRelation(PlanNode.Expansion node, Relation input, PipelineRunner runner, TableFunctionResolver resolver, EvaluationContext context) {
-SpillBuffer inputRows = new SpillBuffer(runner.getBudget());
-runner.streamRows(input).forEach(inputRows::addRows);
-List<DataType> types = node.getOutputTypes();
-Source.Local source = new Source.Local(() -> inputRows.readRows().flatMap(rows -> new ExpansionStream(node, rows, resolver, context)), types.size(), ESTIMATED_ROWS_PER_INPUT_ROW * inputRows.getRowCount());
-return Relation.of(Pipeline.createLocal(source, types));
+    static Relation createRelation(
+            PlanNode.Expansion node,
+            Relation input,
+            PipelineRunner runner,
+            TableFunctionResolver resolver,
+            EvaluationContext context) {
+        SpillBuffer inputRows = new SpillBuffer(runner.getBudget());
+        runner.streamRows(input).forEach(inputRows::addRows);
+        List<DataType> types = node.getOutputTypes();
+        Source.Local source = new Source.Local(
+                () -> inputRows.readRows().flatMap(rows -> new ExpansionStream(node, rows, resolver, context)),
+                types.size(),
+                ESTIMATED_ROWS_PER_INPUT_ROW * inputRows.getRowCount());
+        return Relation.of(Pipeline.createLocal(source, types));
     }
 
     @Override

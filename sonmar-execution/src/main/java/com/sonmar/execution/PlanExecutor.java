@@ -180,11 +180,12 @@ public final class PlanExecutor {
                 buffered.rows()::addRows);
         if (rows == null) {
             BatchStream sortedRows = runner.streamRows(buffered.toRelation());
-buffered.rows().close();
-SpillBuffer results = new SpillBuffer(budget);
-WindowEvaluator.evaluateStream(window, sortedRows, context, budget, results::addRows);
-List<DataType> types = window.getOutputTypes();
-return Relation.of(Pipeline.createLocal(new Source.Local(results::readRows, types.size(), results.getRowCount()), types));
+            buffered.rows().close();
+            SpillBuffer results = new SpillBuffer(budget);
+            WindowEvaluator.evaluateStream(window, sortedRows, context, budget, results::addRows);
+            List<DataType> types = window.getOutputTypes();
+            return Relation.of(Pipeline.createLocal(
+                    new Source.Local(results::readRows, types.size(), results.getRowCount()), types));
         }
         PlanNode.Window overLayout = new PlanNode.Window(
                 new PlanNode.Values(rows.types(), List.of()),

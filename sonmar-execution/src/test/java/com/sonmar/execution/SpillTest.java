@@ -1,6 +1,4 @@
 package com.sonmar.execution;
-import com.sonmar.execution.plan.WindowCall;
-import com.sonmar.functions.expression.Expression;
 
 import static com.sonmar.execution.TestPlans.CONTEXT;
 import static com.sonmar.execution.TestPlans.createAggregate;
@@ -22,6 +20,8 @@ import com.sonmar.execution.memory.SpillSpace;
 import com.sonmar.execution.plan.JoinType;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.execution.plan.SortKey;
+import com.sonmar.execution.plan.WindowCall;
+import com.sonmar.functions.expression.Expression;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -70,17 +70,28 @@ class SpillTest {
                 joinType, FIRST, SECOND, createCall("=", getColumn(FIRST, 1), getColumn(FIRST, SECOND, 4))));
     }
 
-    @Test void evaluatesSeriesAndWindowOverMoreRowsThanFit() {
-// The series keeps the input on the gateway.
-Expression bound = getColumn(FIRST, 1);
-PlanNode input = new PlanNode.Expansion(FIRST, List.of(new PlanNode.TableFunction("generate_series", List.of(bound, bound), List.of(DataType.BIGINT))));
-PlanNode window = new PlanNode.Window(input, List.of(0), List.of(), List.of(WindowCall.of(createAggregate("count"))));
-assertSpills(window);
-MemoryPool pool = new MemoryPool(AMPLE_BYTES, AMPLE_BYTES, null);
-assertThat(executeInPool(new PlanNode.Aggregate(window, List.of(getColumn(window, 0), getColumn(window, 5)), List.of()), pool))
- .isEqualTo(executeInPool(new PlanNode.Aggregate(input, List.of(getColumn(input, 0)), List.of(createAggregate("count"))), pool)); }
+    @Test
+    void evaluatesSeriesAndWindowOverMoreRowsThanFit() {
+        // The series keeps the input on the gateway.
+        Expression bound = getColumn(FIRST, 1);
+        PlanNode input = new PlanNode.Expansion(
+                FIRST,
+                List.of(new PlanNode.TableFunction(
+                        "generate_series", List.of(bound, bound), List.of(DataType.BIGINT))));
+        PlanNode window =
+                new PlanNode.Window(input, List.of(0), List.of(), List.of(WindowCall.of(createAggregate("count"))));
+        assertSpills(window);
+        MemoryPool pool = new MemoryPool(AMPLE_BYTES, AMPLE_BYTES, null);
+        assertThat(executeInPool(
+                        new PlanNode.Aggregate(window, List.of(getColumn(window, 0), getColumn(window, 5)), List.of()),
+                        pool))
+                .isEqualTo(executeInPool(
+                        new PlanNode.Aggregate(input, List.of(getColumn(input, 0)), List.of(createAggregate("count"))),
+                        pool));
+    }
 
-@Test void failsAtSpillLimit() {
+    @Test
+    void failsAtSpillLimit() {
         MemoryPool pool = new MemoryPool(AMPLE_BYTES, LIMIT_BYTES, new SpillSpace(directory, 100_000));
         assertThatThrownBy(() -> executeInPool(FIRST, pool)).extracting("state").isEqualTo(SqlState.DISK_FULL);
         assertThat(pool.getReservedBytes()).isZero();

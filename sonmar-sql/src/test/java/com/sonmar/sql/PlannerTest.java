@@ -100,7 +100,7 @@ class PlannerTest {
             LEFT | s.store_id IN (1, 2)                                     | LEFT  | 2
             FULL | s.name IS NOT NULL                                       | LEFT  | 1
             FULL | e.refunded OR s.opened IS NOT NULL                       | FULL  | 0
-            INNER | (e.refunded AND s.store_id = 1) OR (e.amount IS NULL AND s.name IS NULL) | INNER | 2
+            INNER | (e.refunded AND s.store_id = 1) OR (e.refunded IS NULL AND s.store_id = 2) | INNER | 2
             """)
     void infersPredicatesAcrossJoin(
             String writtenType, String condition, JoinType expectedType, int filteredScanCount) {

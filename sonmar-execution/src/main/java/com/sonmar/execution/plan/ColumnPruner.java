@@ -80,14 +80,19 @@ public final class ColumnPruner {
     }
 
     /** Keeps the columns that {@code node} reads, and {@code required}. */
-private static Pruned pruneInput(PlanNode node, BitSet required) {
-PlanNode input = Plans.getInputs(node).getFirst();
-// Removing an unused operator would change the row identities that random() hashes.
-boolean keepsAll = Plans.isVolatile(node) && Plans.containsNode(input, part -> part instanceof PlanNode.Window || part instanceof PlanNode.Apply);
-return pruneNode(input, keepsAll ? createRange(0, input.getOutputTypes().size()) : addColumns(required, Plans.getExpressions(node)));
-}
+    private static Pruned pruneInput(PlanNode node, BitSet required) {
+        PlanNode input = Plans.getInputs(node).getFirst();
+        // Removing an unused operator would change the row identities that random() hashes.
+        boolean keepsAll = Plans.isVolatile(node)
+                && Plans.containsNode(input, part -> part instanceof PlanNode.Window || part instanceof PlanNode.Apply);
+        return pruneNode(
+                input,
+                keepsAll
+                        ? createRange(0, input.getOutputTypes().size())
+                        : addColumns(required, Plans.getExpressions(node)));
+    }
 
-private static Pruned pruneAggregate(PlanNode.Aggregate aggregate, BitSet required) {
+    private static Pruned pruneAggregate(PlanNode.Aggregate aggregate, BitSet required) {
         int keyCount = aggregate.groupKeys().size();
         List<AggregateCall> calls = selectElements(aggregate.aggregates(), skipColumns(required, keyCount));
         if (keyCount == 0 && calls.isEmpty()) {

@@ -1,6 +1,4 @@
 package com.sonmar.execution.plan;
-import com.sonmar.functions.resolve.Volatility;
-import com.sonmar.functions.resolve.FunctionResolver;
 
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
@@ -8,6 +6,8 @@ import com.sonmar.common.type.Value;
 import com.sonmar.execution.memory.Cancellation;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
+import com.sonmar.functions.resolve.FunctionResolver;
+import com.sonmar.functions.resolve.Volatility;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -86,9 +86,12 @@ public final class Plans {
     }
 
     /** Returns whether an expression of this one node calls a function such as {@code random()}. */
-public static boolean isVolatile(PlanNode plan) { return getExpressions(plan).stream().anyMatch(expression -> FunctionResolver.getVolatility(expression) == Volatility.VOLATILE); }
+    public static boolean isVolatile(PlanNode plan) {
+        return getExpressions(plan).stream()
+                .anyMatch(expression -> FunctionResolver.getVolatility(expression) == Volatility.VOLATILE);
+    }
 
-public static PlanNode rewriteInputs(PlanNode plan, UnaryOperator<PlanNode> rewriter) {
+    public static PlanNode rewriteInputs(PlanNode plan, UnaryOperator<PlanNode> rewriter) {
         return rewriteNode(plan, rewriter, expression -> expression);
     }
 

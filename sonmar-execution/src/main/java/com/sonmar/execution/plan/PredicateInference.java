@@ -46,6 +46,8 @@ final class PredicateInference {
                 .flatMap(alternatives -> selectFactors(
                         alternatives, factor -> ColumnMapping.readsOnly(factor, start, end) && canEvaluateEarly(factor))
                         .stream())
+                // A disjunction over several columns prunes no files, and costs more than the probes that it saves.
+                .filter(derived -> Expressions.getReferencedColumns(derived).cardinality() == 1)
                 .toList();
     }
 

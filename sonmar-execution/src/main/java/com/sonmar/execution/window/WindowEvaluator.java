@@ -1,11 +1,7 @@
 package com.sonmar.execution.window;
-import java.util.function.Consumer;
-import com.sonmar.execution.sort.RowComparator;
-import com.sonmar.execution.batch.Batches;
-import com.sonmar.common.batch.BatchStream;
-import com.sonmar.execution.plan.SortKey;
 
 import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.BatchStream;
 import com.sonmar.common.batch.DoubleVector;
 import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.batch.Vector;
@@ -14,12 +10,15 @@ import com.sonmar.common.error.SqlState;
 import com.sonmar.common.type.ByteString;
 import com.sonmar.common.type.DataType;
 import com.sonmar.execution.aggregate.CollectingAggregate;
+import com.sonmar.execution.batch.Batches;
 import com.sonmar.execution.batch.Projection;
 import com.sonmar.execution.memory.Cancellation;
 import com.sonmar.execution.memory.MemoryBudget;
 import com.sonmar.execution.plan.AggregateCall;
 import com.sonmar.execution.plan.PlanNode;
+import com.sonmar.execution.plan.SortKey;
 import com.sonmar.execution.plan.WindowCall;
+import com.sonmar.execution.sort.RowComparator;
 import com.sonmar.execution.window.Frames.Ranges;
 import com.sonmar.functions.evaluate.ExpressionCompiler;
 import com.sonmar.functions.expression.EvaluationContext;
@@ -29,6 +28,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.IntToDoubleFunction;
 import java.util.function.IntToLongFunction;
 import java.util.function.IntUnaryOperator;
@@ -57,37 +57,52 @@ public final class WindowEvaluator {
     }
 
     /** Like {@link #appendResults}, but holds only the partitions of about one batch in memory. */
-public static void evaluateStream(PlanNode.Window window, BatchStream sortedRows, EvaluationContext context, MemoryBudget budget, Consumer<Batch> output) {
-List<SortKey> partitionKeys = window.getSortKeys().subList(0, window.partitionColumns().size());
-List<DataType> types = window.input().getOutputTypes();
-List<Batch> pending = new ArrayList<>();
-Runnable evaluatePending = () -> { Batch partitions = Batch.concatenate(types, pending); pending.clear(); Batches.splitRows(appendResults(window, partitions, context, budget)).forEach(output); };
-try (MemoryBudget.Reservation memory = budget.createReservation()) {
- sortedRows.flatMap(Batches::splitRows).forEach(rows -> {
-  int boundary = pending.isEmpty() ? rows.rowCount() : countContinuingRows(pending.getLast(), rows, partitionKeys);
-  if (boundary < rows.rowCount()) {
-   pending.add(rows.slice(0, boundary));
-   evaluatePending.run();
-   memory.resize(0);
-   pending.add(rows.slice(boundary, rows.rowCount()));
-  } else if (rows.rowCount() > 0) {
-   pending.add(rows);
-  }
-  memory.grow(Batches.getFlatSizeInBytes(rows));
- });
- evaluatePending.run();
-}
-}
+    public static void evaluateStream(
+            PlanNode.Window window,
+            BatchStream sortedRows,
+            EvaluationContext context,
+            MemoryBudget budget,
+            Consumer<Batch> output) {
+        List<SortKey> partitionKeys =
+                window.getSortKeys().subList(0, window.partitionColumns().size());
+        List<DataType> types = window.input().getOutputTypes();
+        List<Batch> pending = new ArrayList<>();
+        Runnable evaluatePending = () -> {
+            Batch partitions = Batch.concatenate(types, pending);
+            pending.clear();
+            Batches.splitRows(appendResults(window, partitions, context, budget))
+                    .forEach(output);
+        };
+        try (MemoryBudget.Reservation memory = budget.createReservation()) {
+            sortedRows.flatMap(Batches::splitRows).forEach(rows -> {
+                int boundary = pending.isEmpty()
+                        ? rows.rowCount()
+                        : countContinuingRows(pending.getLast(), rows, partitionKeys);
+                if (boundary < rows.rowCount()) {
+                    pending.add(rows.slice(0, boundary));
+                    evaluatePending.run();
+                    memory.resize(0);
+                    pending.add(rows.slice(boundary, rows.rowCount()));
+                } else if (rows.rowCount() > 0) {
+                    pending.add(rows);
+                }
+                memory.grow(Batches.getFlatSizeInBytes(rows));
+            });
+            evaluatePending.run();
+        }
+    }
 
-/** Returns how many of {@code rows} are in the partition of the last row of {@code previous}. */
-private static int countContinuingRows(Batch previous, Batch rows, List<SortKey> partitionKeys) {
-RowComparator comparator = RowComparator.create(previous, rows, partitionKeys);
-int count = 0;
-while (count < rows.rowCount() && comparator.compareRows(previous.rowCount() - 1, count) == 0) { count++; }
-return count;
-}
+    /** Returns how many of {@code rows} are in the partition of the last row of {@code previous}. */
+    private static int countContinuingRows(Batch previous, Batch rows, List<SortKey> partitionKeys) {
+        RowComparator comparator = RowComparator.create(previous, rows, partitionKeys);
+        int count = 0;
+        while (count < rows.rowCount() && comparator.compareRows(previous.rowCount() - 1, count) == 0) {
+            count++;
+        }
+        return count;
+    }
 
-/** Appends the result of each call to {@code rows}, which are sorted by {@link PlanNode.Window#getSortKeys}. */
+    /** Appends the result of each call to {@code rows}, which are sorted by {@link PlanNode.Window#getSortKeys}. */
     public static Batch appendResults(
             PlanNode.Window window, Batch rows, EvaluationContext context, MemoryBudget budget) {
         try (MemoryBudget.Reservation memory = budget.createReservation()) {

@@ -241,6 +241,9 @@ final class QueryGenerator {
                                         "lag(%s)",
                                         "lead(%1$s, 2, %1$s)", "first_value(%s)", "last_value(%s)", "nth_value(%s, 2)")
                                 .formatted(chooseColumn(kind, columns));
+        // PostgreSQL 15's value functions count the current row under EXCLUDE TIES even if it is outside the frame.
+        boolean omitsCurrentRow = frame.matches(".*(FOLLOWING AND|AND \\d PRECEDING).*");
+        frame = omitsCurrentRow && call.contains("_value(") ? frame.replace("TIES", "GROUP") : frame;
         return call + " OVER (" + partition + order + ", " + joinColumns(columns) + " ROWS" + frame + ")";
     }
 
