@@ -43,7 +43,7 @@ Deleting replaced files, failed attempts, a dead lease's uploads and dropped tab
 public bugs are in the second (iceberg#5752 deletes a live manifest list after a lost reply). We have one: list the table's objects,
 read the held leases, read the retained catalog versions, and delete what none of them refers to. No failure path deletes a data file.
 A pass costs a listing of the whole table. That is fine at thousands of files; at millions it will need a per-commit list of replaced
-objects, with the sweep kept as a rare pass.
+objects, with the sweep kept as a rare pass. [metadata-scale.md](metadata-scale.md) did that.
 
 ## Compaction: take turns
 

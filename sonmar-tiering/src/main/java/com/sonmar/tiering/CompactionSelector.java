@@ -15,6 +15,7 @@ import java.util.function.Predicate;
 /** Selects the jobs of one table's successive compaction passes. It examines a group again only after the group has changed. */
 public final class CompactionSelector {
     private static final int MAX_PASS_FILE_COUNT = 512;
+    private static final int GROUPS_PER_LOAD = 32;
 
     /** Spreads the reading of the groups that are older than the selector over many passes. */
     private static final int MAX_OLD_GROUP_COUNT = 16;
@@ -48,15 +49,18 @@ public final class CompactionSelector {
                 oldGroups.add(group);
             }
         }
-        snapshot.loadGroups(oldGroups);
+
         long maxSequenceNumber = planner == CompactionPlanner.FULL ? firstSequenceNumber : Long.MAX_VALUE;
         List<List<ArchiveFile>> jobs = new ArrayList<>();
-        for (FileGroup group : Iterables.concat(changedGroups, oldGroups)) {
-            List<ArchiveFile> files = snapshot.listFiles(group, maxSequenceNumber).stream()
-                    .filter(isEligible.or(planner::needsPurge))
-                    .toList();
-            if (!jobs.addAll(planner.planJobs(snapshot.getTable(), files))) {
-                compactIds.add(group.getId());
+        for (List<FileGroup> batch : Iterables.partition(Iterables.concat(changedGroups, oldGroups), GROUPS_PER_LOAD)) {
+            snapshot.loadGroups(batch);
+            for (FileGroup group : batch) {
+                List<ArchiveFile> files = snapshot.listFiles(group, maxSequenceNumber).stream()
+                        .filter(isEligible.or(planner::needsPurge))
+                        .toList();
+                if (!jobs.addAll(planner.planJobs(snapshot.getTable(), files))) {
+                    compactIds.add(group.getId());
+                }
             }
         }
         compactGroupIds = compactIds;

@@ -34,8 +34,10 @@ import java.util.stream.Collectors;
 
 /** Plans, commits, compacts and expires over six years of synthetic manifests, and checks the plans against a model. */
 public final class MetadataBenchmark {
+    private static final String CUT_RETENTION = "1s";
+
     public static final Map<String, String> SETTINGS =
-            Map.of("cut.retention", "1s", "object-store.latency", "20ms", "object-store.failure-rate", "0.01");
+            Map.of("cut.retention", CUT_RETENTION, "object-store.latency", "20ms", "object-store.failure-rate", "0.01");
 
     private static final int CHECKPOINT_COUNT = 10;
     private static final int WARM_PLAN_COUNT = 20;
@@ -90,8 +92,12 @@ public final class MetadataBenchmark {
                                 "CREATE TABLE events (",
                                 ", PRIMARY KEY (event_id)) WITH (time_column = 'event_time')")));
         Settings settings = new Settings(Map.of(
-                MetadataSettings.SERVERS.key(), runStatement(gateway, "SHOW sonmar.metadata_address"),
-                ArchiveSettings.ENDPOINTS.key(), runStatement(gateway, "SHOW sonmar.object_store_endpoints")));
+                MetadataSettings.CUT_RETENTION.key(),
+                CUT_RETENTION,
+                MetadataSettings.SERVERS.key(),
+                runStatement(gateway, "SHOW sonmar.metadata_address"),
+                ArchiveSettings.ENDPOINTS.key(),
+                runStatement(gateway, "SHOW sonmar.object_store_endpoints")));
         try (NettyTransport transport = new NettyTransport(settings);
                 ZooKeeperMetadataClient metadata =
                         ZooKeeperMetadataClient.connectTool("benchmark", settings, transport);
@@ -115,6 +121,7 @@ public final class MetadataBenchmark {
                 }
                 measurePlanning(tiering, new Archive(store), listHolidayHours(2 * checkpoint));
             }
+            measurements.checkEqual("snapshots after expiry", 1, tiering.expireAllSnapshots());
             measurements.checkEqual("unreferenced objects after expiry", 0, tiering.sweepObjects());
             measureGatewayStart(cluster, gateway, tiering.getModel());
         }

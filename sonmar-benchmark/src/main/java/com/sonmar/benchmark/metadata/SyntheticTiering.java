@@ -9,6 +9,7 @@ import com.sonmar.archive.ObjectLocations;
 import com.sonmar.archive.ObjectStore;
 import com.sonmar.archive.SnapshotChange;
 import com.sonmar.archive.maintenance.TaskNames;
+import com.sonmar.benchmark.data.Micros;
 import com.sonmar.benchmark.load.Console;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.schema.ScanBounds;
@@ -17,6 +18,7 @@ import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Value;
 import com.sonmar.metadata.MetadataClient;
 import com.sonmar.metadata.TableEntry;
+import com.sonmar.metadata.TableHistory;
 import com.sonmar.metadata.TaskLease;
 import com.sonmar.tiering.BackupStore;
 import com.sonmar.tiering.CompactionPlanner;
@@ -37,6 +39,7 @@ import org.roaringbitmap.RoaringBitmap;
 final class SyntheticTiering implements AutoCloseable {
     private static final int FILES_PER_IMPORT = 100_000;
     private static final int WRITER_COUNT = 8;
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
     private final MetadataClient metadata;
     private final Archive archive;
@@ -140,12 +143,26 @@ final class SyntheticTiering implements AutoCloseable {
         measurements.timeRun("expiry after a round", collector::deleteExpiredObjects);
     }
 
+    /** Waits for the gateway's pin to reach the head, and returns the number of snapshots that expiry has left. */
+    int expireAllSnapshots() {
+        long deadline = Micros.readClock() + 2 * Micros.MINUTE;
+        while (true) {
+            metadata.getPinRegistry().advanceHorizon();
+            collector.deleteExpiredObjects();
+            TableHistory history = metadata.getCatalogStore().readHistory().getFirst();
+            int snapshotCount = history.expired().size() + history.retained().size();
+            if (snapshotCount == 1 || Micros.readClock() > deadline) {
+                return snapshotCount;
+            }
+            Futures.sleep(POLL_INTERVAL);
+        }
+    }
+
     /** Ends the lease, and returns the number of unreferenced objects that expiry has left. */
     long sweepObjects() {
-        collector.deleteExpiredObjects();
         lease.close();
         while (metadata.getTaskLeases().readLeaseIds().contains(lease.getId())) {
-            Futures.sleep(Duration.ofMillis(50));
+            Futures.sleep(POLL_INTERVAL);
         }
         return measurements.timeCall("sweep", collector::sweepObjects);
     }
