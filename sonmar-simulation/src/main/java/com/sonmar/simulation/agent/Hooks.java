@@ -220,7 +220,10 @@ public final class Hooks {
 
     private static void preemptThread() {
         ProcessEnvironment process = findProcess();
-        if (process != null && Thread.currentThread().isVirtual() && process.drawPreemption()) {
+        if (process != null
+                && Thread.currentThread().isVirtual()
+                && !isInitializingClass()
+                && process.drawPreemption()) {
             Thread.yield();
         }
     }
@@ -239,10 +242,13 @@ public final class Hooks {
 
     /** A static initializer runs in only one simulation of a JVM, so it must not use that one's random numbers. */
     private static RandomGenerator getRandom() {
-        boolean isInitializingClass = StackWalker.getInstance()
-                .walk(frames -> frames.anyMatch(frame -> frame.getMethodName().equals("<clinit>")));
-        return isInitializingClass
+        return isInitializingClass()
                 ? new SplittableRandom(System.nanoTime())
                 : getProcess().getRandom();
+    }
+
+    private static boolean isInitializingClass() {
+        return StackWalker.getInstance()
+                .walk(frames -> frames.anyMatch(frame -> frame.getMethodName().equals("<clinit>")));
     }
 }

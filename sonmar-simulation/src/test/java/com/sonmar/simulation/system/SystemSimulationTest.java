@@ -40,7 +40,9 @@ class SystemSimulationTest {
                     divergence.set(new Throwable("the first random draw that differs"));
                 }
             }));
-            assertThat(divergence.get()).isNull();
+            if (divergence.get() != null) {
+                throw new AssertionError("two runs of the seed diverge", divergence.get());
+            }
             return assertThat(secondOutcome).isEqualTo(firstOutcome);
         });
     }
