@@ -92,6 +92,8 @@ final class ClassRewriter implements ClassFileTransformer {
                     List.of("java/util/concurrent/ThreadPerTaskExecutor"),
                     "java/util/concurrent/ConcurrentHashMap.newKeySet",
                     "createThreadSet"),
+            new CallRule(
+                    List.of("java/util/concurrent/ConcurrentHashMap"), "java/lang/Thread.yield", "spinInsteadOfYield"),
             new CallRule(List.of(GUAVA_FUTURE), "java/util/concurrent/locks/LockSupport.park", "pollOnce"),
             new CallRule(List.of(TREE_BIN), "java/util/concurrent/locks/LockSupport.park", "spinOnce"),
             new CallRule(

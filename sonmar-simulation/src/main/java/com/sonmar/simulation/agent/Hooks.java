@@ -173,6 +173,11 @@ public final class Hooks {
         Thread.onSpinWait();
     }
 
+    /** A static map yields while another simulation creates its table, which would change this one's schedule. */
+    public static void spinInsteadOfYield() {
+        Thread.onSpinWait();
+    }
+
     public static void skipUnpark(Thread thread) {}
 
     public static void lock(ReentrantLock lock) {
