@@ -42,6 +42,9 @@ for scan threads gave 74 s, but that priority would also let analysts delay dash
 
 - Compilation took 30 to 55% of the CPU of workers, gateway and tiering in the first 45 s. A scan of one 5-minute slice for 2 cubes
   took 25 thread-seconds early, and for 12 cubes 4 later.
+- More cores do not help. On 32 idle cores at scale 0.05, with 2,400 queries/s and analysts, the cold start took 144 s. ZGC's minor
+  collections lasted 12 to 36 s, a worker stopped answering, and 969 queries failed. Committing memory is not the cause: it runs at
+  1.5 GiB/s. Once warm, the p99 was 120 ms with the machine 90% busy.
 - All of a table's cubes are on one worker. On 32 cores with analysts, `events` panels had a median of 166 ms and `orders` panels,
   on the other worker, 15 ms. The queue has not been located. With less load, that worker's profile was 40% queries, 16% garbage
   collection, 15% upkeep and 5% decoding of requests.

@@ -49,7 +49,10 @@ was not reproduced; the hook there now links nothing.
 - A request that reached a worker during its shutdown failed the query with an internal error (seed 164). A closed executor now
   gives `57P01` on every role, and the gateway moves the scan.
 - One false alarm: `CALL` waited for its one-hour timeout after a lost message. TCP loses a message only with its connection, so the
-  simulated network now resets such a call after 30 seconds.
+  simulated network now resets such a call after 30 seconds. A review found that the product had no such bound, so an RPC client
+  now pings a connection that has been silent for 25 seconds with a call pending.
+- Two runs of a seed diverged in 4 of 7 cold JVMs: a static `ConcurrentHashMap` calls `Thread.yield` while another simulation creates
+  its table. With a spin in its place, 6 of 6 repeated. Drawing no preemption in static initializers had not helped.
 
 ## Removing rules
 

@@ -10,6 +10,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.timeout.IdleStateEvent;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -142,6 +143,14 @@ final class ClientConnection extends SimpleChannelInboundHandler<Frame> {
         }
     }
 
+    /** The server may have abandoned the connection during a partition, which a long call would not notice. */
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event instanceof IdleStateEvent && !calls.isEmpty()) {
+            sendPing();
+        }
+    }
+
     @Override
     public void channelInactive(ChannelHandlerContext context) {
         failAllCalls("the connection was closed");
@@ -184,6 +193,10 @@ final class ClientConnection extends SimpleChannelInboundHandler<Frame> {
     private void expireCall(Call<?> call, Duration timeout) {
         calls.remove(call.id);
         failCall(call, "no reply within " + timeout.toMillis() + " ms");
+        sendPing();
+    }
+
+    private void sendPing() {
         Channel openChannel = channel;
         if (openChannel != null && pingTimer == null) {
             openChannel.writeAndFlush(new Frame(Frame.Kind.PING, 0, "", Frame.NO_PAYLOAD).toBuffer());

@@ -24,6 +24,7 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.flush.FlushConsolidationHandler;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.ImmediateEventExecutor;
 import java.net.InetSocketAddress;
@@ -40,6 +41,7 @@ import org.jspecify.annotations.Nullable;
 /** A process's RPC client and server over TCP. They share one set of I/O threads; a peer gets one lazy connection. */
 public final class NettyTransport implements RpcClient, RpcServer, AutoCloseable {
     private static final int CONNECT_TIMEOUT_MILLIS = 3000;
+    private static final int IDLE_PING_SECONDS = 25;
     private static final int MAX_READ_BYTES = 1 << 20;
 
     private final EventLoopGroup eventLoops;
@@ -127,7 +129,10 @@ public final class NettyTransport implements RpcClient, RpcServer, AutoCloseable
                 .group(eventLoop)
                 .channel(NioSocketChannel.class)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
-                .handler(createInitializer(_ -> connection))
+                .handler(createInitializer(channel -> {
+                    channel.pipeline().addFirst(new IdleStateHandler(IDLE_PING_SECONDS, 0, 0));
+                    return connection;
+                }))
                 .connect(address.host(), address.port());
         connect.addListener(_ -> connection.finishConnect(connect));
         return connection;

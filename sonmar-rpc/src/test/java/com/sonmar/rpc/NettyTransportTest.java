@@ -134,6 +134,21 @@ class NettyTransportTest {
     }
 
     @Test
+    void longCallFailsWhenItsConnectionIsSilent() throws IOException {
+        try (ServerSocket silent = new ServerSocket(address.port(), 1, InetAddress.getLoopbackAddress())) {
+            CompletableFuture<Message> call = client.call(address, ECHO, SMALL, Duration.ofHours(1));
+            try (Socket accepted = silent.accept()) {
+                accepted.getInputStream().read();
+
+                assertThat(call)
+                        .failsWithin(Duration.ofSeconds(50))
+                        .withThrowableThat()
+                        .withMessageContaining("the connection was closed");
+            }
+        }
+    }
+
+    @Test
     void slowServerMakesTheClientRefuseCallsAndThenRecovers() {
         CompletableFuture<Message> gate = new CompletableFuture<>();
         AtomicInteger arrivalCount = new AtomicInteger();
