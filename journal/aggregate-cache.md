@@ -38,6 +38,18 @@ each element, and so returned the states twice. `SliceScansTest` covers it. No l
 Wrong guesses: 64 carrier threads (127 s) and G1 with huge pages (102 s) did not shorten the cold start. G1 with a higher priority
 for scan threads gave 74 s, but that priority would also let analysts delay dashboards.
 
+## Changes whose own gain was not measured
+
+| Change | Reason |
+| --- | --- |
+| The worker trims a top-N, and a sort samples its first rows | Merging and sorting groups were about 16% of the gateway's CPU |
+| States are clustered by the lookup column, with text as dictionaries | Reading and filtering large selections were 13% of the worker's CPU |
+| HyperLogLog keeps its first hashes in a hash table | Binary search was 5% of a worker's CPU during a cold start |
+| The gateway's heap does not shrink | Garbage collection was 31% of its CPU |
+| Tiering has a lower thread priority | It competed with the cache's scans |
+| A cube with an oversized slice is rejected | A star join with a group for each row exhausted both workers' heaps |
+| `cache.replica-count`, 1 by default | A second copy is warm after a failure, but doubles memory and upkeep |
+
 ## What remains
 
 - Compilation took 30 to 55% of the CPU of workers, gateway and tiering in the first 45 s. A scan of one 5-minute slice for 2 cubes
