@@ -63,6 +63,9 @@ final class EmbeddedPeer implements AutoCloseable {
         peer.setZKDatabase(new ZKDatabase(storage));
         ServiceUtils.setSystemExitProcedure(this::handleFatalError);
         peer.setMaxSessionTimeout(MAX_SESSION_MILLIS);
+        // Only an embedded peer has this on by default. Its reachability check races with a closing connection and ends
+        // the thread that sends votes. See journal/flaky-tests.md.
+        peer.setMultiAddressEnabled(false);
         peer.initialize();
         peer.start();
         cleanup = new DatadirCleanupManager(files, files, RETAINED_SNAPSHOTS, PURGE_INTERVAL_HOURS);

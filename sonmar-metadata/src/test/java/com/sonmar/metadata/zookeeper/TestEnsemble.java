@@ -15,7 +15,6 @@ import com.sonmar.metadata.Role;
 import com.sonmar.rpc.NettyTransport;
 import com.sonmar.rpc.NodeAddress;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -23,6 +22,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -36,7 +37,7 @@ final class TestEnsemble implements AutoCloseable {
     private final Map<Integer, RunningServer> servers = new HashMap<>();
     private final List<ZooKeeperMetadataClient> clients = new ArrayList<>();
 
-    private record RunningServer(NettyTransport transport, MetadataServer server, Thread starter) {}
+    private record RunningServer(NettyTransport transport, MetadataServer server, Thread starter, Future<?> start) {}
 
     TestEnsemble(Path directory, int serverCount) {
         this.directory = directory;
@@ -65,15 +66,14 @@ final class TestEnsemble implements AutoCloseable {
         return directory.resolve("server-" + index);
     }
 
-    void startAllServers() throws IOException, InterruptedException {
+    void startAllServers() throws IOException {
         for (int index = 0; index < addresses.size(); index++) {
             if (!servers.containsKey(index)) {
                 startServer(index);
             }
         }
-        for (RunningServer running : servers.values()) {
-            assertThat(running.starter().join(Duration.ofSeconds(60))).isTrue();
-        }
+        servers.forEach((index, running) ->
+                assertThat(running.start()).as("the start of server %d", index).succeedsWithin(Duration.ofSeconds(60)));
     }
 
     /** Returns before the server's guard lets its peer start. */
@@ -85,14 +85,11 @@ final class TestEnsemble implements AutoCloseable {
                 createSettings(Map.of()),
                 transport,
                 transport);
-        Thread starter = Thread.startVirtualThread(() -> {
-            try {
-                server.startPeer();
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
+        FutureTask<?> start = new FutureTask<>(() -> {
+            server.startPeer();
+            return null;
         });
-        servers.put(index, new RunningServer(transport, server, starter));
+        servers.put(index, new RunningServer(transport, server, Thread.startVirtualThread(start), start));
     }
 
     boolean isServing(int index) {
