@@ -4,13 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.sonmar.metadata.ArchivePointer;
+import com.sonmar.metadata.CatalogEdit;
 import com.sonmar.metadata.CatalogStore;
 import com.sonmar.metadata.CommitOutcome;
 import com.sonmar.metadata.Pin;
 import com.sonmar.metadata.TaskLease;
 import java.util.IntSummaryStatistics;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import org.apache.zookeeper.ZKUtil;
 import org.apache.zookeeper.ZooKeeper;
 import org.junit.jupiter.api.Test;
@@ -20,6 +23,8 @@ class CatalogGrowthTest extends SingleServerTest {
     private static final int COMMIT_COUNT = 10_000;
 
     private static final int MAX_ZNODE_BYTES = 4096;
+    /** All but the last version of a batch share one transaction, since each transaction waits for two fsyncs. */
+    private static final int BATCH_SIZE = 100;
 
     @Test
     void thousandsOfCommitsBehindAPinAreReadableAndThenRemoved() throws Exception {
@@ -30,14 +35,16 @@ class CatalogGrowthTest extends SingleServerTest {
         long tableId = createTable(client, "events");
         Pin pin = client.getPinRegistry().acquire(tableId);
         ArchivePointer pointer = null;
-        for (int snapshotId = 1; snapshotId <= COMMIT_COUNT; snapshotId++) {
-            String location =
-                    "s3://sonmar/%s/tables/1/%s/%s".formatted(UUID.randomUUID(), lease.getId(), UUID.randomUUID());
-            ArchivePointer next =
-                    new ArchivePointer(location + ".metadata.json", snapshotId, location + ".offsets.json");
-            assertThat(store.commitArchive(tableId, 0, pointer, next, lease, false))
+        for (int snapshotId = BATCH_SIZE; snapshotId <= COMMIT_COUNT; snapshotId += BATCH_SIZE) {
+            List<ArchivePointer> batch = IntStream.range(snapshotId - BATCH_SIZE + 1, snapshotId)
+                    .mapToObj(id -> createLongPointer(lease, id))
+                    .toList();
+            store.editCatalog(catalog -> batch.stream()
+                    .map(next -> CatalogEdit.forTable(catalog.getTable(tableId).withArchive(next)))
+                    .toList());
+            pointer = createLongPointer(lease, snapshotId);
+            assertThat(store.commitArchive(tableId, 0, batch.getLast(), pointer, lease, false))
                     .isInstanceOf(CommitOutcome.Committed.class);
-            pointer = next;
         }
         assertThat(client.getPinRegistry().advanceHorizon()).isEqualTo(tableId);
 
@@ -58,5 +65,11 @@ class CatalogGrowthTest extends SingleServerTest {
         store.readHistory().forEach(store::removeExpired);
         assertThat(zooKeeper.getChildren(Znodes.CATALOG, false)).hasSize(1);
         assertThat(reader.readLatest().getTable(tableId).archive()).isEqualTo(pointer);
+    }
+
+    private static ArchivePointer createLongPointer(TaskLease lease, long snapshotId) {
+        String location =
+                "s3://sonmar/%s/tables/1/%s/%s".formatted(UUID.randomUUID(), lease.getId(), UUID.randomUUID());
+        return new ArchivePointer(location + ".metadata.json", snapshotId, location + ".offsets.json");
     }
 }
