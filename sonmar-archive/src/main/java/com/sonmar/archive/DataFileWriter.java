@@ -8,6 +8,7 @@ import com.sonmar.archive.parquet.ParquetFileWriter;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.DictionaryVector;
 import com.sonmar.common.batch.LongVector;
+import com.sonmar.common.batch.RadixSorter;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.schema.Column;
@@ -125,7 +126,7 @@ public final class DataFileWriter {
         if (table.timeColumn() != null) {
             writeByDay(rows, (LongVector) rows.getColumn(table.timeColumn()));
         } else if (sortColumn != null) {
-            writeFile(rows, RowSorter.sortRows((LongVector) rows.getColumn(sortColumn)), null);
+            writeFile(rows, RadixSorter.sortRows((LongVector) rows.getColumn(sortColumn)), null);
         } else {
             writeFile(rows, IntStream.range(0, rows.rowCount()).toArray(), null);
         }
@@ -144,7 +145,7 @@ public final class DataFileWriter {
     }
 
     private void writeByDay(Batch rows, LongVector times) {
-        int[] order = RowSorter.sortRows(times);
+        int[] order = RadixSorter.sortRows(times);
         List<TimePeriod.DayRows> days = new ArrayList<>();
         for (int start = 0; start < order.length; ) {
             Integer day = getDay(times, order[start]);

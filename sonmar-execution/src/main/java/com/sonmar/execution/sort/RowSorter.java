@@ -1,6 +1,8 @@
 package com.sonmar.execution.sort;
 
 import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.LongVector;
+import com.sonmar.common.batch.RadixSorter;
 import com.sonmar.execution.memory.Cancellation;
 import com.sonmar.execution.plan.SortKey;
 import java.util.Arrays;
@@ -10,6 +12,7 @@ import java.util.stream.IntStream;
 /** A stable merge sort of row indexes. Ascending and descending inputs take a linear number of comparisons. */
 public final class RowSorter {
     private static final int INSERTION_SORT_ROW_COUNT = 8;
+    private static final int MIN_RADIX_SORT_ROW_COUNT = 2048;
 
     private final RowComparator comparator;
     private final int[] rows;
@@ -24,6 +27,13 @@ public final class RowSorter {
 
     /** Returns the row indexes of {@code batch} in the order of {@code keys}. */
     public static int[] sortRows(Batch batch, List<SortKey> keys) {
+        if (keys.size() == 1
+                && batch.rowCount() >= MIN_RADIX_SORT_ROW_COUNT
+                && !keys.getFirst().descending()
+                && batch.getColumn(keys.getFirst().column()) instanceof LongVector column
+                && column.nulls() == null) {
+            return RadixSorter.sortRows(column);
+        }
         RowSorter sorter = new RowSorter(RowComparator.create(batch, batch, keys), batch.rowCount());
         sorter.sortRange(0, batch.rowCount());
         return sorter.rows;

@@ -1,16 +1,14 @@
-package com.sonmar.archive;
-
-import com.sonmar.common.batch.LongVector;
+package com.sonmar.common.batch;
 
 /** Sorts rows by a 64-bit key, with a stable radix sort over only the bits in which the keys differ. */
-final class RowSorter {
+public final class RadixSorter {
     private static final int DIGIT_BITS = 11;
     private static final int DIGIT_MASK = (1 << DIGIT_BITS) - 1;
 
-    private RowSorter() {}
+    private RadixSorter() {}
 
     /** Returns the row indexes in ascending order of {@code column}, with nulls last. */
-    static int[] sortRows(LongVector column) {
+    public static int[] sortRows(LongVector column) {
         int[] order = new int[column.size()];
         long[] keys = new long[column.size()];
         int count = 0;
