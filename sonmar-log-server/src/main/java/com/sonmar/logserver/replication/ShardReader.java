@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Serves reads of committed entries: of sealed epochs on any node that has them, of the open one on its leader. */
 public final class ShardReader {
@@ -57,12 +58,13 @@ public final class ShardReader {
     /** Returns whatever this node has, committed or not, for a node that knows the end up to which it counts. */
     public CompletableFuture<PeerProtocol.FetchReply> fetch(PeerProtocol.Fetch request) {
         EntryKey firstKey = new EntryKey(request.shard(), request.epoch(), request.fromPosition());
-        return readEntries(firstKey, request.endPosition(), MAX_FETCH_BYTES).thenApply(PeerProtocol.FetchReply::new);
+        return readEntries(firstKey, request.endPosition(), MAX_FETCH_BYTES, null)
+                .thenApply(PeerProtocol.FetchReply::new);
     }
 
     private CompletableFuture<ClientProtocol.ReadReply> readRange(ReadRequest request, long epoch, long endPosition) {
         EntryKey firstKey = new EntryKey(request.shard(), epoch, request.fromPosition());
-        return readEntries(firstKey, endPosition, Math.clamp(request.maxBytes(), 1, MAX_READ_BYTES))
+        return readEntries(firstKey, endPosition, Math.clamp(request.maxBytes(), 1, MAX_READ_BYTES), request.tableId())
                 .thenApply(entries -> {
                     if (entries.isEmpty()) {
                         throw SqlState.CANNOT_CONNECT_NOW.toException("this node has no copy of %s", firstKey);
@@ -76,8 +78,10 @@ public final class ShardReader {
         Long tableId = request.tableId();
         long position = request.fromPosition();
         for (byte[] entry : entries) {
-            EntryHeader header = EntryCodec.decodeHeader(entry);
-            if (header.kind() == EntryHeader.Kind.DATA && (tableId == null || tableId == header.tableId())) {
+            EntryHeader header = entry.length == 0 ? null : EntryCodec.decodeHeader(entry);
+            if (header != null
+                    && header.kind() == EntryHeader.Kind.DATA
+                    && (tableId == null || tableId == header.tableId())) {
                 selectedEntries.add(new ClientProtocol.PositionedEntry(position, entry));
             }
             position++;
@@ -85,7 +89,8 @@ public final class ShardReader {
         return new ClientProtocol.ReadReply(selectedEntries, position);
     }
 
-    private CompletableFuture<List<byte[]>> readEntries(EntryKey firstKey, long endPosition, int maxBytes) {
+    private CompletableFuture<List<byte[]>> readEntries(
+            EntryKey firstKey, long endPosition, int maxBytes, @Nullable Long tableId) {
         EpochLog log = store.findLog(firstKey.shard(), firstKey.epoch());
         if (log == null) {
             return CompletableFuture.completedFuture(List.of());
@@ -97,7 +102,7 @@ public final class ShardReader {
         pendingBytes += readBytes;
         pendingReadCount++;
         CompletableFuture<List<byte[]>> result = new CompletableFuture<>();
-        log.readEntries(firstKey.position(), endPosition, readBytes, entries -> {
+        log.readEntries(firstKey.position(), endPosition, readBytes, tableId, entries -> {
             pendingBytes -= readBytes;
             pendingReadCount--;
             result.complete(entries);

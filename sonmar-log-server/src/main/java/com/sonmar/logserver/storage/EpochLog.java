@@ -1,5 +1,6 @@
 package com.sonmar.logserver.storage;
 
+import com.sonmar.log.protocol.EntryCodec;
 import com.sonmar.log.runtime.EventLoop;
 import com.sonmar.logserver.wal.EntryKey;
 import com.sonmar.logserver.wal.EntryLocation;
@@ -17,6 +18,11 @@ import org.slf4j.LoggerFactory;
 /** This node's copy of one epoch of one shard. It may have gaps, and entries past the epoch's sealed end. */
 public final class EpochLog {
     private static final Logger LOGGER = LoggerFactory.getLogger(EpochLog.class);
+
+    private static final byte[] SKIPPED_ENTRY = {};
+
+    /** What a skipped entry counts towards a read's size, which bounds the read's time on the loop. */
+    private static final int SKIPPED_ENTRY_BYTES = 512;
 
     private final int shard;
     private final long epoch;
@@ -102,13 +108,13 @@ public final class EpochLog {
         unsyncedEntries.put(position, entry);
         wal.append(toKey(position), entry, location -> {
             unsyncedEntries.remove(position);
-            index.putLocation(position, location);
+            index.putLocation(position, location, EntryCodec.decodeHeader(entry).tableId());
         });
     }
 
     void restoreEntry(long position, byte[] entry, EntryLocation location) {
         addToHistory(position, entry);
-        index.putLocation(position, location);
+        index.putLocation(position, location, EntryCodec.decodeHeader(entry).tableId());
     }
 
     private void addToHistory(long position, byte[] entry) {
@@ -127,11 +133,26 @@ public final class EpochLog {
      * in memory. They stop at {@code endPosition}, after {@code maxBytes}, or at a missing one, so there may be none.
      */
     public void readEntries(long fromPosition, long endPosition, int maxBytes, Consumer<List<byte[]>> callback) {
+        readEntries(fromPosition, endPosition, maxBytes, null, callback);
+    }
+
+    /** Unless {@code tableId} is null, an empty array may replace an entry of another table, which is then not read. */
+    public void readEntries(
+            long fromPosition,
+            long endPosition,
+            int maxBytes,
+            @Nullable Long tableId,
+            Consumer<List<byte[]>> callback) {
         Map<EntryKey, byte[]> entries = new HashMap<>();
         Map<EntryKey, EntryLocation> locations = new LinkedHashMap<>();
         long byteCount = 0;
         for (long position = fromPosition; position < endPosition && byteCount < maxBytes; position++) {
             EntryKey key = toKey(position);
+            if (tableId != null && index.hasOtherTable(position, tableId)) {
+                entries.put(key, SKIPPED_ENTRY);
+                byteCount += SKIPPED_ENTRY_BYTES;
+                continue;
+            }
             byte[] entry = findInMemory(position);
             EntryLocation location = entry == null ? index.findLocation(position) : null;
             if (entry != null) {

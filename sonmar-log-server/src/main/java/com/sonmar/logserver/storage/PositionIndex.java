@@ -5,12 +5,12 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** The WAL locations of one epoch's durable entries, at 12 bytes each. Positions may be missing anywhere. */
+/** The WAL locations and tables of one epoch's durable entries, at 16 bytes each. Positions may be missing anywhere. */
 final class PositionIndex {
     private static final int CHUNK_POSITIONS = 256;
-    private static final int FIELD_COUNT = 3;
+    private static final int FIELD_COUNT = 4;
 
-    /** Segment ID, offset and size of each position; a size of 0 marks a missing one. */
+    /** Segment ID, offset, size and table hash of each position; a size of 0 marks a missing one. */
     private final NavigableMap<Long, int[]> chunks = new TreeMap<>();
 
     private long firstPosition;
@@ -34,15 +34,23 @@ final class PositionIndex {
                 : new EntryLocation(chunk[index], chunk[index + 1], chunk[index + 2]);
     }
 
-    void putLocation(long position, EntryLocation location) {
+    /** Returns true only if the entry at {@code position} is present and does not belong to {@code tableId}. */
+    boolean hasOtherTable(long position, long tableId) {
+        int[] chunk = chunks.get(position / CHUNK_POSITIONS);
+        return chunk != null
+                && chunk[getFieldIndex(position) + 3] != Long.hashCode(tableId)
+                && findLocation(position) != null;
+    }
+
+    void putLocation(long position, EntryLocation location, long tableId) {
         if (position >= firstPosition) {
-            setFields(position, location);
+            setFields(position, location, tableId);
             advanceContiguousEnd();
         }
     }
 
     void removeLocation(long position) {
-        setFields(position, new EntryLocation(0, 0, 0));
+        setFields(position, new EntryLocation(0, 0, 0), 0);
         contiguousEnd = Math.min(contiguousEnd, position);
     }
 
@@ -55,12 +63,13 @@ final class PositionIndex {
         }
     }
 
-    private void setFields(long position, EntryLocation location) {
+    private void setFields(long position, EntryLocation location, long tableId) {
         int[] chunk = chunks.computeIfAbsent(position / CHUNK_POSITIONS, _ -> new int[CHUNK_POSITIONS * FIELD_COUNT]);
         int index = getFieldIndex(position);
         chunk[index] = location.segmentId();
         chunk[index + 1] = location.offset();
         chunk[index + 2] = location.entryBytes();
+        chunk[index + 3] = Long.hashCode(tableId);
     }
 
     private void advanceContiguousEnd() {
