@@ -2,6 +2,7 @@ package com.sonmar.union.tail;
 
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.EncodedColumn;
+import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.schema.LongBounds;
 import com.sonmar.keyed.KeyDigests;
 import com.sonmar.keyed.SupersessionMarks;
@@ -9,7 +10,10 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The newest rows of a tail, on the heap until they fill a chunk. It has at least one row. */
-record OpenChunk(Batch storedColumns, @Nullable SupersessionMarks marks) implements TailChunk {
+record OpenChunk(
+        Batch storedColumns,
+        LongVector startOffsets,
+        @Nullable SupersessionMarks marks) implements TailChunk {
     @Override
     public int getRowCount() {
         return storedColumns.rowCount();
@@ -28,6 +32,11 @@ record OpenChunk(Batch storedColumns, @Nullable SupersessionMarks marks) impleme
     @Override
     public EncodedColumn getColumn(int storedColumn) {
         return EncodedColumn.of(storedColumns.getColumn(storedColumn));
+    }
+
+    @Override
+    public long[] readStartOffsets() {
+        return startOffsets.values().clone();
     }
 
     @Override

@@ -1,5 +1,6 @@
 package com.sonmar.union.tail;
 
+import com.sonmar.common.batch.ArrayPool;
 import com.sonmar.common.batch.EncodedColumn;
 import com.sonmar.common.batch.LongSummary;
 import com.sonmar.common.batch.LongVector;
@@ -18,7 +19,7 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** A full chunk, encoded off heap column by column, with summaries of its integer and time columns. */
+/** A full chunk, encoded off heap column by column. The heap holds only a fixed-size summary of each column. */
 final class SealedChunk implements TailChunk {
     /** It keeps the off-heap segment reachable. */
     private final ByteBuffer data;
@@ -26,6 +27,7 @@ final class SealedChunk implements TailChunk {
     private final int[] columnOffsets;
     private final LongSummary[] summaries;
     private final int rowCount;
+    private final int bucketCount;
     private final @Nullable SupersessionMarks marks;
     private final @Nullable KeyFilter keyFilter;
     private final int timeColumn;
@@ -45,8 +47,10 @@ final class SealedChunk implements TailChunk {
         this.timeColumn = Objects.requireNonNullElse(timeColumn, -1);
         times = timeColumn == null
                 ? null
-                : TimeSummary.create((LongVector) columns.get(FIRST_TABLE_COLUMN + timeColumn));
+                : TimeSummary.create((LongVector) columns.get(FIRST_TABLE_COLUMN + timeColumn), memory);
         ByteSink sink = new ByteSink(2 * rowCount * columns.size());
+        bucketCount = chunk.startOffsets().size();
+        VectorCodec.write(chunk.startOffsets(), VectorCodec.Layout.CANONICAL, sink);
         for (int column = 0; column < columns.size(); column++) {
             columnOffsets[column] = sink.size();
             VectorCodec.write(columns.get(column), VectorCodec.Layout.CANONICAL, sink);
@@ -77,6 +81,13 @@ final class SealedChunk implements TailChunk {
     @Override
     public @Nullable SupersessionMarks marks() {
         return marks;
+    }
+
+    @Override
+    public long[] readStartOffsets() {
+        return ((LongVector) new StoredColumn(data, 0, bucketCount, LongSummary.UNKNOWN)
+                        .decodeRows(null, bucketCount, ArrayPool.createAllocating()))
+                .values();
     }
 
     @Override

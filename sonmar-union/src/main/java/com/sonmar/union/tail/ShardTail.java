@@ -52,7 +52,8 @@ public final class ShardTail {
                 .mapToLong(bucket -> startOffsets[bucket])
                 .toArray();
         writer = new TailWriter(table, shardCount, shardOffsets, memory);
-        published = new TailView(table, new LogRange(shard, startPosition, startPosition), List.of(), null);
+        published = new TailView(
+                table, log.getShardCount(), new LogRange(shard, startPosition, startPosition), List.of(), null);
     }
 
     /** Returns all that has been read and not trimmed. */
@@ -138,7 +139,11 @@ public final class ShardTail {
 
     private void publish(TailWriter lockedWriter, long start, long end) {
         published = new TailView(
-                table, new LogRange(shard, start, end), lockedWriter.getSealedChunks(), lockedWriter.getOpenChunk());
+                table,
+                log.getShardCount(),
+                new LogRange(shard, start, end),
+                lockedWriter.getSealedChunks(),
+                lockedWriter.getOpenChunk());
     }
 
     private void runLocked(Consumer<TailWriter> action) {

@@ -31,6 +31,9 @@ sealed interface TailChunk permits OpenChunk, SealedChunk {
 
     EncodedColumn getColumn(int storedColumn);
 
+    /** Returns a new array of the offsets that precede the first row, by {@code bucket / shardCount}. */
+    long[] readStartOffsets();
+
     /** Returns null for an append-only table. */
     @Nullable
     SupersessionMarks marks();

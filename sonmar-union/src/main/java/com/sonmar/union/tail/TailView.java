@@ -23,12 +23,19 @@ import org.jspecify.annotations.Nullable;
 /** The changes of one table in one log range. It stays readable, with the same result, while its tail grows or is trimmed. */
 public final class TailView implements KeyChangeLog {
     private final TableDefinition table;
+    private final int shardCount;
     private final LogRange range;
     private final List<TailChunk> sealedChunks;
     private final @Nullable TailChunk openChunk;
 
-    TailView(TableDefinition table, LogRange range, List<TailChunk> sealedChunks, @Nullable TailChunk openChunk) {
+    TailView(
+            TableDefinition table,
+            int shardCount,
+            LogRange range,
+            List<TailChunk> sealedChunks,
+            @Nullable TailChunk openChunk) {
         this.table = table;
+        this.shardCount = shardCount;
         this.range = range;
         this.sealedChunks = sealedChunks;
         this.openChunk = openChunk;
@@ -45,7 +52,7 @@ public final class TailView implements KeyChangeLog {
 
     public TailView narrow(LogRange subrange) {
         checkArgument(contains(subrange), "%s is not within %s", subrange, range);
-        return new TailView(table, subrange, sealedChunks, openChunk);
+        return new TailView(table, shardCount, subrange, sealedChunks, openChunk);
     }
 
     @Override
@@ -81,12 +88,28 @@ public final class TailView implements KeyChangeLog {
 
     /** Adds the number of changes of each bucket to {@code offsets}, which turns start offsets into end offsets. */
     public void advanceOffsets(long[] offsets) {
-        for (TailPiece piece : getPieces(range.start(), range.end(), ScanBounds.ALL)) {
-            LongVector buckets = (LongVector) piece.readChanges(TailChunk.BUCKET_COLUMN);
-            for (int row = 0; row < buckets.size(); row++) {
-                offsets[(int) buckets.values()[row]]++;
+        if (!isEmpty()) {
+            long[] startOffsets = computeOffsets(range.start());
+            long[] endOffsets = computeOffsets(range.end());
+            for (int index = 0; index < startOffsets.length; index++) {
+                offsets[index * shardCount + range.shard()] += endOffsets[index] - startOffsets[index];
             }
         }
+    }
+
+    /** Returns the offsets at {@code position}, by {@code bucket / shardCount}. It reads one chunk. */
+    private long[] computeOffsets(long position) {
+        int index = findFirstChunk(position);
+        TailChunk chunk = index == sealedChunks.size() && openChunk != null
+                ? openChunk
+                : sealedChunks.get(Math.min(index, sealedChunks.size() - 1));
+        long[] offsets = chunk.readStartOffsets();
+        LongVector buckets =
+                (LongVector) new TailPiece(table, chunk, null, 0, position).readChanges(TailChunk.BUCKET_COLUMN);
+        for (int row = 0; row < buckets.size(); row++) {
+            offsets[(int) buckets.values()[row] / shardCount]++;
+        }
+        return offsets;
     }
 
     /** Returns bounds that admit every changed key of a keyed table, to find the files that may hold them. */

@@ -3,6 +3,7 @@ package com.sonmar.union.tail;
 import static java.util.Objects.requireNonNull;
 
 import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.batch.VectorBuilder;
 import com.sonmar.common.memory.SpillableMemory;
@@ -34,6 +35,7 @@ final class TailWriter {
     private List<TailChunk> sealedChunks = List.of();
     private long droppedChunkCount;
     private List<VectorBuilder> openColumns = List.of();
+    private LongVector openStartOffsets = LongVector.of();
     private @Nullable SupersessionMarks openMarks;
     private long rowCount;
 
@@ -65,6 +67,7 @@ final class TailWriter {
                 new Batch(
                         openColumns.stream().map(VectorBuilder::build).toList(),
                         openColumns.getFirst().size()),
+                openStartOffsets,
                 openMarks);
     }
 
@@ -111,6 +114,7 @@ final class TailWriter {
         openColumns = types.stream()
                 .map(type -> VectorBuilder.createWithDictionary(type, expectedSize))
                 .toList();
+        openStartOffsets = LongVector.of(nextOffsets.clone());
         openMarks = table.isKeyed() ? new SupersessionMarks(TailChunk.CAPACITY, memory) : null;
     }
 

@@ -1,14 +1,20 @@
 package com.sonmar.union.tail;
 
 import com.google.common.math.LongMath;
+import com.google.common.primitives.Ints;
 import com.sonmar.common.batch.LongSummary;
 import com.sonmar.common.batch.LongVector;
+import com.sonmar.common.memory.SpillableMemory;
 import com.sonmar.common.schema.LongBounds;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The times of a chunk, as a narrow range that holds most rows and a list of the others. One late event makes a
+ * The times of a chunk, as a narrow range that holds most rows and an off-heap list of the others. One late event makes a
  * minimum and maximum useless; here it costs one entry.
  */
 final class TimeSummary {
@@ -18,19 +24,29 @@ final class TimeSummary {
     private static final int TRIMMED_COUNT = SAMPLE_SIZE / 4;
 
     private static final int MAX_OUTLIER_COUNT = TailChunk.CAPACITY / 8;
+    private static final int OUTLIER_BYTES = Long.BYTES + Integer.BYTES;
 
     private final LongSummary inliers;
-    private final int[] outlierRows;
-    private final long[] outlierTimes;
+    private final long minOutlierTime;
+    private final long maxOutlierTime;
 
-    private TimeSummary(LongSummary inliers, int[] outlierRows, long[] outlierTimes) {
+    /** The time and the row of each outlier, in order of time. */
+    private final MemorySegment outliers;
+
+    private TimeSummary(LongSummary inliers, int[] outlierRows, long[] times, SpillableMemory memory) {
         this.inliers = inliers;
-        this.outlierRows = outlierRows;
-        this.outlierTimes = outlierTimes;
+        Ints.asList(outlierRows).sort(Comparator.comparingLong(row -> times[row]));
+        outliers = memory.allocate((long) OUTLIER_BYTES * outlierRows.length);
+        for (int index = 0; index < outlierRows.length; index++) {
+            outliers.set(ValueLayout.JAVA_LONG_UNALIGNED, (long) OUTLIER_BYTES * index, times[outlierRows[index]]);
+            outliers.set(ValueLayout.JAVA_INT, (long) OUTLIER_BYTES * index + Long.BYTES, outlierRows[index]);
+        }
+        minOutlierTime = times[outlierRows[0]];
+        maxOutlierTime = times[outlierRows[outlierRows.length - 1]];
     }
 
     /** Returns null if there is no outlier, or too many to list. */
-    static @Nullable TimeSummary create(LongVector times) {
+    static @Nullable TimeSummary create(LongVector times, SpillableMemory memory) {
         long[] values = times.values();
         long[] sample = new long[SAMPLE_SIZE];
         Arrays.setAll(sample, i -> values[i * (times.size() - 1) / (SAMPLE_SIZE - 1)]);
@@ -59,10 +75,7 @@ final class TimeSummary {
         }
         return count == 0
                 ? null
-                : new TimeSummary(
-                        new LongSummary(min, max, false),
-                        Arrays.copyOf(rows, count),
-                        times.select(rows, count).values());
+                : new TimeSummary(new LongSummary(min, max, false), Arrays.copyOf(rows, count), values, memory);
     }
 
     /** Returns the ascending rows that are within {@code bounds}, or null if any row may be. */
@@ -70,14 +83,30 @@ final class TimeSummary {
         if (bounds.overlaps(inliers.min(), inliers.max())) {
             return null;
         }
-        int[] rows = {};
-        int count = 0;
-        for (int i = 0; i < outlierTimes.length; i++) {
-            if (bounds.overlaps(outlierTimes[i], outlierTimes[i])) {
-                rows = count < rows.length ? rows : Arrays.copyOf(rows, 2 * count + 1);
-                rows[count++] = outlierRows[i];
-            }
+        if (!bounds.overlaps(minOutlierTime, maxOutlierTime)) {
+            return new int[0];
         }
-        return count == rows.length ? rows : Arrays.copyOf(rows, count);
+        IntStream.Builder rows = IntStream.builder();
+        collectRows(bounds, 0, (int) outliers.byteSize() / OUTLIER_BYTES - 1, rows);
+        int[] ascendingRows = rows.build().toArray();
+        Arrays.sort(ascendingRows);
+        return ascendingRows;
+    }
+
+    private void collectRows(LongBounds bounds, int firstIndex, int lastIndex, IntStream.Builder rows) {
+        if (!bounds.overlaps(getOutlierTime(firstIndex), getOutlierTime(lastIndex))) {
+            return;
+        }
+        if (firstIndex == lastIndex) {
+            rows.add(outliers.get(ValueLayout.JAVA_INT, (long) OUTLIER_BYTES * firstIndex + Long.BYTES));
+        } else {
+            int middleIndex = (firstIndex + lastIndex) >>> 1;
+            collectRows(bounds, firstIndex, middleIndex, rows);
+            collectRows(bounds, middleIndex + 1, lastIndex, rows);
+        }
+    }
+
+    private long getOutlierTime(int index) {
+        return outliers.get(ValueLayout.JAVA_LONG_UNALIGNED, (long) OUTLIER_BYTES * index);
     }
 }

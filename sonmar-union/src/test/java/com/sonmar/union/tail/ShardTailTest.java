@@ -22,7 +22,6 @@ import com.sonmar.union.LogRange;
 import com.sonmar.union.RowRun;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -78,8 +77,9 @@ class ShardTailTest {
             assertThat(readRows(view)).as("%s", view.getRange()).isEqualTo(getExpectedRows(view.getRange()));
             long[] counts = new long[BUCKET_COUNT];
             view.advanceOffsets(counts);
-            assertThat(Arrays.stream(counts).sum())
-                    .isEqualTo(getChanges(view.getRange()).count());
+            long[] expectedCounts = new long[BUCKET_COUNT];
+            getChanges(view.getRange()).forEach(change -> expectedCounts[change.bucket()]++);
+            assertThat(counts).isEqualTo(expectedCounts);
             checkKeyLookup(
                     table, view, changes.get(random.nextInt(changes.size())).key(), keyCount);
             ScanBounds bounds = view.getKeyBounds();
