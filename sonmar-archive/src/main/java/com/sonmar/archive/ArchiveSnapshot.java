@@ -9,6 +9,7 @@ import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.common.schema.TableDefinition;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -30,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 /** One immutable snapshot of a table's archive. Manifests are indexed on first use, and snapshots share the indexes. */
 public final class ArchiveSnapshot {
     static final String OFFSETS_PROPERTY = "sonmar.offsets";
+    static final String COVERED_TIME_PROPERTY = "sonmar.covered-time";
     static final String LEDGER_PROPERTY = "sonmar.import-ledger";
     private static final int ESTIMATED_MANIFEST_BYTES = 600;
     private static final int ESTIMATED_METADATA_BYTES = 16 << 10;
@@ -127,6 +129,13 @@ public final class ArchiveSnapshot {
     public Optional<String> findLedgerLocation() {
         return Optional.ofNullable(metadata)
                 .map(value -> value.currentSnapshot().summary().get(LEDGER_PROPERTY));
+    }
+
+    /** Returns a time before which every acknowledged write is archived; nothing until tiering has first caught up. */
+    public Optional<Instant> findCoveredTime() {
+        return Optional.ofNullable(metadata)
+                .map(value -> value.currentSnapshot().summary().get(COVERED_TIME_PROPERTY))
+                .map(Instant::parse);
     }
 
     /** Returns nothing before the table's first commit. */

@@ -1,7 +1,9 @@
 package com.sonmar.archive;
 
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /** The difference between a snapshot and its parent. */
@@ -25,13 +27,27 @@ public sealed interface SnapshotChange {
      * Archives the log from {@code start} to {@code end}.
      *
      * @param deletedRows for each existing file that the range deletes from, all its deleted rows, the earlier ones too
+     * @param coveredTime {@code end} includes every write acknowledged before it; null keeps the parent's
      */
     record Tiering(
             LogCoverage start,
             LogCoverage end,
             List<WrittenFile> addedFiles,
-            Map<ArchiveFile, RoaringBitmap> deletedRows)
-            implements SnapshotChange {}
+            Map<ArchiveFile, RoaringBitmap> deletedRows,
+            @Nullable Instant coveredTime)
+            implements SnapshotChange {
+        public Tiering(
+                LogCoverage start,
+                LogCoverage end,
+                List<WrittenFile> addedFiles,
+                Map<ArchiveFile, RoaringBitmap> deletedRows) {
+            this(start, end, addedFiles, deletedRows, null);
+        }
+
+        public Tiering withCoveredTime(Instant time) {
+            return new Tiering(start, end, addedFiles, deletedRows, time);
+        }
+    }
 
     /** Replaces files with others that have the same live rows. */
     record Compaction(List<ArchiveFile> removedFiles, List<WrittenFile> addedFiles) implements SnapshotChange {}

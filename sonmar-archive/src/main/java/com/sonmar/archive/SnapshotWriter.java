@@ -70,6 +70,9 @@ final class SnapshotWriter {
                 .put(ManifestList.VERSION_PROPERTY, ManifestList.VERSION)
                 .put(ArchiveSnapshot.OFFSETS_PROPERTY, offsetsLocation);
         writeLedger(change).ifPresent(location -> summary.put(ArchiveSnapshot.LEDGER_PROPERTY, location));
+        Optional.ofNullable(change instanceof SnapshotChange.Tiering tiering ? tiering.coveredTime() : null)
+                .or(parentSnapshot::findCoveredTime)
+                .ifPresent(time -> summary.put(ArchiveSnapshot.COVERED_TIME_PROPERTY, time.toString()));
         Snapshot snapshot = createSnapshot(summary, ManifestList.assignNumbers(manifestFiles, manifests.metadata()));
         ManifestList.writeManifests(snapshot, manifestFiles, archive.getFileIo());
 

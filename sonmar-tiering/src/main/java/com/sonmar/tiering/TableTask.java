@@ -21,19 +21,25 @@ import com.sonmar.metadata.TaskLease;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Tiers, compacts and expires one table under one lease.
@@ -42,6 +48,8 @@ import java.util.stream.IntStream;
  * the other, and no deletion vector is ever aimed at a file that is being rewritten.
  */
 final class TableTask implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(TableTask.class);
+
     /** Sharing outlasts a few small rounds, so that each node keeps the key indexes of its shards. */
     private static final int SHARED_ROUND_COUNT = 5;
 
@@ -65,7 +73,11 @@ final class TableTask implements AutoCloseable {
     private int remainingSharedRoundCount;
     private long lastTieringCommitNanos = System.nanoTime();
     private volatile long retentionDueNanos = System.nanoTime();
-    private volatile long caughtUpNanos = System.nanoTime();
+
+    /** The archive has every write that was acknowledged before this time; null until the snapshot is read. */
+    private final AtomicReference<@Nullable Instant> coveredTime = new AtomicReference<>();
+
+    private final Instant startTime = Instant.now();
     /** A new lease starts with a sweep, for what the previous lease left uncommitted. */
     private volatile long sweepDueNanos = System.nanoTime();
 
@@ -74,6 +86,10 @@ final class TableTask implements AutoCloseable {
         COMMIT,
         COMMIT_IF_DUE
     }
+
+    /** @param time when {@code positions} were requested; null if they are a caller's */
+    private record RoundTarget(
+            List<Long> positions, @Nullable Instant time, EmptyRound emptyRound) {}
 
     private enum RoundResult {
         CAUGHT_UP,
@@ -100,7 +116,7 @@ final class TableTask implements AutoCloseable {
                 context.settings().get(MetadataSettings.CUT_RETENTION)));
         tieredRows = context.meterRegistry().counter("sonmar.tiering.rows");
         compactedFiles = context.meterRegistry().counter("sonmar.compaction.files");
-        lag = Gauge.builder("sonmar.tiering.lag", () -> (System.nanoTime() - caughtUpNanos) / 1e9)
+        lag = Gauge.builder("sonmar.tiering.lag", this::getLagSeconds)
                 .description("Age of the newest cut that the archive covers")
                 .baseUnit("seconds")
                 .tag("table", table.name())
@@ -112,6 +128,7 @@ final class TableTask implements AutoCloseable {
         Duration interval = intervalOption == null
                 ? context.settings().get(TieringSettings.INTERVAL)
                 : Setting.parseDuration(intervalOption);
+        executor.execute(this::restoreCoveredTime);
         executor.execute(new PeriodicJob("Tiering of table " + tableId, interval, this::tierNewRows));
         executor.execute(new PeriodicJob("Compaction of table " + tableId, interval, this::compactIncrementally));
         executor.execute(new PeriodicJob(
@@ -176,32 +193,54 @@ final class TableTask implements AutoCloseable {
         }
     }
 
+    private double getLagSeconds() {
+        return Math.max(
+                        0,
+                        Duration.between(Objects.requireNonNullElse(coveredTime.get(), startTime), Instant.now())
+                                .toMillis())
+                / 1e3;
+    }
+
+    /** Continues the lag of the previous lease. */
+    private void restoreCoveredTime() {
+        try {
+            context.archive()
+                    .loadSnapshot(readHead())
+                    .findCoveredTime()
+                    .ifPresent(time -> coveredTime.compareAndSet(null, time));
+        } catch (SonmarException e) {
+            LOGGER.warn("The tiering lag of table {} restarts from 0: {}", tableId, e.getMessage());
+        }
+    }
+
     private void tierNewRows() {
-        long startNanos = System.nanoTime();
-        if (runRounds(Futures.getResult(context.log().runCutRound()).positions(), EmptyRound.COMMIT_IF_DUE)
+        Instant time = Instant.now();
+        if (runRounds(new RoundTarget(
+                        Futures.getResult(context.log().runCutRound()).positions(), time, EmptyRound.COMMIT_IF_DUE))
                 == RoundResult.CAUGHT_UP) {
-            caughtUpNanos = startNanos;
+            coveredTime.set(time);
         }
     }
 
     private void tierUpTo(List<Long> positions) {
-        if (runRounds(positions, EmptyRound.COMMIT) == RoundResult.PAUSED) {
+        if (runRounds(new RoundTarget(positions, null, EmptyRound.COMMIT)) == RoundResult.PAUSED) {
             throw SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.toException(
                     "tiering of table \"%s\" is paused; call sonmar.resume_tiering first",
                     readHead().definition().name());
         }
     }
 
-    /** Each round reads the pause flag after {@code positions} were taken, so no row written after a pause is tiered. */
-    private RoundResult runRounds(List<Long> positions, EmptyRound emptyRound) {
+    /** Each round reads the pause flag after the target positions were taken, so no row written after a pause is tiered. */
+    private RoundResult runRounds(RoundTarget target) {
         RoundResult result = RoundResult.BEHIND;
         while (result == RoundResult.BEHIND) {
-            result = runOnHead(head -> runRound(head, positions, emptyRound));
+            result = runOnHead(head -> runRound(head, target));
         }
         return result;
     }
 
-    private RoundResult runRound(TableEntry head, List<Long> positions, EmptyRound emptyRound) {
+    private RoundResult runRound(TableEntry head, RoundTarget target) {
+        List<Long> positions = target.positions();
         if (head.tieringPaused()) {
             return RoundResult.PAUSED;
         }
@@ -215,14 +254,17 @@ final class TableTask implements AutoCloseable {
                 : Math.max(0, remainingSharedRoundCount - 1);
         boolean isIdleCommitDue = System.nanoTime() - lastTieringCommitNanos >= idleInterval.toNanos();
         if (change.end().equals(change.start())
-                || (rowCount == 0 && emptyRound == EmptyRound.COMMIT_IF_DUE && !isIdleCommitDue)) {
+                || (rowCount == 0 && target.emptyRound() == EmptyRound.COMMIT_IF_DUE && !isIdleCommitDue)) {
             return RoundResult.CAUGHT_UP;
         }
         if (readHead().tieringPaused()) {
             return RoundResult.PAUSED;
         }
+        boolean isBehind = IntStream.range(0, positions.size())
+                .anyMatch(shard -> change.end().positions().get(shard) < positions.get(shard));
         try {
-            committer.commitChange(head, change);
+            committer.commitChange(
+                    head, !isBehind && target.time() instanceof Instant time ? change.withCoveredTime(time) : change);
         } catch (SonmarException e) {
             if (e.getState() == SqlState.SERIALIZATION_FAILURE) {
                 return RoundResult.BEHIND;
@@ -231,8 +273,6 @@ final class TableTask implements AutoCloseable {
         }
         lastTieringCommitNanos = System.nanoTime();
         tieredRows.increment((double) rowCount);
-        boolean isBehind = IntStream.range(0, positions.size())
-                .anyMatch(shard -> change.end().positions().get(shard) < positions.get(shard));
         return isBehind ? RoundResult.BEHIND : RoundResult.CAUGHT_UP;
     }
 

@@ -60,8 +60,9 @@ public final class TieringFixture implements AutoCloseable {
         startTieringNode("tiering-1");
     }
 
-    public void startTieringNode(String name) {
-        cluster.startNode(name, Role.TIERING, storeSettings, node -> TieringNode.startWithLog(node, log));
+    public NodeContext startTieringNode(String name) {
+        return cluster.startNode(name, Role.TIERING, storeSettings, node -> TieringNode.startWithLog(node, log))
+                .getContext();
     }
 
     public void stopNode(String name) {

@@ -19,8 +19,11 @@ import com.sonmar.metadata.LatestPins;
 import com.sonmar.metadata.Pin;
 import com.sonmar.metadata.TableEntry;
 import com.sonmar.metadata.TaskLease;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.search.MeterNotFoundException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -204,6 +207,24 @@ class TieringNodeTest {
 
         assertThat(fixture.readRows(fixture.readHead(pausedTable), TABLE_COLUMNS))
                 .hasSize(100);
+    }
+
+    @Test
+    void lagContinuesOnAnotherNode() {
+        fixture = new TieringFixture(directory, Map.of("tiering.interval", "100ms"));
+        TableDefinition table = fixture.createTable(COLUMNS, List.of(), 1);
+        appendEvents(table, 0, 100);
+        await().atMost(TIMEOUT).until(() -> fixture.readHead(table).archive() != null);
+        fixture.metadata.getCatalogStore().setTieringPaused(table.id(), true);
+        fixture.stopNode("tiering-1");
+        Instant stopTime = Instant.now();
+
+        MeterRegistry meters = fixture.startTieringNode("tiering-2").meterRegistry();
+
+        await().atMost(TIMEOUT).ignoreException(MeterNotFoundException.class).untilAsserted(() -> {
+            double secondsSinceStop = Duration.between(stopTime, Instant.now()).toMillis() / 1e3;
+            assertThat(meters.get("sonmar.tiering.lag").gauge().value()).isGreaterThan(secondsSinceStop);
+        });
     }
 
     @Test
