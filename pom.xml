@@ -48,6 +48,8 @@
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <test.arguments/>
+    <!-- A fork may run a cluster, which keeps about five cores busy. -->
+    <test.fork.count>0.2C</test.fork.count>
     <test.heap>2g</test.heap>
     <test.log.level>warn</test.log.level>
     <trino.version>483</trino.version>
@@ -311,6 +313,9 @@
         <configuration>
           <argLine>-Xmx${test.heap} ${test.arguments} --enable-native-access=ALL-UNNAMED --add-modules=jdk.incubator.vector --add-opens=java.base/java.nio=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+          <forkCount>${test.fork.count}</forkCount>
+          <!-- The default order differs between checkouts. -->
+          <runOrder>alphabetical</runOrder>
           <systemPropertyVariables>
             <org.slf4j.simpleLogger.defaultLogLevel>${test.log.level}</org.slf4j.simpleLogger.defaultLogLevel>
             <org.slf4j.simpleLogger.log.org.apache.curator>off</org.slf4j.simpleLogger.log.org.apache.curator>
