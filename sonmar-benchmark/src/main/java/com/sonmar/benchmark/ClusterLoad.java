@@ -169,7 +169,7 @@ public final class ClusterLoad implements AutoCloseable {
             AnalystLoad analysts =
                     new AnalystLoad(client, dataset, querySeed, part.getShare(options.analystCount), interval);
             try (analysts) {
-                dashboards.refreshDashboards(interval, DashboardRun.computeHourShiftSeconds(interval));
+                dashboards.refreshDashboards(start, interval, DashboardRun.computeHourShiftSeconds(interval));
             }
             ingest.waitUntilAcknowledged(
                     interval.endMicros(), interval.endMicros() + Micros.fromDuration(options.timeout));

@@ -106,7 +106,8 @@ final class DashboardRun implements AutoCloseable {
                 Micros.sleepUntil(start);
                 action.run();
             });
-            dashboards.refreshDashboards(interval, computeHourShiftSeconds(interval));
+            dashboards.refreshDashboards(
+                    start - Micros.fromDuration(warmUp), interval, computeHourShiftSeconds(interval));
             ingest.waitUntilAcknowledged(
                     interval.endMicros(), interval.endMicros() + Micros.fromDuration(options.timeout()));
             actions.awaitCompletion();

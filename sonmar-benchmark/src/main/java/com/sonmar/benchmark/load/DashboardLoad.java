@@ -101,14 +101,13 @@ public final class DashboardLoad {
         }
     }
 
-    /** Sends from now until the end of {@code interval}, and returns when every query has ended or timed out. */
-    public void refreshDashboards(MeasuredInterval interval, long hourShiftSeconds) {
-        long start = Micros.readClock();
-        long nextShapeTime = start + NEW_SHAPE_MICROS;
+    /** Sends what is due from {@code startMicros} to the end of {@code interval}, and waits for every reply or timeout. */
+    public void refreshDashboards(long startMicros, MeasuredInterval interval, long hourShiftSeconds) {
+        long nextShapeTime = startMicros + NEW_SHAPE_MICROS;
         ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
         try {
             for (long refresh = 0; !dashboards.isEmpty(); refresh++) {
-                long dueTime = start + refresh * REFRESH_MICROS / dashboards.size();
+                long dueTime = startMicros + refresh * REFRESH_MICROS / dashboards.size();
                 if (dueTime >= interval.endMicros()) {
                     break;
                 }
