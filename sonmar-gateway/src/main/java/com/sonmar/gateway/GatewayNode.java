@@ -24,6 +24,7 @@ import com.sonmar.gateway.system.KafkaMonitoring;
 import com.sonmar.gateway.system.StorageTables;
 import com.sonmar.gateway.system.SystemTables;
 import com.sonmar.ingest.LogWriteService;
+import com.sonmar.kafka.ClientSecrets;
 import com.sonmar.kafka.SourceCatalog;
 import com.sonmar.kafka.SourceRunner;
 import com.sonmar.log.client.RemoteLogClient;
@@ -71,7 +72,9 @@ public final class GatewayNode implements RoleService {
         new ClusterTables(metadata, context.rpcClient()).registerTables(systemTables);
         new StorageTables(metadata, context.rpcClient(), archive, coordinator).registerTables(systemTables);
         AccountTables.registerTables(systemTables);
-        sourceRunner = new SourceRunner(metadata, context.self().name(), coordinator.getCutResolver(), writeService);
+        ClientSecrets secrets = new ClientSecrets(settings);
+        sourceRunner =
+                new SourceRunner(metadata, context.self().name(), coordinator.getCutResolver(), writeService, secrets);
         KafkaMonitoring.registerSources(sourceRunner, systemTables, context.meterRegistry());
         PostgresCatalog postgresCatalog = new PostgresCatalog(systemTables, archive);
         postgresCatalog.registerTables();
@@ -90,7 +93,7 @@ public final class GatewayNode implements RoleService {
                 new ClusterSessions(metadata.getMembership(), context.rpcClient()),
                 authenticator,
                 new SourceCatalog(
-                        metadata.getCatalogStore(), metadata.getRegisterStore(), coordinator.getCutResolver()),
+                        metadata.getCatalogStore(), metadata.getRegisterStore(), coordinator.getCutResolver(), secrets),
                 Map.of(
                         "sonmar.metadata_address", joinItems(settings.get(MetadataSettings.SERVERS)),
                         "sonmar.object_store_endpoints", joinItems(settings.get(ArchiveSettings.ENDPOINTS))));

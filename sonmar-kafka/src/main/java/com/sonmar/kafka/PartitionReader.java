@@ -38,11 +38,11 @@ final class PartitionReader implements AutoCloseable {
     private final Deque<ConsumerRecord<byte[], byte[]>> unbatchedRecords = new ArrayDeque<>();
     private long topicCheckNanos;
 
-    PartitionReader(TaskId task, TopicInspector inspector) {
+    PartitionReader(TaskId task, TopicInspector inspector, ClientSecrets secrets) {
         this.task = task;
         this.inspector = inspector;
         options = new SourceOptions(task.source().options());
-        Map<String, Object> properties = options.getClientProperties();
+        Map<String, Object> properties = options.getClientProperties(secrets);
         properties.putIfAbsent("fetch.max.bytes", 2 * MAX_BATCH_BYTES);
         properties.putIfAbsent("max.partition.fetch.bytes", MAX_BATCH_BYTES);
         properties.putIfAbsent("receive.buffer.bytes", -1);

@@ -19,14 +19,15 @@ import java.util.UUID;
 import java.util.stream.IntStream;
 
 /** Creates, alters and drops sources. Each method returns the new catalog, which the caller publishes. */
-public record SourceCatalog(CatalogStore store, RegisterStore registers, CutResolver cuts) {
+public record SourceCatalog(CatalogStore store, RegisterStore registers, CutResolver cuts, ClientSecrets secrets) {
     /** Checks the connection, fixes the start offsets, and creates the source with its error table. */
     public Catalog createSource(String name, String tableName, Map<String, String> givenOptions) {
         SourceOptions options = new SourceOptions(givenOptions);
+        options.checkStorable();
         checkCreation(store.readLatest(), name, tableName, options);
         TopicInspector.Topic topic;
         Map<Integer, Long> offsets;
-        try (TopicInspector inspector = new TopicInspector(options)) {
+        try (TopicInspector inspector = new TopicInspector(options, secrets)) {
             topic = inspector.describeTopic();
             offsets = inspector.readStartOffsets(topic);
         }
@@ -74,7 +75,8 @@ public record SourceCatalog(CatalogStore store, RegisterStore registers, CutReso
             KafkaSource source = getSource(latest, name);
             Map<String, String> merged = new HashMap<>(source.options());
             merged.putAll(changes);
-            return List.of(CatalogEdit.forObject(source.withOptions(new SourceOptions(merged).values())));
+            new SourceOptions(merged).checkStorable();
+            return List.of(CatalogEdit.forObject(source.withOptions(merged)));
         });
     }
 

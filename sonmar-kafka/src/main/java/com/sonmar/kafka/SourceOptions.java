@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -85,7 +86,12 @@ record SourceOptions(Map<String, String> values) {
         return offsets;
     }
 
-    Map<String, Object> getClientProperties() {
+    /** Throws if a credential is given as a literal, which the catalog and its backups would expose. */
+    void checkStorable() {
+        forEachClientOption(ClientSecrets::checkStorable);
+    }
+
+    Map<String, Object> getClientProperties(ClientSecrets secrets) {
         Map<String, Object> properties = new HashMap<>(Map.of(
                 "bootstrap.servers",
                 getValue("brokers"),
@@ -95,15 +101,18 @@ record SourceOptions(Map<String, String> values) {
                 "10000",
                 "default.api.timeout.ms",
                 "10000"));
-        values.forEach((name, value) -> {
-            if (name.startsWith(CLIENT_PREFIX)) {
-                properties.put(name.substring(CLIENT_PREFIX.length()), value);
-            }
-        });
+        forEachClientOption((name, value) -> properties.put(name, secrets.resolveValue(value)));
         return properties;
     }
 
-    /** Omits the client properties, which may include passwords. */
+    private void forEachClientOption(BiConsumer<String, String> action) {
+        values.forEach((name, value) -> {
+            if (name.startsWith(CLIENT_PREFIX)) {
+                action.accept(name.substring(CLIENT_PREFIX.length()), value);
+            }
+        });
+    }
+
     @Override
     public String toString() {
         return "topic \"" + getTopic() + "\" at " + getValue("brokers");

@@ -30,6 +30,7 @@ public final class SourceRunner implements AutoCloseable {
     private final String gatewayName;
     private final CutResolver cuts;
     private final LogWriteService writer;
+    private final ClientSecrets secrets;
     private final ExecutorService threads = Executors.newThreadPerTaskExecutor(
             Thread.ofPlatform().name("kafka-source-", 0).daemon().factory());
     private final Map<TaskId, SourceTask> tasks = new ConcurrentHashMap<>();
@@ -44,11 +45,17 @@ public final class SourceRunner implements AutoCloseable {
             @Nullable String gatewayName,
             TaskProgress progress) {}
 
-    public SourceRunner(MetadataClient metadata, String gatewayName, CutResolver cuts, LogWriteService writer) {
+    public SourceRunner(
+            MetadataClient metadata,
+            String gatewayName,
+            CutResolver cuts,
+            LogWriteService writer,
+            ClientSecrets secrets) {
         this.metadata = metadata;
         this.gatewayName = gatewayName;
         this.cuts = cuts;
         this.writer = writer;
+        this.secrets = secrets;
         subscriptions.add(metadata.getCatalogStore().addListener(_ -> assignTasks()));
         subscriptions.add(metadata.getMembership().addListener(Role.GATEWAY, _ -> assignTasks()));
     }
@@ -110,7 +117,7 @@ public final class SourceRunner implements AutoCloseable {
             }
         });
         for (TaskId id : assigned) {
-            SourceTask task = new SourceTask(id, metadata.getRegisterStore(), cuts, writer);
+            SourceTask task = new SourceTask(id, metadata.getRegisterStore(), cuts, writer, secrets);
             tasks.put(id, task);
             threads.execute(task);
         }

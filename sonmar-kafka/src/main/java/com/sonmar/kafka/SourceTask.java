@@ -46,14 +46,16 @@ final class SourceTask implements Runnable {
     private final RegisterStore registers;
     private final CutResolver cuts;
     private final LogWriteService writer;
+    private final ClientSecrets secrets;
     private final CountDownLatch stopSignal = new CountDownLatch(1);
     private volatile RegisterStore.@Nullable Versioned<TaskProgress> stored;
 
-    SourceTask(TaskId id, RegisterStore registers, CutResolver cuts, LogWriteService writer) {
+    SourceTask(TaskId id, RegisterStore registers, CutResolver cuts, LogWriteService writer, ClientSecrets secrets) {
         this.id = id;
         this.registers = registers;
         this.cuts = cuts;
         this.writer = writer;
+        this.secrets = secrets;
         options = new SourceOptions(id.source().options());
     }
 
@@ -83,8 +85,8 @@ final class SourceTask implements Runnable {
     }
 
     private void copyRecords() {
-        try (TopicInspector inspector = new TopicInspector(options);
-                PartitionReader reader = new PartitionReader(id, inspector);
+        try (TopicInspector inspector = new TopicInspector(options, secrets);
+                PartitionReader reader = new PartitionReader(id, inspector, secrets);
                 ExecutorService appender = Executors.newSingleThreadExecutor(
                         Thread.ofPlatform().name("kafka-append").daemon().factory())) {
             TaskProgress progress = findProgress().orElseThrow();

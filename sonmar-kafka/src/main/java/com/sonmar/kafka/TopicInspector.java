@@ -25,10 +25,10 @@ final class TopicInspector implements AutoCloseable {
 
     record Topic(String id, int partitionCount) {}
 
-    TopicInspector(SourceOptions options) {
+    TopicInspector(SourceOptions options, ClientSecrets secrets) {
         this.options = options;
         try {
-            admin = Admin.create(options.getClientProperties());
+            admin = Admin.create(options.getClientProperties(secrets));
         } catch (KafkaException e) {
             throw SqlState.INVALID_PARAMETER_VALUE.toException(
                     "invalid Kafka client options: %s",

@@ -64,7 +64,8 @@ public final class ClusterOptions {
     public ClusterOptions putSetting(String key, String value) {
         if (key.equals(MetadataSettings.SERVERS.key())
                 || SecuritySettings.ALL.stream()
-                        .anyMatch(setting -> setting.key().equals(key))
+                        .anyMatch(setting -> !setting.equals(SecuritySettings.SECRET_DIRECTORY)
+                                && setting.key().equals(key))
                 || NodeSettings.ALL.stream().anyMatch(setting -> setting.key().equals(key))) {
             throw SqlState.CONFIG_FILE_ERROR.toException(
                     "the setting %s is generated for each node, and cannot be set", key);

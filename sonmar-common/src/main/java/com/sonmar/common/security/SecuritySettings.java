@@ -4,6 +4,7 @@ import com.sonmar.common.error.SqlState;
 import com.sonmar.common.settings.Setting;
 import com.sonmar.common.settings.Settings;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The files that make a cluster authenticate its nodes and clients. */
 public final class SecuritySettings {
@@ -22,10 +23,17 @@ public final class SecuritySettings {
             "",
             "File with the password of the user sonmar. A gateway needs it if security.key-store is set.");
 
-    /** In a configuration file, these paths are relative to the file's directory. */
-    public static final List<Setting<String>> FILES = List.of(KEY_STORE, CA_FILE, ADMIN_PASSWORD_FILE);
+    public static final Setting<String> SECRET_DIRECTORY = Setting.ofText(
+            "security.secret-directory",
+            "",
+            "Directory on each gateway with the files that a Kafka source names as `${secret:FILE}`.");
 
-    public static final List<Setting<?>> ALL = List.of(KEY_STORE, KEY_STORE_PASSWORD, CA_FILE, ADMIN_PASSWORD_FILE);
+    /** In a configuration file, these paths are relative to the file's directory. */
+    public static final List<Setting<String>> FILES =
+            List.of(KEY_STORE, CA_FILE, ADMIN_PASSWORD_FILE, SECRET_DIRECTORY);
+
+    public static final List<Setting<?>> ALL =
+            List.of(KEY_STORE, KEY_STORE_PASSWORD, CA_FILE, ADMIN_PASSWORD_FILE, SECRET_DIRECTORY);
 
     private SecuritySettings() {}
 
@@ -34,7 +42,8 @@ public final class SecuritySettings {
         boolean hasKeyStore = !settings.get(KEY_STORE).isEmpty();
         if (hasKeyStore
                 ? settings.get(CA_FILE).isEmpty()
-                : FILES.stream().anyMatch(file -> !settings.get(file).isEmpty())) {
+                : Stream.of(CA_FILE, ADMIN_PASSWORD_FILE)
+                        .anyMatch(file -> !settings.get(file).isEmpty())) {
             throw SqlState.CONFIG_FILE_ERROR.toException(
                     "the security settings need both %s and %s", KEY_STORE.key(), CA_FILE.key());
         }

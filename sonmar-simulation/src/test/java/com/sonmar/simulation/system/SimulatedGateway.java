@@ -1,4 +1,5 @@
 package com.sonmar.simulation.system;
+import com.sonmar.kafka.ClientSecrets;
 
 import com.google.common.base.Defaults;
 import com.google.common.reflect.Reflection;
@@ -77,7 +78,7 @@ final class SimulatedGateway implements AutoCloseable {
                 new ClusterSessions(metadata.getMembership(), context.rpcClient()),
                 new Authenticator(metadata.getCatalogStore(), coordinator.getCutResolver(), context.settings()),
                 new SourceCatalog(
-                        metadata.getCatalogStore(), metadata.getRegisterStore(), coordinator.getCutResolver()),
+                        metadata.getCatalogStore(), metadata.getRegisterStore(), coordinator.getCutResolver(), new ClientSecrets(context.settings())),
                 Map.of());
     }
 

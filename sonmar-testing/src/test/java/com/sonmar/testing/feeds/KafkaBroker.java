@@ -35,32 +35,47 @@ import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.apache.kafka.common.utils.Time;
 
-/** An Apache Kafka broker with its controller, in this process and on loopback. A second listener requires SASL. */
+/** An Apache Kafka broker with its controller, in this process and on loopback. A second listener requires TLS, a client certificate and SASL. */
 final class KafkaBroker implements AutoCloseable {
     static final String LOGIN_MODULE = "org.apache.kafka.common.security.plain.PlainLoginModule";
 
+    static final String KEY_STORE_PASSWORD = "key-store-secret";
+
+    private final Path keyStore;
     private final PortRange ports = PortRange.reserve();
     private final KafkaRaftServer server;
     private final Admin admin;
 
-    KafkaBroker(Path directory) throws IOException {
+    KafkaBroker(Path directory) throws IOException, InterruptedException {
+        keyStore = createKeyStore(directory.resolve("broker.p12"));
         String configuration = """
    process.roles=broker,controller
    node.id=1
-   listeners=PLAINTEXT://%s,SASL_PLAINTEXT://%s,CONTROLLER://127.0.0.1:%3$d
+   listeners=PLAINTEXT://%s,SASL_SSL://%s,CONTROLLER://127.0.0.1:%3$d
    controller.quorum.voters=1@127.0.0.1:%3$d
    controller.listener.names=CONTROLLER
-   listener.security.protocol.map=CONTROLLER:PLAINTEXT,PLAINTEXT:PLAINTEXT,SASL_PLAINTEXT:SASL_PLAINTEXT
+   listener.security.protocol.map=CONTROLLER:PLAINTEXT,PLAINTEXT:PLAINTEXT,SASL_SSL:SASL_SSL
    log.dirs=%4$s
-   sasl.enabled.mechanisms=PLAIN
-   listener.name.sasl_plaintext.plain.sasl.jaas.config=%5$s required user_reader="broker-secret";
+   ssl.keystore.location=%6$s
+                ssl.keystore.password=%7$s
+                ssl.truststore.location=%6$s
+                ssl.truststore.password=%7$s
+                listener.name.sasl_ssl.ssl.client.auth=required
+                sasl.enabled.mechanisms=PLAIN
+   listener.name.sasl_ssl.plain.sasl.jaas.config=%5$s required user_reader="broker-secret";
    transaction.state.log.replication.factor=1
    transaction.state.log.min.isr=1
    transaction.state.log.num.partitions=1
    broker.session.timeout.ms=120000
    log.cleaner.dedupe.buffer.size=2097152
    """.formatted(
-                getAddress(), getSaslAddress(), ports.getBasePort() + 2, directory.resolve("data"), LOGIN_MODULE);
+                        getAddress(),
+                        getSaslAddress(),
+                        ports.getBasePort() + 2,
+                        directory.resolve("data"),
+                        LOGIN_MODULE,
+                        keyStore,
+                        KEY_STORE_PASSWORD);
         Path file = Files.writeString(directory.resolve("server.properties"), configuration);
         StorageTool.execute(
                 new String[] {"format", "--cluster-id=" + Uuid.randomUuid(), "--config=" + file},
@@ -70,6 +85,32 @@ final class KafkaBroker implements AutoCloseable {
         server = new KafkaRaftServer(KafkaConfig.fromProps(properties), Time.SYSTEM);
         server.startup();
         admin = Admin.create(Map.of("bootstrap.servers", getAddress()));
+    }
+
+    /** Writes a key with a self-signed certificate for the loopback address. */
+    static Path createKeyStore(Path file) throws IOException, InterruptedException {
+        Process keytool = new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "keytool")
+                                .toString(),
+                        "-genkeypair",
+                        "-keyalg",
+                        "EC",
+                        "-dname",
+                        "CN=broker",
+                        "-ext",
+                        "san=ip:127.0.0.1",
+                        "-keystore",
+                        file.toString(),
+                        "-storepass",
+                        KEY_STORE_PASSWORD)
+                .start();
+        assertThat(keytool.waitFor()).isZero();
+        return file;
+    }
+
+    /** Returns the file with the broker's key, which is also the only client key that it trusts. */
+    Path getKeyStore() {
+        return keyStore;
     }
 
     String getAddress() {

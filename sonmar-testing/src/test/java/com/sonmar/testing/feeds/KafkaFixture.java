@@ -20,11 +20,14 @@ import org.junit.jupiter.api.io.TempDir;
 abstract class KafkaFixture {
     static KafkaBroker broker;
     static TestCluster cluster;
+    static Path secretDirectory;
 
     @BeforeAll
-    static void startServers(@TempDir Path directory) throws IOException {
+    static void startServers(@TempDir Path directory) throws IOException, InterruptedException {
+        secretDirectory = Files.createDirectory(directory.resolve("secrets"));
         broker = new KafkaBroker(directory);
-        cluster = TestCluster.start(options -> options.setNodeCount(Role.GATEWAY, 2));
+        cluster = TestCluster.start(options -> options.setNodeCount(Role.GATEWAY, 2)
+                .putSetting("security.secret-directory", secretDirectory.toString()));
     }
 
     @AfterAll

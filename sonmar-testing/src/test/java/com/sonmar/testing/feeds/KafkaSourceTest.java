@@ -3,11 +3,17 @@ package com.sonmar.testing.feeds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.base.CharMatcher;
 import com.sonmar.testing.SqlClient;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.DriverManager;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -120,13 +126,10 @@ class KafkaSourceTest extends KafkaFixture {
     }
 
     @Test
-    void optionsAndCredentialsAreCheckedAtCreation() throws Exception {
+    void optionsAndPrivilegesAreChecked() throws Exception {
         createTableAndTopic("guarded", "id bigint");
         broker.sendValues("guarded", 0, "{\"id\": 1}");
         String create = "CREATE KAFKA SOURCE guarded INTO guarded WITH (brokers = '%s', %s)";
-        String sasl =
-                "topic = 'guarded', kafka.security.protocol = 'SASL_PLAINTEXT', kafka.sasl.mechanism = 'PLAIN', kafka.sasl.jaas.config = '"
-                        + KafkaBroker.LOGIN_MODULE + " required username=\"reader\" password=\"%s\";'";
         try (SqlClient client = new SqlClient(cluster.openConnection())) {
             Map.of(
                             "format = 'json'",
@@ -143,8 +146,7 @@ class KafkaSourceTest extends KafkaFixture {
                             "58000")
                     .forEach((options, state) ->
                             client.assertFails(state, create.formatted(broker.getAddress(), options)));
-            client.assertFails("58000", create.formatted(broker.getSaslAddress(), sasl.formatted("incorrect")));
-            client.execute(create.formatted(broker.getSaslAddress(), sasl.formatted("broker-secret")));
+            client.execute(create.formatted(broker.getAddress(), "topic = 'guarded'"));
             client.execute("CREATE USER analyst");
         }
         try (SqlClient analyst = new SqlClient(DriverManager.getConnection(
@@ -153,7 +155,49 @@ class KafkaSourceTest extends KafkaFixture {
         }
         waitForRecords("guarded", 1);
         assertThat(queryText("SELECT id FROM guarded")).isEqualTo("1");
-        assertThat(readGatewayLogs()).isNotEmpty().doesNotContain("broker-secret");
+    }
+
+    @Test
+    void readsOverTlsWithoutStoringCredentials() throws Exception {
+        createTableAndTopic("secured", "id bigint");
+        broker.sendValues("secured", 0, "{\"id\": 1}");
+        String login = KafkaBroker.LOGIN_MODULE + " required username=\"reader\" password=\"broker-secret\";";
+        Files.writeString(secretDirectory.resolve("login"), login);
+        Files.writeString(secretDirectory.resolve("expired"), login.replace("broker-secret", "incorrect"));
+        Files.writeString(secretDirectory.resolve("store"), KafkaBroker.KEY_STORE_PASSWORD + "\n");
+        String create = """
+        CREATE KAFKA SOURCE secured INTO secured WITH (brokers = '%s', topic = 'secured', kafka.security.protocol = 'SASL_SSL',
+            kafka.sasl.mechanism = 'PLAIN', kafka.sasl.jaas.config = '${secret:login}',
+            kafka.ssl.keystore.location = '%2$s', kafka.ssl.keystore.password = '${secret:store}',
+            kafka.ssl.truststore.location = '%2$s', kafka.ssl.truststore.password = '${secret:store}')
+        """.formatted(broker.getSaslAddress(), broker.getKeyStore());
+        Path otherKeyStore = KafkaBroker.createKeyStore(secretDirectory.resolve("other.p12"));
+        try (SqlClient client = new SqlClient(cluster.openConnection())) {
+            for (String value : List.of(login, "${secret:absent}", "${secret:../secrets/login}")) {
+                client.assertFails("22023", create.replace("${secret:login}", value));
+            }
+            client.assertFails("58000", create.replace("secret:login", "secret:expired"));
+            client.assertFails("58000", create.replace(broker.getKeyStore().toString(), otherKeyStore.toString()));
+            client.execute(create);
+            client.assertFails("22023", "ALTER KAFKA SOURCE secured SET (kafka.ssl.key.password = 'broker-secret')");
+        }
+        waitForRecords("secured", 1);
+
+        assertThat(queryText("SELECT id FROM secured")).isEqualTo("1");
+        assertThat(readGatewayLogs() + readMetadataFiles())
+                .contains("${secret:login}")
+                .doesNotContain("broker-secret", KafkaBroker.KEY_STORE_PASSWORD);
+    }
+
+    private static String readMetadataFiles() throws IOException {
+        StringBuilder content = new StringBuilder();
+        try (Stream<Path> paths =
+                Files.walk(cluster.getProcesses().getNode("metadata-1").dataDirectory())) {
+            for (Path file : paths.filter(Files::isRegularFile).toList()) {
+                content.append(CharMatcher.is('\0').removeFrom(Files.readString(file, StandardCharsets.ISO_8859_1)));
+            }
+        }
+        return content.toString();
     }
 
     private static void createTableAndTopic(String name, String columns) throws Exception {
