@@ -67,13 +67,10 @@ record CutFragmentRunner(
     @Override
     public TracedOutput runTraced(Fragment fragment) {
         TableEntry table = getPlannedTable(fragment.table());
-        BatchStream batches = options.cacheEnabled() ? runOnCache(table, fragment) : null;
-        return new TracedOutput(
-                batches != null
-                        ? batches
-                        : workers.scan(
-                                table, fragment, admitScan(table, fragment), WorkerProtocol.ScanPurpose.QUERY, budget),
-                batches != null);
+        TracedOutput cached = options.cacheEnabled() ? runOnCache(table, fragment) : null;
+        return cached != null
+                ? cached
+                : workers.scan(table, fragment, admitScan(table, fragment), WorkerProtocol.ScanPurpose.QUERY, budget);
     }
 
     @Override
@@ -82,12 +79,12 @@ record CutFragmentRunner(
             case ExchangeFragment fragment -> exchange.shuffleExchange(fragment, partitioning);
             case Fragment fragment -> {
                 TableEntry table = getPlannedTable(fragment.table());
-                BatchStream cached =
+                TracedOutput cached =
                         options.cacheEnabled() && partitioning.maxInlineBytes() != Partitioning.NEVER_INLINE
                                 ? runOnCache(table, fragment)
                                 : null;
                 yield cached != null
-                        ? new ShuffleResult.Inline(cached, true)
+                        ? new ShuffleResult.Inline(cached)
                         : exchange.shuffleScan(table, fragment, admitScan(table, fragment), partitioning);
             }
         };
@@ -101,7 +98,8 @@ record CutFragmentRunner(
         List<Split> sample = IntStream.range(0, count)
                 .mapToObj(index -> splits.get((2 * index + 1) * splits.size() / (2 * count)))
                 .toList();
-        return workers.scan(table, fragment, sample, WorkerProtocol.ScanPurpose.SAMPLE, budget);
+        return workers.scan(table, fragment, sample, WorkerProtocol.ScanPurpose.SAMPLE, budget)
+                .batches();
     }
 
     @Override
@@ -147,7 +145,7 @@ record CutFragmentRunner(
         return splits;
     }
 
-    private @Nullable BatchStream runOnCache(TableEntry table, Fragment fragment) {
+    private @Nullable TracedOutput runOnCache(TableEntry table, Fragment fragment) {
         ArchiveSnapshot snapshot = archive.loadSnapshot(table);
         boolean isAggregate = fragment.output() instanceof FragmentOutput.PartialAggregate;
         if (!isAggregate
@@ -156,7 +154,7 @@ record CutFragmentRunner(
             isRestartable.set(false);
             return null;
         }
-        BatchStream batches = readCache(new CacheRequest(
+        TracedOutput output = readCache(new CacheRequest(
                 ThreadLocalRandom.current().nextLong(),
                 table,
                 snapshot.findLedgerLocation().orElse(""),
@@ -164,13 +162,13 @@ record CutFragmentRunner(
                 snapshot.getRowCount(),
                 cut.getCut().positions(),
                 fragment));
-        if (batches == null && isAggregate) {
+        if (output == null && isAggregate) {
             isRestartable.set(false);
         }
-        return batches;
+        return output;
     }
 
-    private @Nullable BatchStream readCache(CacheRequest request) {
+    private @Nullable TracedOutput readCache(CacheRequest request) {
         try {
             return workers.readCache(request, budget);
         } catch (SonmarException e) {

@@ -109,9 +109,10 @@ final class QueryExchange implements AutoCloseable {
     BatchStream runExchange(ExchangeFragment fragment) {
         Request<Integer> request = createRequest(fragment);
         return WorkerClient.concatenateOutputs(workers.runParts(
-                PARTITIONS,
-                this::assignPartitions,
-                (worker, partitions, _, attempt) -> request.send(worker, partitions, null, attempt)));
+                        PARTITIONS,
+                        this::assignPartitions,
+                        (worker, partitions, _, attempt) -> request.send(worker, partitions, null, attempt)))
+                .batches();
     }
 
     @Override
@@ -158,10 +159,8 @@ final class QueryExchange implements AutoCloseable {
     private ShuffleResult collectOutputs(List<Output> outputs, Partitioning partitioning) {
         if (partitioning.maxInlineBytes() != Partitioning.NEVER_INLINE
                 && outputs.stream().allMatch(output -> output.result.retained() == null)) {
-            return new ShuffleResult.Inline(
-                    WorkerClient.concatenateOutputs(
-                            outputs.stream().map(Output::result).toList()),
-                    false);
+            return new ShuffleResult.Inline(WorkerClient.concatenateOutputs(
+                    outputs.stream().map(Output::result).toList()));
         }
         outputs.forEach(output -> output.result.rows().close());
         List<Output> retained = recomputeOutputs(outputs, output -> output.result.retained() == null);
@@ -171,7 +170,9 @@ final class QueryExchange implements AutoCloseable {
                 .orElse(new Shuffle.Summary(0, 0, null));
         RetainedTask task = new RetainedTask(retained);
         tasks.add(task);
-        return new ShuffleResult.Retained(new Shuffle(List.of(tasks.indexOf(task)), partitioning.types(), summary));
+        return new ShuffleResult.Retained(
+                new Shuffle(List.of(tasks.indexOf(task)), partitioning.types(), summary),
+                WorkerClient.sumReadCounts(retained.stream().map(Output::result).toList()));
     }
 
     private static List<Output> recomputeOutputs(List<Output> outputs, Predicate<Output> isMissing) {

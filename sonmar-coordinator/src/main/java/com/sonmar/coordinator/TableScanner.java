@@ -6,6 +6,8 @@ import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.common.settings.Settings;
 import com.sonmar.coordinator.protocol.WorkerProtocol;
 import com.sonmar.execution.fragment.Fragment;
+import com.sonmar.execution.fragment.FragmentRunner;
+import com.sonmar.execution.fragment.ReadCounts;
 import com.sonmar.execution.memory.MemoryBudget;
 import com.sonmar.execution.memory.MemoryPool;
 import com.sonmar.metadata.Membership;
@@ -15,6 +17,7 @@ import com.sonmar.union.Split;
 import com.sonmar.union.SplitPlanner;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** Scans both tiers of a table across the workers, without any cache of results. Thread-safe. */
 public final class TableScanner {
@@ -39,20 +42,22 @@ public final class TableScanner {
     }
 
     /** Returns the output of a scan for the cache, which has to fit in memory. */
-    public List<Batch> runFragment(TableEntry table, List<Long> positions, Fragment fragment) {
+    public List<Batch> runFragment(
+            TableEntry table, List<Long> positions, Fragment fragment, Consumer<ReadCounts> readListener) {
         try (MemoryBudget budget = memory.createBudget()) {
             MemoryBudget.Reservation reservation = budget.createReservation();
             List<Batch> batches = new ArrayList<>();
-            workers.scan(
-                            table,
-                            fragment,
-                            planSplits(table, positions, fragment.bounds()),
-                            WorkerProtocol.ScanPurpose.CACHE_FILL,
-                            budget)
-                    .forEach(batch -> {
-                        reservation.grow(batch.getSizeInBytes());
-                        batches.add(batch);
-                    });
+            FragmentRunner.TracedOutput output = workers.scan(
+                    table,
+                    fragment,
+                    planSplits(table, positions, fragment.bounds()),
+                    WorkerProtocol.ScanPurpose.CACHE_FILL,
+                    budget);
+            readListener.accept(output.readCounts());
+            output.batches().forEach(batch -> {
+                reservation.grow(batch.getSizeInBytes());
+                batches.add(batch);
+            });
             return batches;
         }
     }

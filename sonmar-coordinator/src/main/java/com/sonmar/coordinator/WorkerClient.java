@@ -16,6 +16,8 @@ import com.sonmar.coordinator.protocol.WorkerProtocol.ScanPage;
 import com.sonmar.coordinator.protocol.WorkerProtocol.ScanRequest;
 import com.sonmar.execution.exchange.Shuffle;
 import com.sonmar.execution.fragment.Fragment;
+import com.sonmar.execution.fragment.FragmentRunner.TracedOutput;
+import com.sonmar.execution.fragment.ReadCounts;
 import com.sonmar.execution.memory.MemoryBudget;
 import com.sonmar.execution.memory.SpillBuffer;
 import com.sonmar.metadata.Member;
@@ -76,7 +78,7 @@ final class WorkerClient {
     }
 
     /** Returns the outputs of all workers, once their receipts tile {@code splits}. */
-    BatchStream scan(
+    TracedOutput scan(
             TableEntry table,
             Fragment fragment,
             List<Split> splits,
@@ -163,22 +165,29 @@ final class WorkerClient {
         return failure.getState() == SqlState.SYSTEM_ERROR || failure.getState() == SqlState.ADMIN_SHUTDOWN;
     }
 
-    static BatchStream concatenateOutputs(List<ScanOutput> outputs) {
-        return BatchStream.concatenate(outputs.stream()
-                .<Supplier<BatchStream>>map(output -> output.rows()::takeRows)
-                .toList());
+    static TracedOutput concatenateOutputs(List<ScanOutput> outputs) {
+        return new TracedOutput(
+                BatchStream.concatenate(outputs.stream()
+                        .<Supplier<BatchStream>>map(output -> output.rows()::takeRows)
+                        .toList()),
+                false,
+                sumReadCounts(outputs));
+    }
+
+    static ReadCounts sumReadCounts(List<ScanOutput> outputs) {
+        return outputs.stream().map(ScanOutput::readCounts).reduce(ReadCounts.NONE, ReadCounts::add);
     }
 
     /** Returns a fragment's output from a worker's cache, or null if it has to be scanned. */
     @Nullable
-    BatchStream readCache(CacheRequest request, MemoryBudget budget) {
+    TracedOutput readCache(CacheRequest request, MemoryBudget budget) {
         ScanOutput result = retryOnWorkers(
                 assignment -> assignment.findCacheOwner(
                         request.fragment(), cacheLayout, directory::isAvailable, directory::isAlive),
                 (worker, attempt) ->
                         readPages(worker, WorkerProtocol.READ_CACHE, request, request.scanId(), attempt, budget));
         return List.of(new SplitReceipt.WholeTable(request.positions())).equals(result.receipts())
-                ? result.rows().takeRows()
+                ? new TracedOutput(result.rows().takeRows(), true, result.readCounts())
                 : null;
     }
 
@@ -214,7 +223,8 @@ final class WorkerClient {
             OutputLocation location,
             SpillBuffer rows,
             List<SplitReceipt> receipts,
-            Shuffle.@Nullable Summary retained) {}
+            Shuffle.@Nullable Summary retained,
+            ReadCounts readCounts) {}
 
     /** Returns all pages as one. A worker's output is used only once it is complete, so a retry cannot count a row twice. */
     <Q> ScanOutput readPages(
@@ -231,7 +241,12 @@ final class WorkerClient {
                     page = call(worker, WorkerProtocol.POLL, scanId, attempt)) {
                 page.batches().forEach(rows::addRows);
                 if (page.receipts() != null) {
-                    return new ScanOutput(new OutputLocation(worker, scanId), rows, page.receipts(), page.retained());
+                    return new ScanOutput(
+                            new OutputLocation(worker, scanId),
+                            rows,
+                            page.receipts(),
+                            page.retained(),
+                            page.readCounts());
                 }
             }
         } catch (SonmarException e) {

@@ -31,14 +31,8 @@ import org.jspecify.annotations.Nullable;
  * side). The output is ordered by the left rows and then by the right rows, whichever side is built.
  */
 final class JoinExecutor {
-    /** A larger build side is not sent to workers. Both sides are exchanged or, failing that, brought to the gateway. */
-    private static final long MAX_BROADCAST_BYTES = 32L << 20;
-
     /** With two larger sides, a join samples their filters, and skips a sort that its result does not need. */
     static final long LARGE_SIDE_ROW_COUNT = 100_000;
-    /** A build side above this fraction of the memory limit makes an equality join a {@link PartitionedJoin}. */
-    private static final double MAX_BUILD_FRACTION = 1.0 / 16;
-
     /** Rows on the gateway, up to this many, are built rather than a table, so that they can prune its scan. */
     private static final long PREFERRED_LOCAL_ROW_COUNT = 10_000;
 
@@ -97,7 +91,9 @@ final class JoinExecutor {
                                 .toList()
                         : List.of(),
                 dropsUnmatchedProbeRows);
-        if (shuffled != null || (!keys.isEmpty() && buffered.rows().getSizeInBytes() > getMaxBuildBytes())) {
+        if (shuffled != null
+                || (!keys.isEmpty()
+                        && !runner.getBuildQuota().tryReserve(buffered.rows().getSizeInBytes()))) {
             PartitionedJoin join = new PartitionedJoin(
                     runner,
                     context,
@@ -110,7 +106,7 @@ final class JoinExecutor {
             return shuffled == null ? join.createRelation() : join.createExchange(shuffled, buildsLeft);
         }
         Batch build = runner.collectRows(buffered);
-        if (!probe.isLocal() && build.getSizeInBytes() > MAX_BROADCAST_BYTES) {
+        if (!probe.isLocal() && build.getSizeInBytes() > BuildQuota.MAX_BROADCAST_BYTES) {
             probe = runner.moveToGateway(probe);
         }
         if (joinType != JoinType.INNER) {
@@ -140,14 +136,10 @@ final class JoinExecutor {
                 new Partitioning(
                         ColumnMapping.getTypes(columns),
                         keyColumns,
-                        Math.min(MAX_BROADCAST_BYTES, getMaxBuildBytes()),
+                        runner.getBuildQuota().getMaxBroadcastBytes(),
                         createsKeyFilter,
                         null),
                 rows -> buffered.rows().addRows(Batches.sliceColumns(rows, 0, columnCount)));
-    }
-
-    private long getMaxBuildBytes() {
-        return (long) (MAX_BUILD_FRACTION * runner.getBudget().getLimitBytes());
     }
 
     private boolean isSmaller(Relation left, Relation right) {

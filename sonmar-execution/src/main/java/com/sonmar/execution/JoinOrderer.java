@@ -8,7 +8,6 @@ import com.sonmar.execution.plan.Comparison;
 import com.sonmar.execution.plan.JoinType;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.execution.plan.Plans;
-import com.sonmar.execution.sort.TopNBuffer;
 import com.sonmar.functions.expression.EvaluationContext;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
@@ -168,7 +167,10 @@ final class JoinOrderer {
                             || !isBoundedBySources(relation)) {
                         return new Input(relation, rowCounts.get(index), null);
                     }
-                    Batch rows = runner.collectRows(relation, TopNBuffer.UNLIMITED);
+                    Batch rows = runner.tryCollectRows(relation);
+                    if (rows == null) {
+                        return new Input(relation, rowCounts.get(index), null);
+                    }
                     return new Input(
                             Relation.of(rows, relation.getTypes()),
                             Math.max(rows.rowCount(), rowCounts.get(index)),

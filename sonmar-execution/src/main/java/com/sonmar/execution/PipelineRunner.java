@@ -20,6 +20,7 @@ import com.sonmar.execution.fragment.FragmentRunner;
 import com.sonmar.execution.fragment.WorkerTask;
 import com.sonmar.execution.memory.Cancellation;
 import com.sonmar.execution.memory.MemoryBudget;
+import com.sonmar.execution.memory.SpillBuffer;
 import com.sonmar.execution.plan.SortKey;
 import com.sonmar.execution.sort.TopNBuffer;
 import com.sonmar.functions.expression.EvaluationContext;
@@ -45,11 +46,18 @@ final class PipelineRunner {
     private final FragmentRunner fragmentRunner;
     private final EvaluationContext context;
     private final MemoryBudget budget;
+    private final BuildQuota buildQuota;
+    private final Object sortLock = new Object();
 
     PipelineRunner(FragmentRunner fragmentRunner, EvaluationContext context, MemoryBudget budget) {
         this.fragmentRunner = fragmentRunner;
         this.context = context;
         this.budget = budget;
+        buildQuota = new BuildQuota(budget.getLimitBytes());
+    }
+
+    BuildQuota getBuildQuota() {
+        return buildQuota;
     }
 
     EvaluationContext getContext() {
@@ -110,13 +118,14 @@ final class PipelineRunner {
                 Math.min(partitioning.maxInlineBytes(), budget.getLimitBytes() / MIN_INLINE_OUTPUTS_PER_LIMIT));
         List<ShuffleResult> results = Lists.mapConcurrently(tasks, task -> fragmentRunner.runShuffle(task, limited));
         if (results.stream().allMatch(ShuffleResult.Inline.class::isInstance)) {
-            results.forEach(result -> consumeInParallel(((ShuffleResult.Inline) result).batches(), consumer));
+            results.forEach(result ->
+                    consumeInParallel(((ShuffleResult.Inline) result).output().batches(), consumer));
             return null;
         }
         return Lists.mapConcurrently(IntStream.range(0, tasks.size()).boxed().toList(), index -> {
                     ShuffleResult result = results.get(index);
                     if (result instanceof ShuffleResult.Inline inline) {
-                        inline.batches().close();
+                        inline.output().batches().close();
                         result = fragmentRunner.runShuffle(
                                 tasks.get(index), partitioning.withMaxInlineBytes(Partitioning.NEVER_INLINE));
                     }
@@ -144,8 +153,25 @@ final class PipelineRunner {
     Batch collectRows(BufferedRelation buffered) {
         RowLayout layout = buffered.layout();
         TopNBuffer buffer = new TopNBuffer(layout.getTypes(), layout.keys(), TopNBuffer.UNLIMITED, budget);
-        buffered.rows().takeRows().forEach(buffer::addRows);
-        return retainSortedRows(buffer, layout.firstBranch().outputs().size());
+        // Sorting takes several copies of the rows, so concurrent joins take turns.
+        synchronized (sortLock) {
+            buffered.rows().takeRows().forEach(buffer::addRows);
+            return retainSortedRows(buffer, layout.firstBranch().outputs().size());
+        }
+    }
+
+    /** Returns all rows of {@code relation} in its order, or null if they are too large to broadcast. */
+    @Nullable
+    Batch tryCollectRows(Relation relation) {
+        RowLayout layout = RowLayout.create(relation);
+        try (SpillBuffer rows = new SpillBuffer(budget)) {
+            readRows(relation, layout::getExpressions, rows::addRows);
+            long sizeInBytes = rows.getSizeInBytes();
+            // A join that builds these rows holds a second copy.
+            return 2 * sizeInBytes <= buildQuota.getMaxBroadcastBytes() && buildQuota.tryReserve(sizeInBytes)
+                    ? collectRows(new BufferedRelation(layout, rows))
+                    : null;
+        }
     }
 
     /** Returns {@code relation} with further steps on the gateway. Only the columns that they read are transferred. */

@@ -18,6 +18,8 @@ import com.sonmar.execution.fragment.ExchangeFragment;
 import com.sonmar.execution.fragment.Fragment;
 import com.sonmar.execution.fragment.FragmentExecutor;
 import com.sonmar.execution.fragment.FragmentRunner;
+import com.sonmar.execution.fragment.FragmentRunner.TracedOutput;
+import com.sonmar.execution.fragment.ReadCounts;
 import com.sonmar.execution.fragment.WorkerTask;
 import com.sonmar.execution.memory.MemoryBudget;
 import java.util.ArrayList;
@@ -105,10 +107,11 @@ public class InMemoryFragmentRunner implements FragmentRunner {
                 .forEach(buffer::addRows);
         Shuffle.Summary summary = buffer.finishPartitions();
         if (summary == null) {
-            return new ShuffleResult.Inline(buffer.takeInlineRows(), false);
+            return new ShuffleResult.Inline(new TracedOutput(buffer.takeInlineRows()));
         }
         buffers.add(buffer);
-        return new ShuffleResult.Retained(new Shuffle(List.of(buffers.indexOf(buffer)), partitioning.types(), summary));
+        return new ShuffleResult.Retained(
+                new Shuffle(List.of(buffers.indexOf(buffer)), partitioning.types(), summary), ReadCounts.NONE);
     }
 
     @Override

@@ -2,6 +2,7 @@ package com.sonmar.execution;
 
 import static com.sonmar.execution.TestPlans.CONTEXT;
 import static com.sonmar.execution.TestPlans.createAggregate;
+import static com.sonmar.execution.TestPlans.createBigint;
 import static com.sonmar.execution.TestPlans.createCall;
 import static com.sonmar.execution.TestPlans.createScan;
 import static com.sonmar.execution.TestPlans.executePlan;
@@ -28,6 +29,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -68,6 +70,29 @@ class SpillTest {
     void joinsSidesThatDoNotFit(JoinType joinType) {
         assertSpills(new PlanNode.Join(
                 joinType, FIRST, SECOND, createCall("=", getColumn(FIRST, 1), getColumn(FIRST, SECOND, 4))));
+    }
+
+    @Test
+    void joinsBuildSidesThatFitOnlyOneByOne() {
+        List<PlanNode> joins = IntStream.range(0, 60)
+                .<PlanNode>mapToObj(index -> {
+                    Expression filter = createCall("<", getColumn(FIRST, 1), createBigint(6000 + index));
+                    return new PlanNode.Join(
+                            JoinType.INNER,
+                            new PlanNode.Filter(FIRST, filter),
+                            new PlanNode.Filter(SECOND, filter),
+                            createCall("=", getColumn(FIRST, 1), getColumn(FIRST, SECOND, 4)));
+                })
+                .toList();
+        assertSpills(new PlanNode.UnionAll(joins));
+    }
+
+    @Test
+    void ordersJoinsOfInputsThatDoNotFit() {
+        PlanNode pairs = new PlanNode.Join(
+                JoinType.INNER, FIRST, SECOND, createCall("=", getColumn(FIRST, 1), getColumn(FIRST, SECOND, 4)));
+        assertSpills(new PlanNode.Join(
+                JoinType.INNER, pairs, FIRST, createCall("=", getColumn(pairs, 4), getColumn(pairs, FIRST, 7))));
     }
 
     @Test

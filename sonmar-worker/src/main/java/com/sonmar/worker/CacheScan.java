@@ -23,7 +23,12 @@ import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 
 /** Answers one request from the worker's cache, which reads the table through the request's snapshot. */
-record CacheScan(CacheRequest request, TableScanner scanner, SplitReader reader, IntSupplier fragmentScanCount)
+record CacheScan(
+        CacheRequest request,
+        TableScanner scanner,
+        SplitReader reader,
+        IntSupplier fragmentScanCount,
+        ReadCounter counter)
         implements TableSource {
     private static final int MAX_CONCURRENT_SPLITS = 4;
     private static final int BUSY_SCAN_COUNT = 4;
@@ -36,7 +41,8 @@ record CacheScan(CacheRequest request, TableScanner scanner, SplitReader reader,
                 : cache.runOnSmallTable(fragment, this, request.positions());
         return batches == null
                 ? new ScanResult(BatchStream.of(List.of()), List.of())
-                : ScanResult.of(BatchStream.of(batches), List.of(new SplitReceipt.WholeTable(request.positions())));
+                : ScanResult.of(BatchStream.of(batches), List.of(new SplitReceipt.WholeTable(request.positions())))
+                        .withReadCounts(counter.getCounts());
     }
 
     @Override
@@ -61,7 +67,7 @@ record CacheScan(CacheRequest request, TableScanner scanner, SplitReader reader,
 
     @Override
     public List<Batch> runFragment(Fragment fragment, List<Long> positions) {
-        return scanner.runFragment(request.table(), positions, fragment);
+        return scanner.runFragment(request.table(), positions, fragment, counter::addCounts);
     }
 
     @Override
@@ -79,6 +85,7 @@ record CacheScan(CacheRequest request, TableScanner scanner, SplitReader reader,
                     tasks.submit(() -> reader.open(request.table(), split, ScanBounds.ALL)
                             .runs()
                             .forEach(run -> run.readRows(columns, rows -> {
+                                counter.addRows(split, rows.rowCount());
                                 synchronized (lock) {
                                     consumer.accept(rows);
                                 }

@@ -49,9 +49,11 @@ final class FragmentScan {
     private final ScanAdmission.Ticket ticket;
     private final FragmentExecutor executor;
     private final MemoryBudget budget;
+    private final ReadCounter counter;
     private final Queue<SplitReceipt> receipts = new ConcurrentLinkedQueue<>();
 
-    private FragmentScan(ScanRequest request, SplitReader reader, TaskRun run) {
+    private FragmentScan(ScanRequest request, SplitReader reader, TaskRun run, ReadCounter counter) {
+        this.counter = counter;
         this.request = request;
         this.reader = reader;
         account = run.account();
@@ -61,11 +63,13 @@ final class FragmentScan {
     }
 
     static ScanResult runScan(ScanRequest request, ScanResources resources) {
-        return TaskRun.runTask(
+        ReadCounter counter = new ReadCounter();
+        ScanResult result = TaskRun.runTask(
                 request.fragment(),
                 request.partitioning(),
                 resources,
-                run -> new FragmentScan(request, resources.reader(), run).scanSplits());
+                run -> new FragmentScan(request, resources.reader(), run, counter).scanSplits());
+        return result.withReadCounts(counter.getCounts());
     }
 
     /** Reads the newest rows first, so that a LIMIT by time can skip the rest. */
@@ -105,10 +109,12 @@ final class FragmentScan {
                 reader.open(request.table(), split, request.fragment().bounds());
         receipts.add(opened.receipt());
         if (request.purpose() == ScanPurpose.SAMPLE) {
-            scanRuns(opened.runs().stream()
-                    .skip(opened.runs().size() / 2)
-                    .limit(1)
-                    .toList());
+            scanRuns(
+                    split,
+                    opened.runs().stream()
+                            .skip(opened.runs().size() / 2)
+                            .limit(1)
+                            .toList());
             return;
         }
         List<? extends List<? extends RowRun>> groups =
@@ -116,9 +122,9 @@ final class FragmentScan {
         for (int index = 0; index < groups.size(); index++) {
             List<? extends RowRun> runs = groups.get(index);
             if (index < groups.size() - 1) {
-                tasks.submitFirst(() -> scanRuns(runs));
+                tasks.submitFirst(() -> scanRuns(split, runs));
             } else {
-                scanRuns(runs);
+                scanRuns(split, runs);
             }
         }
     }
@@ -137,7 +143,7 @@ final class FragmentScan {
         return groups;
     }
 
-    private void scanRuns(List<? extends RowRun> runs) {
+    private void scanRuns(Split split, List<? extends RowRun> runs) {
         // Dashboards wait for the rows at the edges of their windows, which take little memory.
         if (request.purpose() == ScanPurpose.QUERY || !(request.fragment().output() instanceof FragmentOutput.Rows)) {
             ticket.awaitAdmission(account.getUsedNanos());
@@ -151,7 +157,10 @@ final class FragmentScan {
             account.runStep(() -> executor.borrowSink(sink -> {
                 for (int index = 0; index < fetched.size(); index++) {
                     if (isRequired(requiredRuns.get(index))) {
-                        fetched.get(index).scanRows(sink);
+                        fetched.get(index).scanRows(rows -> {
+                            counter.addRows(split, rows.rowCount());
+                            sink.accept(rows);
+                        });
                     }
                 }
             }));

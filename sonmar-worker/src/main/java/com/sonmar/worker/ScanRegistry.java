@@ -26,7 +26,7 @@ final class ScanRegistry implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(ScanRegistry.class);
     private static final long MAX_PAGE_BYTES = 8 << 20;
     private static final Duration ABANDONMENT_TIMEOUT = Duration.ofSeconds(20);
-    private static final ScanPage PENDING = new ScanPage(List.of(), null, null);
+    private static final ScanPage PENDING = new ScanPage(List.of());
 
     private final ConcurrentMap<Long, Scan> scans = new ConcurrentHashMap<>();
 
@@ -90,12 +90,13 @@ final class ScanRegistry implements AutoCloseable {
                             finished.receipts(),
                             finished.partitions() == null
                                     ? null
-                                    : finished.partitions().summary());
+                                    : finished.partitions().summary(),
+                            finished.readCounts());
                 }
                 batches.add(batch);
                 size += batch.getSizeInBytes();
             }
-            return new ScanPage(batches, null, null);
+            return new ScanPage(batches);
         }
     }
 

@@ -4,6 +4,7 @@ import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BatchStream;
 import com.sonmar.execution.exchange.Shuffle;
 import com.sonmar.execution.exchange.ShuffleBuffer;
+import com.sonmar.execution.fragment.ReadCounts;
 import com.sonmar.union.SplitReceipt;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,12 +14,17 @@ import org.jspecify.annotations.Nullable;
 record ScanResult(
         BatchStream batches,
         List<SplitReceipt> receipts,
-        @Nullable Partitions partitions) {
+        @Nullable Partitions partitions,
+        ReadCounts readCounts) {
     /** An output that stays on the worker, in place of the batches. */
     record Partitions(ShuffleBuffer buffer, Shuffle.Summary summary) {}
 
     ScanResult(BatchStream batches, List<SplitReceipt> receipts) {
-        this(batches, receipts, null);
+        this(batches, receipts, null, ReadCounts.NONE);
+    }
+
+    ScanResult withReadCounts(ReadCounts counts) {
+        return new ScanResult(batches, receipts, partitions, counts);
     }
 
     /** Divides large batches, so that each fits a reply. */

@@ -5,6 +5,7 @@ import com.sonmar.coordinator.protocol.WorkerProtocol.OutputPartitioning;
 import com.sonmar.execution.exchange.Shuffle;
 import com.sonmar.execution.exchange.ShuffleBuffer;
 import com.sonmar.execution.fragment.FragmentExecutor;
+import com.sonmar.execution.fragment.ReadCounts;
 import com.sonmar.execution.fragment.Stage;
 import com.sonmar.execution.fragment.WorkerTask;
 import com.sonmar.execution.memory.MemoryBudget;
@@ -44,7 +45,7 @@ record TaskRun(
             BatchStream inlineRows = buffer.takeInlineRows().onClose(budget::close);
             return summary == null
                     ? ScanResult.of(inlineRows, receipts)
-                    : new ScanResult(inlineRows, receipts, new ScanResult.Partitions(buffer, summary));
+                    : new ScanResult(inlineRows, receipts, new ScanResult.Partitions(buffer, summary), ReadCounts.NONE);
         } catch (RuntimeException | Error e) {
             budget.close();
             throw e;

@@ -132,7 +132,8 @@ public final class WorkerNode implements RoleService {
                 WorkerProtocol.READ_CACHE,
                 request -> node.scans.start(
                         request.scanId(),
-                        () -> new CacheScan(request, scanner, node.reader, node.fragmentScanCount::get)
+                        () -> new CacheScan(
+                                        request, scanner, node.reader, node.fragmentScanCount::get, new ReadCounter())
                                 .run(node.cache)));
         server.register(
                 WorkerProtocol.START_EXCHANGE,

@@ -5,6 +5,7 @@ import com.sonmar.execution.exchange.Partitioning;
 import com.sonmar.execution.exchange.Shuffle;
 import com.sonmar.execution.fragment.ExchangeFragment;
 import com.sonmar.execution.fragment.Fragment;
+import com.sonmar.execution.fragment.ReadCounts;
 import com.sonmar.metadata.Member;
 import com.sonmar.metadata.TableEntry;
 import com.sonmar.rpc.RpcMethod;
@@ -114,7 +115,15 @@ public final class WorkerProtocol {
      * @param retained on the last page, describes the output if it stays on the worker
      */
     public record ScanPage(
-            List<Batch> batches, @Nullable List<SplitReceipt> receipts, Shuffle.@Nullable Summary retained) {}
+            List<Batch> batches,
+            @Nullable List<SplitReceipt> receipts,
+            Shuffle.@Nullable Summary retained,
+            ReadCounts readCounts) {
+        /** Creates a page other than the last. */
+        public ScanPage(List<Batch> batches) {
+            this(batches, null, null, ReadCounts.NONE);
+        }
+    }
 
     public record CountRequest(TableEntry table, List<LogRange> ranges) {}
 }

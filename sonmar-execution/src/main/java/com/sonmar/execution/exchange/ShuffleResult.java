@@ -1,11 +1,12 @@
 package com.sonmar.execution.exchange;
 
-import com.sonmar.common.batch.BatchStream;
+import com.sonmar.execution.fragment.FragmentRunner;
+import com.sonmar.execution.fragment.ReadCounts;
 
 /** The output of a task that has a {@link Partitioning}. Its actual size decides where it is, so no estimate can be wrong. */
 public sealed interface ShuffleResult {
     /** A small output, which was sent to the gateway. */
-    record Inline(BatchStream batches, boolean isCached) implements ShuffleResult {}
+    record Inline(FragmentRunner.TracedOutput output) implements ShuffleResult {}
 
-    record Retained(Shuffle shuffle) implements ShuffleResult {}
+    record Retained(Shuffle shuffle, ReadCounts readCounts) implements ShuffleResult {}
 }

@@ -40,19 +40,19 @@ public final class StageRecorder implements FragmentRunner {
 
     @Override
     public BatchStream runExchange(ExchangeFragment fragment) {
-        return new RecordedStream(fragment).recordOutput(new TracedOutput(runner.runExchange(fragment), false));
+        return new RecordedStream(fragment).recordOutput(new TracedOutput(runner.runExchange(fragment)));
     }
 
     @Override
     public ShuffleResult runShuffle(WorkerTask task, Partitioning partitioning) {
         RecordedStream stage = new RecordedStream(task);
         return switch (runner.runShuffle(task, partitioning)) {
-            case ShuffleResult.Inline(BatchStream batches, boolean isCached) ->
-                new ShuffleResult.Inline(stage.recordOutput(new TracedOutput(batches, isCached)), isCached);
+            case ShuffleResult.Inline(TracedOutput output) ->
+                new ShuffleResult.Inline(new TracedOutput(stage.recordOutput(output)));
             case ShuffleResult.Retained retained -> {
                 stage.rowCount = retained.shuffle().summary().rowCount();
                 stage.isExchanged = true;
-                stage.recordOutput(stage.output);
+                stage.recordOutput(new TracedOutput(stage.output.batches(), false, retained.readCounts()));
                 yield retained;
             }
         };
@@ -85,7 +85,7 @@ public final class StageRecorder implements FragmentRunner {
             lines.add("Stage " + ++number + ": " + describeFragment(fragment)
                     + (stage.isExchanged ? ", partition by hash" : ""));
             if (fragment instanceof Fragment scan) {
-                lines.add("  " + summarizeScan(scan.table(), scan.bounds()).format());
+                lines.add("  " + summarizeScan(scan.table(), scan.bounds()).formatReads(stage.output.readCounts()));
             }
             lines.add("  Cache: %s. Output: %d rows. Start: %s. Time: %s"
                     .formatted(
@@ -133,7 +133,7 @@ public final class StageRecorder implements FragmentRunner {
     private final class RecordedStream implements BatchStream {
         private final WorkerTask fragment;
         private final long firstNanos = System.nanoTime();
-        private TracedOutput output = new TracedOutput(BatchStream.of(List.of()), false);
+        private TracedOutput output = new TracedOutput(BatchStream.of(List.of()));
         private long lastNanos;
         private long rowCount;
         private boolean isExchanged;

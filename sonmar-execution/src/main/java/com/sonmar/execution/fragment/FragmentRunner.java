@@ -14,7 +14,7 @@ public interface FragmentRunner {
 
     /** Runs a task whose output stays on the workers if it is large. The default is for a runner without workers. */
     default ShuffleResult runShuffle(WorkerTask task, Partitioning partitioning) {
-        return new ShuffleResult.Inline(run((Fragment) task), false);
+        return new ShuffleResult.Inline(runTraced((Fragment) task));
     }
 
     /** Like {@link #run}, over outputs that {@link #runShuffle} left on the workers. */
@@ -35,10 +35,14 @@ public interface FragmentRunner {
         return new ScanSummary(0, 0, 0, estimateRowCount(table, bounds));
     }
 
-    /** Like {@link #run}, and reports whether a cache answered. */
+    /** Like {@link #run}, and reports what was read and whether a cache answered. */
     default TracedOutput runTraced(Fragment fragment) {
-        return new TracedOutput(run(fragment), false);
+        return new TracedOutput(run(fragment));
     }
 
-    record TracedOutput(BatchStream batches, boolean isCached) {}
+    record TracedOutput(BatchStream batches, boolean isCached, ReadCounts readCounts) {
+        public TracedOutput(BatchStream batches) {
+            this(batches, false, ReadCounts.NONE);
+        }
+    }
 }

@@ -11,4 +11,13 @@ public record ScanSummary(int selectedFileCount, long totalFileCount, long archi
         return "Archive: " + archiveRowCount + " rows in " + selectedFileCount + " files, "
                 + (totalFileCount - selectedFileCount) + " files pruned. Tail: " + tailChangeCount + " changes";
     }
+
+    public String formatReads(ReadCounts counts) {
+        return "Archive: %d rows read, %d files selected, %d files pruned. Tail: %d rows read"
+                .formatted(
+                        counts.archiveRowCount(),
+                        selectedFileCount,
+                        totalFileCount - selectedFileCount,
+                        counts.tailRowCount());
+    }
 }

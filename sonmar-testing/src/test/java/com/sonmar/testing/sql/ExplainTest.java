@@ -18,6 +18,9 @@ class ExplainTest {
     private static final String LAST_DAY = "SELECT count(*) FROM events WHERE t >= '2024-01-03'";
     private static final String LAST_DAY_SCAN = "Archive: 1000 rows in 1 files, 2 files pruned. Tail: 7 changes";
 
+    private static final String LAST_DAY_READS =
+            "Archive: 1000 rows read, 1 files selected, 2 files pruned. Tail: 7 rows read";
+
     private static TestCluster cluster;
     private static SqlClient client;
 
@@ -59,7 +62,7 @@ class ExplainTest {
     @Test
     void showsStagesAndCacheUse() throws SQLException {
         assertThat(explainQuery("ANALYZE " + LAST_DAY))
-                .containsSequence("Stage 1: scan events, filter, aggregate", LAST_DAY_SCAN)
+                .containsSequence("Stage 1: scan events, filter, aggregate", LAST_DAY_READS)
                 .anyMatch(line -> line.matches("Cache: not used.* Time: [\\d.]+ ms"))
                 .anyMatch(line -> line.startsWith("Result: 1 rows"));
         await().atMost(Duration.ofMinutes(1))
@@ -69,11 +72,27 @@ class ExplainTest {
     }
 
     @Test
+    void countsOnlyRowsThatAreRead() throws SQLException {
+        cluster.execute(
+                "CREATE TABLE orders (id integer PRIMARY KEY, total integer) WITH (buckets = 1)",
+                "INSERT INTO orders SELECT g, g FROM generate_series(1, 500) g",
+                "CALL sonmar.tier('orders')",
+                "DELETE FROM orders WHERE id > 490",
+                "UPDATE orders SET total = 0 WHERE id <= 5",
+                "UPDATE orders SET total = 1 WHERE id <= 5");
+
+        assertThat(explainQuery("ANALYZE SELECT sum(total) FROM orders"))
+                .contains("Archive: 485 rows read, 1 files selected, 0 files pruned. Tail: 5 rows read");
+        assertThat(explainQuery("ANALYZE SELECT total FROM orders WHERE id = 77"))
+                .anyMatch(line -> line.startsWith("Archive: 1 rows read, 1 files selected"));
+    }
+
+    @Test
     void prunesScanBelowJoinByScalarSubquery() throws SQLException {
         assertThat(
                         explainQuery(
                                 "ANALYZE SELECT count(*) FROM (SELECT t, store FROM events GROUP BY 1, 2) e JOIN stores s ON s.id = store WHERE t >= (SELECT max(opened) FROM stores)"))
-                .contains(LAST_DAY_SCAN);
+                .contains(LAST_DAY_READS);
     }
 
     @Test
