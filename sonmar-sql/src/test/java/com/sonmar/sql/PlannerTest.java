@@ -235,6 +235,32 @@ class PlannerTest {
         assertErrorCode(sql, "54001");
     }
 
+    /** PostgreSQL 15 counts the current row even if the frame does not contain it, so the expected values are fixed. */
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "1 FOLLOWING AND 3 FOLLOWING | c d d, c d e, d e f, f - f, f - f, - - -",
+                "3 PRECEDING AND 1 PRECEDING | - - -, - - -, a b b, a b c, b c c, c d e",
+                "1 PRECEDING AND 1 FOLLOWING | a - a, b c c, b c d, c d d, e f f, e f f",
+                "UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING | a c f, b c f, a b f, a b f, a b f, a b f"
+            })
+    void valueFunctionsSkipExcludedTies(String frame, String expected) {
+        // Rows that tie on x keep the order of the VALUES list.
+        List<List<String>> rows = database.queryRows("""
+        SELECT coalesce(first_value(v) OVER w, '-'), coalesce(nth_value(v, 2) OVER w, '-'), coalesce(last_value(v) OVER w, '-')
+        FROM (VALUES (1, 'a'), (1, 'b'), (2, 'c'), (3, 'd'), (3, 'e'), (4, 'f')) t(x, v)
+        WINDOW w AS (ORDER BY x ROWS BETWEEN %s EXCLUDE TIES) ORDER BY v""".formatted(frame));
+        assertThat(rows).map(row -> String.join(" ", row)).containsExactly(expected.split(", ", -1));
+    }
+
+    @Test
+    void distinctKeepsNullOfGroupedConstant() {
+        assertThat(database.queryRows("SELECT DISTINCT 'a' FROM events GROUP BY ROLLUP (1)"))
+                .map(List::getFirst)
+                .containsExactly("a", null);
+    }
+
     private void assertErrorCode(String sql, String expectedCode) {
         assertThatThrownBy(() -> database.plan(sql))
                 .isInstanceOfSatisfying(

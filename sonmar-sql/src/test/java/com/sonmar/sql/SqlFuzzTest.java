@@ -34,6 +34,10 @@ class SqlFuzzTest {
     private static final Pattern UNSPECIFIED_RESULT = Pattern.compile(
             "(?i)\\b(limit|offset|fetch|rows|distinct on|array \\(|row_number|ntile|lag|lead|\\w+_value|\\w+_agg|random|now|user|\\w+_user|current_\\w+|local\\w+|version|pg_\\w+|jsonb.*group by|distinct.*jsonb|explain|tablesample)(?!\\w)");
 
+    /** PostgreSQL 15 loses rows of these queries, because its DISTINCT overlooks that a grouping set makes a constant NULL. */
+    private static final Pattern DISTINCT_GROUPED_CONSTANT =
+            Pattern.compile("DISTINCT ('|-? ?\\d|true|false).*(ROLLUP|CUBE|GROUPING SETS)");
+
     private static final List<String> EDGE_TOKENS = List.of(
             "'",
             "\"",
@@ -96,8 +100,7 @@ class SqlFuzzTest {
                 Connection connection = oracle.connect()) {
             TestDatabase.readStatements("schema.sql").forEach(sql -> QueryResult.run(connection, sql));
             for (int index = 0; index < STATEMENT_COUNT; index++) {
-                // PostgreSQL reads name(x) as a cast to one of its catalog types.
-                String sql = mutator.get().replace("name (", "text (");
+                String sql = mutator.get();
                 QueryResult expected = normalizeResult(sql, QueryResult.run(connection, sql));
                 assertThatNoException()
                         .as(sql)
@@ -112,6 +115,7 @@ class SqlFuzzTest {
 
     private static QueryResult normalizeResult(String sql, QueryResult result) {
         return UNSPECIFIED_RESULT.matcher(sql).find()
+                        || DISTINCT_GROUPED_CONSTANT.matcher(sql).find()
                 ? new QueryResult(result.state(), result.message(), result.columns(), List.of())
                 : result.normalizeNumbers().sortRows();
     }

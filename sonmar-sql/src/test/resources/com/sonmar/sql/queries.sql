@@ -181,3 +181,13 @@ SELECT event_id FROM events WHERE amount IN (SELECT event_id FROM events) OR cha
 SELECT 1.5 UNION ALL SELECT 2.25 UNION ALL SELECT 100
 SELECT 1 WHERE EXISTS (SELECT count(*) FROM vacant) AND NOT EXISTS (SELECT 1 FROM events LIMIT 0)
 SELECT * FROM (SELECT event_id FROM events ORDER BY amount DESC, event_id) t LIMIT 10
+(SELECT event_id FROM events LIMIT 2) ORDER BY amount DESC, event_id
+((SELECT event_id FROM events LIMIT 3) OFFSET 1) ORDER BY 1 DESC
+(SELECT store_id FROM events ORDER BY 1) FETCH FIRST ROW WITH TIES
+(WITH w AS (TABLE events) SELECT event_id FROM w) ORDER BY amount, event_id
+(SELECT 1 LIMIT 1) LIMIT 2
+(SELECT 1 ORDER BY 1) ORDER BY 1
+SELECT name 'a' UNION SELECT repeat('b', 70) UNION SELECT channel FROM events
+SELECT s.name, s.upper, s.length FROM unnest(ARRAY['a', 'bc']) s
+SELECT s.absent FROM unnest(ARRAY['a', 'bc']) s
+SELECT count(d), count(*) FROM events, current_date d, localtimestamp

@@ -70,3 +70,7 @@ SELECT 'a' ~ '[b-a]'
 SELECT 'a' ~ 'a**'
 SELECT 'a' ~ '[a'
 SELECT j -> 'a"', j ->> 'é', j #>> '{b,-1}', j::json -> 'b' -> 0 FROM (SELECT '{"a\"": "]}\\", "é": "x\ny", "b": [[], {"c": "[,"}]}'::jsonb) t (j)
+SELECT gcd(a, b), lcm(a, b), lcm(3, b) FROM unnest(ARRAY[0, 0.00, 10.5, -4.20, 7]) a, unnest(ARRAY[0.0, -6, 0.035]) b
+SELECT a, r, i, n FROM (VALUES (ARRAY[5, 6, 7]), ('{}')) t(a), unnest(ARRAY[true, false, NULL]) r, generate_subscripts(a, 1, r) WITH ORDINALITY g(i, n)
+SELECT format_type(t, m) FROM unnest(ARRAY[16, 23, 25, 1043, 1082, 1184, 1231, 1700]) t, unnest(ARRAY[-1, 0, 4, 12, 657411]) m
+SELECT numeric('2', 1) '1.25', - - -9223372036854775808, - -9223372036854775808, jsonb('[1]'), bool(1), name('a'), ARRAY[name 'a', 'b']

@@ -13,12 +13,13 @@ import org.jspecify.annotations.Nullable;
 public final class TypeOids {
     public static final DataType NAME = DataType.ofCatalogString(19, 63);
     public static final DataType CHAR = DataType.ofCatalogString(18, 1);
+    public static final int MODIFIER_OFFSET = 4;
 
     private static final int VARIABLE_LENGTH = -1;
-    private static final int MODIFIER_OFFSET = 4;
 
     private static final int INT2VECTOR_OID = 22;
     private static final int OIDVECTOR_OID = 30;
+    private static final int NAME_ARRAY_OID = 1003;
     private static final Map<Integer, DataType> TYPES_BY_OID = indexTypes();
 
     private TypeOids() {}
@@ -33,6 +34,9 @@ public final class TypeOids {
     public static int getOid(DataType type) {
         if (isCatalogString(type)) {
             return type.scale();
+        }
+        if (NAME.equals(type.elementType())) {
+            return NAME_ARRAY_OID;
         }
         if (type.elementType() != null && type.getLowerBound() == 0) {
             return type.elementType().equals(DataType.OID) ? OIDVECTOR_OID : INT2VECTOR_OID;
@@ -69,19 +73,6 @@ public final class TypeOids {
         }
         return MODIFIER_OFFSET
                 + (type.kind() == TypeKind.NUMERIC ? type.precision() << Short.SIZE | type.scale() : type.precision());
-    }
-
-    /** Returns {@code type} with the precision and scale of an {@code atttypmod}. */
-    public static DataType applyTypeModifier(DataType type, int modifier) {
-        if (type.elementType() != null) {
-            return DataType.ofArray(applyTypeModifier(type.elementType(), modifier));
-        }
-        int bits = Math.max(modifier - MODIFIER_OFFSET, 0);
-        return switch (type.kind()) {
-            case NUMERIC -> DataType.ofNumeric(bits >>> Short.SIZE, (short) bits);
-            case VARCHAR -> DataType.ofVarchar(bits);
-            default -> type;
-        };
     }
 
     /** Returns {@code typlen}. */

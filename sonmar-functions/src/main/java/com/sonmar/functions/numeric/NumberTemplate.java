@@ -51,6 +51,10 @@ public final class NumberTemplate {
         if (positions.indexOf('.') != positions.lastIndexOf('.')) {
             throw SqlState.SYNTAX_ERROR.toException("multiple decimal points in template \"%s\"", template);
         }
+        if (positions.equals(".")) {
+            throw SqlState.FEATURE_NOT_SUPPORTED.toException(
+                    "a decimal point without digits in template \"%s\" is not supported", template);
+        }
         if (Stream.of("S", "MI", "PL", "SG", "PR").filter(keys::contains).count() > 1) {
             throw SqlState.FEATURE_NOT_SUPPORTED.toException(
                     "several signs in template \"%s\" are not supported", template);

@@ -6,6 +6,7 @@ import com.sonmar.common.type.TypeKind;
 import com.sonmar.common.type.Value;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expression.CastContext;
+import com.sonmar.functions.format.TypeOids;
 import com.sonmar.functions.numeric.Numerics;
 import java.math.BigDecimal;
 import java.util.List;
@@ -51,7 +52,11 @@ public final class TypeCoercion {
             throw SqlState.DATATYPE_MISMATCH.toException(
                     "%s types %s cannot be matched", construct, joinNames(types, " and "));
         }
-        return common;
+        return types.stream()
+                .filter(type -> type.kind() != TypeKind.UNKNOWN)
+                .findFirst()
+                .filter(TypeOids.NAME::equals)
+                .orElse(common);
     }
 
     /** Returns the type in which values of {@code types} are compared. */

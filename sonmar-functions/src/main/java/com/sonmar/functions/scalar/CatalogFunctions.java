@@ -16,6 +16,7 @@ import java.math.RoundingMode;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -72,8 +73,24 @@ final class CatalogFunctions {
         if (row.getInt(0) == TypeOids.getOid(TypeOids.NAME)) {
             return "name";
         }
-        String name = TypeOids.applyTypeModifier(type, modifier).toString();
-        return modifier < 0 ? name : name.replaceFirst("^time(stamp)?", "$0(" + modifier + ")");
+        DataType element = Objects.requireNonNullElse(type.elementType(), type);
+        return formatModifier(element, modifier) + (type.elementType() == null ? "" : "[]");
+    }
+
+    /** Prints the modifier without checking that it is valid for {@code type}. */
+    private static String formatModifier(DataType type, int modifier) {
+        String name = type.toString();
+        int bits = modifier - TypeOids.MODIFIER_OFFSET;
+        return modifier < 0
+                ? name
+                : switch (type.kind()) {
+                    case BOOLEAN, SMALLINT, INTEGER, BIGINT, REAL, DOUBLE -> name;
+                    // The scale is a signed field of 11 bits.
+                    case NUMERIC ->
+                        bits < 0 ? name : name + "(" + (bits >>> Short.SIZE) + "," + (bits << 21 >> 21) + ")";
+                    case VARCHAR -> bits <= 0 ? name : name + "(" + bits + ")";
+                    default -> name.replaceFirst("^\\w+", "$0(" + modifier + ")");
+                };
     }
 
     private static String formatSize(BigDecimal byteCount) {

@@ -55,6 +55,8 @@ public final class NumericFunctions {
         defineDecimal(registry, Numerics::divide, "/");
         defineDecimal(
                 registry, (dividend, divisor) -> dividend.divide(checkDivisor(divisor), 0, RoundingMode.DOWN), "div");
+        defineDecimal(registry, NumericFunctions::computeGcd, "gcd");
+        defineDecimal(registry, NumericFunctions::computeLcm, "lcm");
         defineDecimal(registry, NumericMath::computePower, "power", "pow", "^");
         defineDecimal(registry, NumericMath::computeLogarithm, "log");
         defineUnary(registry, (precision, _) -> precision, false, _ -> value -> value, number -> number, "+");
@@ -270,6 +272,17 @@ public final class NumericFunctions {
         return product.scale() > Numerics.MAX_SCALE
                 ? product.setScale(Numerics.MAX_SCALE, RoundingMode.HALF_UP)
                 : product;
+    }
+
+    private static BigDecimal computeGcd(BigDecimal left, BigDecimal right) {
+        int scale = Math.max(left.scale(), right.scale());
+        return new BigDecimal(
+                left.setScale(scale).unscaledValue().gcd(right.setScale(scale).unscaledValue()), scale);
+    }
+
+    private static BigDecimal computeLcm(BigDecimal left, BigDecimal right) {
+        BigDecimal gcd = computeGcd(left, right);
+        return gcd.signum() == 0 ? gcd : left.multiply(right).abs().divide(gcd, gcd.scale(), RoundingMode.UNNECESSARY);
     }
 
     private static BigDecimal floorQuotient(BigDecimal dividend, BigDecimal divisor) {

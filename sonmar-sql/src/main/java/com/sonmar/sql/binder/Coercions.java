@@ -107,7 +107,12 @@ final class Coercions {
                 .distinct()
                 .toList();
         DataType common = TypeCoercion.getCommonType(construct, types);
-        return inputs.stream().map(input -> convert(input, common)).toList();
+        // A conversion to name truncates, as only an explicit one to varchar does.
+        return inputs.stream()
+                .map(input -> common.equals(TypeOids.NAME)
+                        ? coerce(input, common, CastContext.EXPLICIT)
+                        : convert(input, common))
+                .toList();
     }
 
     /** Converts each column of {@code rows}, which have equal lengths, to its common type. */

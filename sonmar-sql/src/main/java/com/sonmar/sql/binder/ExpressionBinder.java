@@ -174,7 +174,29 @@ final class ExpressionBinder {
                         .anyMatch(visible -> visible.findTable(column.name()) != null)) {
             throw SqlException.forUnsupported(column.offset(), "a row as a value");
         }
+        if (qualifier != null && findFieldCall(qualifier, column) instanceof Expression call) {
+            return call;
+        }
         throw new SqlException(SqlState.UNDEFINED_COLUMN, column.offset(), "column %s does not exist", name);
+    }
+
+    /** Binds {@code s.f} as {@code f(s)} if {@code s} is both a table and its only column, as the alias of a function is. */
+    private @Nullable Expression findFieldCall(String qualifier, ColumnName column) {
+        Scope.Table table = scope.findTable(qualifier);
+        if (table == null
+                || table.fields().size() != 1
+                || !table.fields().getFirst().name().equals(qualifier)) {
+            return null;
+        }
+        try {
+            return bind(FunctionCall.of(
+                    column.offset(), column.name(), List.of(new ColumnName(column.offset(), qualifier, qualifier))));
+        } catch (SonmarException error) {
+            if (error.getState() == SqlState.UNDEFINED_FUNCTION) {
+                return null;
+            }
+            throw error;
+        }
     }
 
     private Expression bindLogical(LogicalOperation operation) {

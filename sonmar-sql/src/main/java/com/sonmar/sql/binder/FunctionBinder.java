@@ -1,5 +1,6 @@
 package com.sonmar.sql.binder;
 
+import com.google.common.collect.Maps;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.type.ByteString;
 import com.sonmar.common.type.DataType;
@@ -28,15 +29,24 @@ import java.util.Map;
 
 /** Binds function calls, including aggregates and the functions that the function resolver cannot know. */
 final class FunctionBinder {
-    private static final Map<String, DataType> CAST_FUNCTIONS = Map.of(
-            "date", DataType.DATE,
-            "timestamptz", DataType.TIMESTAMPTZ,
-            "text", DataType.TEXT,
-            "int2", DataType.SMALLINT,
-            "int4", DataType.INTEGER,
-            "int8", DataType.BIGINT,
-            "float4", DataType.REAL,
-            "float8", DataType.DOUBLE);
+    private static final Map<String, DataType> CAST_FUNCTIONS = Maps.uniqueIndex(
+            List.of(
+                    DataType.BOOLEAN,
+                    DataType.SMALLINT,
+                    DataType.INTEGER,
+                    DataType.BIGINT,
+                    DataType.REAL,
+                    DataType.DOUBLE,
+                    DataType.TEXT,
+                    TypeOids.NAME,
+                    DataType.DATE,
+                    DataType.TIMESTAMPTZ,
+                    DataType.UUID,
+                    DataType.BYTEA,
+                    DataType.JSON,
+                    DataType.JSONB,
+                    DataType.OID),
+            TypeOids::getTypeName);
 
     private final ExpressionBinder binder;
     private final BindContext context;

@@ -128,13 +128,7 @@ final class TableFunctions {
         List<Expression> arguments = binder.bindAll(call.arguments());
         return switch (call.name()) {
             case "generate_subscripts" ->
-                resolveSignature(
-                        coercions,
-                        call,
-                        "generate_series",
-                        List.of(
-                                coercions.createCall("array_lower", arguments),
-                                coercions.createCall("array_upper", arguments)));
+                resolveSignature(coercions, call, "generate_series", toSubscriptSeries(coercions, call, arguments));
             case "regexp_split_to_table", "string_to_table" ->
                 resolveSignature(
                         coercions,
@@ -165,6 +159,31 @@ final class TableFunctions {
                 resolveSignature(coercions, call, "unnest", List.of(coercions.createCall(name + " rows", arguments)));
             default -> resolveSignature(coercions, call, call.name(), arguments);
         };
+    }
+
+    /** Converts the arguments of generate_subscripts to those of generate_series. */
+    private static List<Expression> toSubscriptSeries(
+            Coercions coercions, FunctionCall call, List<Expression> arguments) {
+        List<Expression> dimension = arguments.size() == 3 ? arguments.subList(0, 2) : arguments;
+        Expression lower = coercions.createCall("array_lower", dimension);
+        Expression upper = coercions.createCall("array_upper", dimension);
+        if (arguments.size() != 3) {
+            return List.of(lower, upper);
+        }
+        Expression reverse =
+                coercions.coerceArgument(call.name(), arguments.getLast(), DataType.BOOLEAN, call.offset());
+        Expression step = coercions.createCall(
+                "-",
+                List.of(
+                        coercions.coerce(
+                                new Expression.Logical(Expression.LogicalOperator.NOT, List.of(reverse)),
+                                DataType.INTEGER,
+                                CastContext.EXPLICIT),
+                        coercions.coerce(reverse, DataType.INTEGER, CastContext.EXPLICIT)));
+        return List.of(
+                new Expression.Case(List.of(reverse), List.of(upper), lower),
+                new Expression.Case(List.of(reverse), List.of(lower), upper),
+                step);
     }
 
     private static PlanNode.TableFunction resolveSignature(

@@ -23,6 +23,11 @@ final class Keywords {
             isnull limit minute month notnull offset on order over overlaps precision returning second to union
             varying where window with within without year""");
 
+    /** The functions that are called without parentheses. */
+    static final Set<String> VALUE_FUNCTIONS = toSet("""
+            current_catalog current_date current_role current_schema current_time current_timestamp current_user
+            localtime localtimestamp session_user user""");
+
     private Keywords() {}
 
     /** Splits {@code words} at white space. */

@@ -27,12 +27,14 @@ import com.sonmar.sql.syntax.ExpressionNode.TypeCast;
 import com.sonmar.sql.syntax.FromItem;
 import com.sonmar.sql.syntax.QueryNode;
 import com.sonmar.sql.syntax.SqlException;
+import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Parses the operands of operators: literals, names, calls and special syntax, with their casts and subscripts. */
 final class OperandParser {
@@ -67,16 +69,24 @@ final class OperandParser {
     ExpressionNode applyPrefixOperator(Token operator, ExpressionNode operand) {
         if (operator.matches("-")
                 && operand instanceof Literal literal
-                && Numerics.isInteger(literal.value().type().kind())
-                && literal.value().object() instanceof Long number) {
+                && findInteger(literal.value()) instanceof BigInteger number) {
             shape.pinLiteral(literal);
             return new Literal(
                     literal.offset(),
-                    TypeCoercion.parseNumberLiteral(
-                            BigInteger.valueOf(number).negate().toString()),
+                    TypeCoercion.parseNumberLiteral(number.negate().toString()),
                     Literal.NO_SLOT);
         }
         return new Operation(operator.start(), operator.text(), List.of(operand));
+    }
+
+    private static @Nullable BigInteger findInteger(Value value) {
+        return switch (value.object()) {
+            case Long number when Numerics.isInteger(value.type().kind()) -> BigInteger.valueOf(number);
+            // This is the only numeric whose negation is a bigint.
+            case BigDecimal number
+            when number.negate().equals(BigDecimal.valueOf(Long.MIN_VALUE)) -> number.toBigInteger();
+            case null, default -> null;
+        };
     }
 
     ExpressionNode parseOperand() {
@@ -191,17 +201,8 @@ final class OperandParser {
             case "array" -> {
                 return parseArray();
             }
-            case "current_date",
-                    "current_time",
-                    "current_timestamp",
-                    "localtime",
-                    "localtimestamp",
-                    "current_user",
-                    "current_role",
-                    "session_user",
-                    "user",
-                    "current_catalog",
-                    "current_schema" -> {
+            case String _
+            when Keywords.VALUE_FUNCTIONS.contains(word) -> {
                 tokens.next();
                 if (word.equals("current_schema")) {
                     tokens.acceptSequence("(", ")");

@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Parses queries and their clauses. */
@@ -98,16 +99,46 @@ final class QueryParser {
             count = count == null ? parseLimitCount() : count;
             withTies |= count != null && tokens.acceptSequence("with", "ties");
         }
-        if (withTies && orderBy.isEmpty()) {
+        tokens.refuse("for", "a locking clause");
+        tokens.leaveNesting();
+        QueryNode outer = new QueryNode(commonTables, body, orderBy, count, offset, withTies);
+        QueryNode query = body instanceof QueryNode inner ? mergeClauses(outer, inner) : outer;
+        if (withTies && query.orderBy().isEmpty()) {
             throw new SqlException(
                     SqlState.SYNTAX_ERROR, tokens.getOffset(), "WITH TIES cannot be specified without ORDER BY clause");
         }
-        tokens.refuse("for", "a locking clause");
-        tokens.leaveNesting();
-        if (body instanceof QueryNode inner && inner.commonTables().isEmpty() && !inner.hasOrderOrLimit()) {
-            body = inner.body();
+        return query;
+    }
+
+    /** As in PostgreSQL, the clauses around a parenthesized query are its own: an outer ORDER BY precedes an inner LIMIT. */
+    private QueryNode mergeClauses(QueryNode outer, QueryNode inner) {
+        return new QueryNode(
+                findClauseOwner(
+                                "WITH",
+                                outer,
+                                inner,
+                                query -> !query.commonTables().isEmpty())
+                        .commonTables(),
+                inner.body(),
+                findClauseOwner(
+                                "ORDER BY",
+                                outer,
+                                inner,
+                                query -> !query.orderBy().isEmpty())
+                        .orderBy(),
+                findClauseOwner("LIMIT", outer, inner, query -> query.limitCount() != null)
+                        .limitCount(),
+                findClauseOwner("OFFSET", outer, inner, query -> query.limitOffset() != null)
+                        .limitOffset(),
+                outer.withTies() || inner.withTies());
+    }
+
+    private QueryNode findClauseOwner(String clause, QueryNode outer, QueryNode inner, Predicate<QueryNode> hasClause) {
+        if (hasClause.test(outer) && hasClause.test(inner)) {
+            throw new SqlException(
+                    SqlState.SYNTAX_ERROR, tokens.getOffset(), "multiple %s clauses not allowed", clause);
         }
-        return new QueryNode(commonTables, body, orderBy, count, offset, withTies);
+        return hasClause.test(inner) ? inner : outer;
     }
 
     /** Parses the ORDER BY clause if it is present. */
@@ -320,7 +351,9 @@ final class QueryParser {
             Alias alias = parseOptionalAlias();
             return alias == null ? join : new FromItem.AliasedJoin(join, alias);
         }
-        if (lateral || tokens.peek(tokens.peek(1).matches(".") ? 3 : 1).matches("(")) {
+        if (lateral
+                || tokens.peek().isKeywordIn(Keywords.VALUE_FUNCTIONS)
+                || tokens.peek(tokens.peek(1).matches(".") ? 3 : 1).matches("(")) {
             FunctionCall call = expressions.parseFunctionCall();
             int listIndex = tokens.isAt("as") && !tokens.peek(1).matches("(") ? 2 : 1;
             if (tokens.peek(listIndex).matches("(")

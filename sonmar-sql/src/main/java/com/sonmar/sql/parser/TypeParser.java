@@ -1,11 +1,10 @@
 package com.sonmar.sql.parser;
 
+import com.google.common.primitives.Ints;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.TypeKind;
-import com.sonmar.common.type.Value;
 import com.sonmar.functions.format.TypeOids;
-import com.sonmar.functions.resolve.TypeCoercion;
 import com.sonmar.sql.syntax.ExpressionNode;
 import com.sonmar.sql.syntax.Identifier;
 import com.sonmar.sql.syntax.SqlException;
@@ -194,14 +193,12 @@ final class TypeParser {
 
     private int parseModifier(String description, int min, int max) {
         int offset = tokens.getOffset();
-        String text = (tokens.accept("-") ? "-" : "")
-                + tokens.expectKind(Token.Kind.NUMBER).text();
-        Value number = TypeCoercion.parseNumberLiteral(text);
-        if (number.type().kind() == TypeKind.INTEGER
-                && number.object() instanceof Long value
-                && value >= min
-                && value <= max) {
-            return value.intValue();
+        String text = tokens.peek().kind() == Token.Kind.STRING
+                ? tokens.next().text().strip()
+                : (tokens.accept("-") ? "-" : "")
+                        + tokens.expectKind(Token.Kind.NUMBER).text();
+        if (Ints.tryParse(text) instanceof Integer value && value >= min && value <= max) {
+            return value;
         }
         throw new SqlException(
                 SqlState.INVALID_PARAMETER_VALUE,
