@@ -9,12 +9,18 @@ import java.util.List;
 public interface PinRegistry {
     /**
      * Pins a version, or throws SQLSTATE 72000 if it is behind the horizon. It makes no remote call while this process
-     * has an open pin at or below {@code version}, and blocks otherwise.
+     * has an open pin at or below {@code version}, unless it has learned of {@code version} after losing its lease.
      */
     Pin acquire(long version);
 
     /** Advances the horizon as far as pins and retention allow, and returns it. Any node may call it at any time. */
     long advanceHorizon();
+
+    /**
+     * Ends the pins whose lease is gone. Their gateways may be alive and still issue cuts, so it first runs {@code
+     * writeBarrier}, which must complete the barrier of a new content version: no older version gets a cut after that.
+     */
+    void endAbandonedPins(Runnable writeBarrier);
 
     /** Returns the stored pin of each process. */
     List<Holder> readHolders();

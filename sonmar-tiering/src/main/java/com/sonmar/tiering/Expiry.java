@@ -23,7 +23,7 @@ final class Expiry {
 
     /** Advances the horizon, trims the log and deletes the dropped tables behind it, and backs up the catalog. */
     void expireSharedState() {
-        long horizon = context.metadata().getPinRegistry().advanceHorizon();
+        long horizon = context.advanceHorizon();
         List<TableHistory> histories = context.backups().readBackedUpHistory(context.metadata());
         trimLog(new LogRetention(horizon, histories, context.archive()));
         for (TableHistory history : histories) {

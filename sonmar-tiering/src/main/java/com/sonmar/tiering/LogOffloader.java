@@ -49,7 +49,7 @@ final class LogOffloader {
         List<Long> ends = previousEnds;
         int[] shards = IntStream.range(0, ends.size()).filter(isAssignedShard).toArray();
         if (shards.length > 0) {
-            long horizon = context.metadata().getPinRegistry().advanceHorizon();
+            long horizon = context.advanceHorizon();
             LogRetention retention = new LogRetention(
                     horizon, context.backups().readBackedUpHistory(context.metadata()), context.archive());
             // A restore must know the tables and schemas of all offloaded entries.

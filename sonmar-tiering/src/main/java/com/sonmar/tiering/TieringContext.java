@@ -4,6 +4,7 @@ import com.sonmar.archive.Archive;
 import com.sonmar.archive.ArchiveReader;
 import com.sonmar.archive.DataFileWriter;
 import com.sonmar.archive.ObjectLocations;
+import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.memory.SpillableMemory;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.settings.Settings;
@@ -37,11 +38,22 @@ record TieringContext(
         return new ObjectCollector(metadata, archive, backups, tableId, awaitIdleLease);
     }
 
+    /** Ends the pins that have lost their lease, advances the horizon and returns it. */
+    long advanceHorizon() {
+        metadata.getPinRegistry().endAbandonedPins(this::writeNewBarrier);
+        return metadata.getPinRegistry().advanceHorizon();
+    }
+
     void backUpLatestCatalog() {
         backups.requireBackup(metadata, metadata.getCatalogStore().readLatest().getVersion());
     }
 
     DataFileWriter createWriter(ObjectLocations locations, TableDefinition table, int shard) {
         return new DataFileWriter(archive.getStore(), locations, table, shard, writerPool.getBufferBytes());
+    }
+
+    private void writeNewBarrier() {
+        Futures.getResult(
+                log.writeBarrier(metadata.getCatalogStore().addContentVersion().getContentVersion()));
     }
 }

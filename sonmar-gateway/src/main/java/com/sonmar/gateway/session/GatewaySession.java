@@ -176,6 +176,13 @@ public final class GatewaySession implements Session {
         return services.getPermissions(user);
     }
 
+    /** Runs the cut round that {@link #getPermissions} needs, for a statement that reads no fresh cut. */
+    void synchronizePermissions() {
+        if (user.id() != User.ADMIN.id()) {
+            cuts.getSharedCut();
+        }
+    }
+
     Client getClient() {
         return client;
     }

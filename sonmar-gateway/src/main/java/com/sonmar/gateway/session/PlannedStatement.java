@@ -196,12 +196,13 @@ final class PlannedStatement implements SessionStatement {
             return freshCut.get();
         }
         String token = findCutToken();
-        if (token != null) {
-            return new Lease(session.getServices().cutResolver().resolveReference(token), true);
+        if (token == null && !session.getTransaction().isRepeatableRead()) {
+            return freshCut.get();
         }
-        return session.getTransaction().isRepeatableRead()
+        session.synchronizePermissions();
+        return token == null
                 ? new Lease(session.getCuts().getTransactionCut(), false)
-                : freshCut.get();
+                : new Lease(session.getServices().cutResolver().resolveReference(token), true);
     }
 
     private @Nullable String findCutToken() {

@@ -2,10 +2,7 @@ package com.sonmar.metadata.zookeeper;
 
 import java.time.Duration;
 import java.time.InstantSource;
-import java.util.List;
-import java.util.Optional;
 import org.apache.zookeeper.KeeperException;
-import org.apache.zookeeper.Op;
 import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.data.Stat;
 
@@ -52,26 +49,14 @@ final class HorizonAdvancer {
         return Math.min(oldest, findOldestEndedPin(zooKeeper));
     }
 
-    /** Also ends the pins that have no lease. */
     private long findOldestPin(ZooKeeper zooKeeper) throws KeeperException, InterruptedException {
         long oldest = Long.MAX_VALUE;
         for (String owner : zooKeeper.getChildren(Znodes.PINS, false)) {
-            Optional<PinNodes.StoredPin> stored = PinNodes.readPin(zooKeeper, owner);
-            if (stored.isEmpty()) {
-                continue;
-            }
-            PinNodes.StoredPin pin = stored.get();
-            String leasePath = Znodes.getPath(Znodes.PIN_LEASES, owner);
-            if (zooKeeper.exists(leasePath, false) != null) {
-                oldest = Math.min(oldest, pin.catalogVersion());
-                continue;
-            }
-            // Creating and deleting the lease asserts that its owner has not restored it.
-            zooKeeper.multi(List.of(
-                    Znodes.createEphemeral(leasePath, Znodes.NO_DATA),
-                    Op.delete(leasePath, Znodes.ANY_VERSION),
-                    Op.delete(Znodes.getPath(Znodes.PINS, owner), pin.znodeVersion()),
-                    PinNodes.recordEnd(zooKeeper, pin.catalogVersion(), clock)));
+            oldest = Math.min(
+                    oldest,
+                    PinNodes.readPin(zooKeeper, owner)
+                            .map(PinNodes.StoredPin::catalogVersion)
+                            .orElse(oldest));
         }
         return oldest;
     }

@@ -36,6 +36,12 @@ final class ZooKeeperPinRegistry implements PinRegistry {
     /** No higher than any version that is acquired without a remote call, and no lower than the stored pin. */
     private long coveredVersion = NO_PIN;
 
+    /** The session that last claimed the lease. */
+    private long leaseSessionId;
+
+    /** The newest version that is known to precede the loss of that lease, and so any barrier that ends the stored pin. */
+    private long newestCoveredVersion;
+
     /** The last confirmed write, or null while one is unconfirmed. Guarded by {@link #storeLock}. */
     private @Nullable ConfirmedPin confirmed = new ConfirmedPin(NO_PIN, 0);
 
@@ -54,14 +60,20 @@ final class ZooKeeperPinRegistry implements PinRegistry {
         Pin pin = new Reference(version);
         synchronized (this) {
             references.add(version);
-            if (isCovered(version)) {
+            if (isCovered(version) && version <= newestCoveredVersion) {
                 return pin;
             }
         }
         try {
-            storePin();
-            if (!isCovered(version)) {
-                throw Horizon.createExpiredError(version);
+            // A session reads no version that was created after its end.
+            if (!isCovered(version) || !session.isCurrent(getLeaseSessionId())) {
+                storePin();
+            }
+            synchronized (this) {
+                if (!isCovered(version)) {
+                    throw Horizon.createExpiredError(version);
+                }
+                newestCoveredVersion = Math.max(newestCoveredVersion, version);
             }
             return pin;
         } catch (RuntimeException e) {
@@ -78,6 +90,11 @@ final class ZooKeeperPinRegistry implements PinRegistry {
     }
 
     @Override
+    public void endAbandonedPins(Runnable writeBarrier) {
+        session.runUpdate("end abandoned pins", zooKeeper -> PinNodes.endAbandonedPins(zooKeeper, writeBarrier, clock));
+    }
+
+    @Override
     public List<Holder> readHolders() {
         return session.run("list the pins", zooKeeper -> {
             Session.synchronize(zooKeeper);
@@ -88,6 +105,10 @@ final class ZooKeeperPinRegistry implements PinRegistry {
                             new Holder(pin.getKey().substring(0, pin.getKey().lastIndexOf('@')), pin.getValue()))
                     .toList();
         });
+    }
+
+    private synchronized long getLeaseSessionId() {
+        return leaseSessionId;
     }
 
     private synchronized boolean isCovered(long version) {
@@ -152,6 +173,7 @@ final class ZooKeeperPinRegistry implements PinRegistry {
         confirmed = new ConfirmedPin(version, zooKeeper.getSessionId());
         synchronized (this) {
             coveredVersion = version;
+            leaseSessionId = zooKeeper.getSessionId();
         }
     }
 

@@ -17,6 +17,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class PinRegistryTest extends SingleServerTest {
@@ -51,16 +52,22 @@ class PinRegistryTest extends SingleServerTest {
     }
 
     @Test
-    void pinOfADeadProcessEndsAndIsRetained() {
+    void abandonedPinEndsOnlyAfterABarrierAndIsRetained() {
         ZooKeeperMetadataClient gateway = ensemble.connect("gateway");
+        PinRegistry shortRetention = connectWithRetention("short", "0").getPinRegistry();
+        AtomicInteger barrierCount = new AtomicInteger();
         addVersions(gateway, 5);
         gateway.getPinRegistry().acquire(3);
+        shortRetention.endAbandonedPins(barrierCount::incrementAndGet);
         gateway.close();
+        assertThat(shortRetention.advanceHorizon()).isEqualTo(3);
 
+        shortRetention.endAbandonedPins(barrierCount::incrementAndGet);
+
+        assertThat(barrierCount).hasValue(1);
         assertThat(connectWithRetention("long", "1h").getPinRegistry().advanceHorizon())
                 .isEqualTo(3);
-        assertThat(connectWithRetention("short", "0").getPinRegistry().advanceHorizon())
-                .isEqualTo(5);
+        assertThat(shortRetention.advanceHorizon()).isEqualTo(5);
     }
 
     @Test

@@ -181,19 +181,14 @@ final class RecordingClient {
         Map<String, String> settings = new HashMap<>(cutSettings);
         settings.put("sonmar.cache", scheduler.drawChance(query.isAggregate() ? 0.8 : 0.4) ? "on" : "off");
         long startNanos = scheduler.getNanos();
-        long retentionStartNanos = findRetentionStart(gateway, startNanos);
+
         Optional<Read> read = call(
                         gateway,
                         original == null ? sql : "rerun of " + original,
-                        original == null ? startNanos : original.retentionStartNanos(),
+                        original == null ? startNanos : original.startNanos(),
                         service -> service.query(settings, sql))
-                .map(result -> new Read(
-                        query,
-                        startNanos,
-                        scheduler.getNanos(),
-                        findRetentionStart(gateway, retentionStartNanos),
-                        result,
-                        original));
+                .map(result -> new Read(query, startNanos, scheduler.getNanos(), result, original));
+
         read.ifPresent(history.reads::add);
         return read;
     }
@@ -201,7 +196,7 @@ final class RecordingClient {
     private <T> Optional<T> call(
             RoleHost gateway, String description, long cutNanos, Function<SimulatedGateway, T> action) {
         long startNanos = scheduler.getNanos();
-        long retentionStartNanos = findRetentionStart(gateway, cutNanos);
+
         boolean isCanceled = scheduler.drawChance(cancellationRate);
         try {
             return Optional.of(Futures.getResult(gateway.submit(SimulatedGateway.class, service -> {
@@ -219,22 +214,9 @@ final class RecordingClient {
                             .findLastExpiryNanos(gateway.name)
                             .isEmpty();
             long endNanos = scheduler.getNanos();
-            history.failures.add(new SystemHistory.Failure(
-                    description, heldPin ? endNanos : findRetentionStart(gateway, retentionStartNanos), endNanos, e));
+            history.failures.add(new SystemHistory.Failure(description, heldPin ? endNanos : cutNanos, endNanos, e));
             return Optional.empty();
         }
-    }
-
-    /** A gateway without a metadata session keeps serving, but its version's retention runs from the session's end. */
-    private long findRetentionStart(RoleHost gateway, long cutNanos) {
-        return hasPinLease(gateway)
-                ? cutNanos
-                : Math.min(
-                        cutNanos,
-                        cluster.datacenter
-                                .zooKeeper
-                                .findLastExpiryNanos(gateway.name)
-                                .orElse(cutNanos));
     }
 
     private boolean hasPinLease(RoleHost gateway) {

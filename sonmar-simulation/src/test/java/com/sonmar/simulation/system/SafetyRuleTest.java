@@ -116,6 +116,12 @@ class SafetyRuleTest {
                         _ -> Long.MAX_VALUE,
                         "trimmed|expired|could not read"),
                 new SafetyRule(
+                        "a barrier precedes the end of an abandoned pin",
+                        toSimulation(SystemScenarioTest::gatewayWithoutMetadataIssuesNoCutThatExpiresEarly),
+                        "tiering.TieringContext#writeNewBarrier",
+                        _ -> null,
+                        "P4"),
+                new SafetyRule(
                         "retention counts from the end of a pin",
                         SYSTEM,
                         "metadata.zookeeper.HorizonAdvancer#findOldestEndedPin",

@@ -12,6 +12,7 @@ import com.sonmar.coordinator.Coordinator;
 import com.sonmar.execution.memory.MemoryPool;
 import com.sonmar.gateway.pgcatalog.PostgresCatalog;
 import com.sonmar.gateway.security.Authenticator;
+import com.sonmar.gateway.security.User;
 import com.sonmar.gateway.session.ClusterSessions;
 import com.sonmar.gateway.session.GatewaySession;
 import com.sonmar.gateway.session.SessionServices;
@@ -84,7 +85,7 @@ final class SimulatedGateway implements AutoCloseable {
 
     /** Runs a statement that returns no rows, and returns its command tag. */
     String execute(Map<String, String> sessionSettings, String sql) {
-        try (GatewaySession session = openSession(sessionSettings)) {
+        try (GatewaySession session = openSession(User.ADMIN.name(), sessionSettings)) {
             var completion =
                     (StatementResult.Completion) session.parse(sql).getFirst().execute(List.of());
             return session.hasWriteGroup() ? session.commitWriteGroup().getFirst() : completion.tag();
@@ -92,7 +93,11 @@ final class SimulatedGateway implements AutoCloseable {
     }
 
     QueryResult query(Map<String, String> sessionSettings, String sql) {
-        try (GatewaySession session = openSession(sessionSettings);
+        return query(User.ADMIN.name(), sessionSettings, sql);
+    }
+
+    QueryResult query(String userName, Map<String, String> sessionSettings, String sql) {
+        try (GatewaySession session = openSession(userName, sessionSettings);
                 BatchStream batches =
                         ((StatementResult.Rows) session.parse(sql).getFirst().execute(List.of())).batches()) {
             Cut cut = Cut.parseToken(session.getLastCutToken());
@@ -124,9 +129,9 @@ final class SimulatedGateway implements AutoCloseable {
         log.close();
     }
 
-    private GatewaySession openSession(Map<String, String> sessionSettings) {
+    private GatewaySession openSession(String userName, Map<String, String> sessionSettings) {
         Client client =
                 Reflection.newProxy(Client.class, (_, method, _) -> Defaults.defaultValue(method.getReturnType()));
-        return new GatewaySession(services, services.authenticator().getUser("sonmar"), sessionSettings, client);
+        return new GatewaySession(services, services.authenticator().getUser(userName), sessionSettings, client);
     }
 }

@@ -38,13 +38,11 @@ final class SystemHistory {
      * A query that succeeded.
      *
      * @param original the read whose cut it names, or null if it took a fresh one
-     * @param retentionStartNanos the start, or the earlier time at which the gateway lost its pin's lease
      */
     record Read(
             Query query,
             long startNanos,
             long endNanos,
-            long retentionStartNanos,
             QueryResult result,
             @Nullable Read original) {
         TableDefinition getDefinition() {
@@ -58,7 +56,7 @@ final class SystemHistory {
         }
     }
 
-    /** @param retentionStartNanos as in {@link Read}, for the cut that the statement used */
+    /** @param retentionStartNanos the start of the statement that took the cut, or the end of one that held its pin throughout */
     record Failure(String sql, long retentionStartNanos, long endNanos, SonmarException error) {
         @Override
         public String toString() {

@@ -130,6 +130,54 @@ class SystemScenarioTest {
     }
 
     @Test
+    void gatewayWithoutMetadataIssuesNoCutThatExpiresEarly() {
+        runScenario(() -> {
+            client.executeUntilSuccess("ALTER TABLE orders SET (tiering_interval = '1s')");
+            insertRows(ORDERS, 1, 2, 3);
+            isolateFromMetadata(gateway);
+            for (long id = 4; id < 16; id++) {
+                client.insertRows(ORDERS, List.of(id), List.of(otherGateway));
+                // Unlike a call of sonmar.tier, a periodic round adds a catalog version without a barrier.
+                Futures.sleep(Duration.ofSeconds(1));
+                client.readRows(ORDERS, gateway).ifPresent(read -> client.rerunRead(read, otherGateway));
+            }
+            assertThat(client.history.reads).anyMatch(read -> read.original() != null);
+        });
+    }
+
+    @Test
+    void gatewaysServeWhileNoNodeReachesTheMetadata() {
+        runScenario(() -> {
+            cluster.gateways.forEach(host -> client.readRows(ORDERS, host));
+cluster.listHosts().forEach(this::isolateFromMetadata);
+            Futures.sleep(BEYOND_RETENTION);
+            insertRows(ORDERS, 1);
+            Read read = client.readRows(ORDERS, gateway).orElseThrow();
+            assertThat(client.rerunRead(read, otherGateway)).isPresent();
+        });
+    }
+
+    @Test
+    void gatewayWithoutMetadataServesNoOldCutAfterARevoke() {
+        runScenario(() -> {
+            client.executeUntilSuccess("CREATE USER ann");
+            client.executeUntilSuccess("GRANT READ ON orders TO ann");
+            Function<Map<String, String>, QueryResult> queryAsUser = settings -> Futures.getResult(gateway.submit(
+                    SimulatedGateway.class, service -> service.query("ann", settings, "SELECT id FROM orders")));
+            Map<String, String> oldCut =
+                    Map.of("sonmar.cut", queryAsUser.apply(Map.of()).cut().toToken());
+            isolateFromMetadata(gateway);
+            assertThat(queryAsUser.apply(oldCut).rows()).isEmpty();
+
+            assertThat(client.execute("REVOKE READ ON orders FROM ann", otherGateway))
+                    .isTrue();
+
+            assertThatThrownBy(() -> queryAsUser.apply(oldCut))
+                    .hasMessageContaining("the metadata service is unavailable");
+        });
+    }
+
+    @Test
     void restartedWorkerServesACutFromBeforeTheDeletionVectors() {
         runScenario(() -> {
             insertRows(ORDERS, 1, 2, 3);
@@ -296,6 +344,11 @@ class SystemScenarioTest {
     private void insertRows(String table, long... ids) {
         assertThat(client.insertRows(table, Longs.asList(ids), List.of(gateway)))
                 .isEqualTo(Outcome.ACKNOWLEDGED);
+    }
+
+    private void isolateFromMetadata(RoleHost host) {
+        cluster.network.cutLink(host.name, SimulatedZooKeeper.HOST, BEYOND_RETENTION.multipliedBy(2));
+        cluster.network.cutLink(SimulatedZooKeeper.HOST, host.name, BEYOND_RETENTION.multipliedBy(2));
     }
 
     private void deleteOrder(long id) {

@@ -149,7 +149,7 @@ final class SystemWorkload {
                 .filter(read -> client.execute(
                         "CALL sonmar.save_cut('%s', '%s')"
                                 .formatted(name, read.result().cut().toToken()),
-                        read.retentionStartNanos(),
+                        read.startNanos(),
                         drawGateway()))
                 .ifPresent(read -> readsBySavedCut.put(name, read));
     }
