@@ -12,8 +12,8 @@ public interface EpochStore {
     CompletableFuture<VersionedBytes> read(int shard);
 
     /**
-     * Writes {@code data} as version {@code expectedVersion + 1}, in one attempt. The result is false if the version
-     * was another. If the future fails, the outcome is unknown and the write may still happen: reread.
+     * Writes {@code data} as version {@code expectedVersion + 1}. The result is false if another value has taken
+     * that version, and may be false once a later one exists. If the future fails, the outcome is unknown and the write may still happen: reread.
      */
     CompletableFuture<Boolean> compareAndSet(int shard, int expectedVersion, byte[] data);
 

@@ -1,4 +1,5 @@
 package com.sonmar.log.client;
+import com.google.common.collect.Comparators;
 
 import com.sonmar.log.DataEntry;
 import com.sonmar.log.ReadRequest;
@@ -15,7 +16,10 @@ import java.util.concurrent.CompletableFuture;
 
 /** Reads from the leader. Any holder can serve a sealed epoch, so retries of such a read rotate through them. */
 final class ReadCall extends ShardCall<ReadResult, ReadResult> {
-    private final ReadRequest request;
+    /** Readers poll an idle shard for this long. A longer wait is for an entry that is known to be committed. */
+private static final Duration MAX_EXPECTED_WAIT = Duration.ofSeconds(1);
+
+private final ReadRequest request;
     private final long startNanos;
     private int sealedAttemptCount;
 
@@ -38,6 +42,11 @@ final class ReadCall extends ShardCall<ReadResult, ReadResult> {
         return context.rpc()
                 .call(target.address(), ClientProtocol.READ, attempt, ATTEMPT_TIMEOUT.plus(maxWait))
                 .thenApply(ReadCall::decodeReply);
+    }
+
+    @Override
+    Duration getExpectedWait() {
+        return Comparators.min(request.maxWait(), MAX_EXPECTED_WAIT);
     }
 
     private static ReadResult decodeReply(ClientProtocol.ReadReply reply) {

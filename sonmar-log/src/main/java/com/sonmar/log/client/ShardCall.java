@@ -1,5 +1,6 @@
 package com.sonmar.log.client;
 
+import com.google.common.collect.Comparators;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.log.protocol.ShardRecord;
@@ -20,6 +21,10 @@ import java.util.concurrent.CompletableFuture;
 abstract class ShardCall<R, T> {
     static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(5);
 
+    /** A call that is this late rereads its shard's record, because the watch may be on a silent metadata server. */
+    private static final Duration FIRST_REFRESH_DELAY = Duration.ofMillis(500);
+
+    private static final Duration REFRESH_INTERVAL = Duration.ofMillis(100);
     private static final long MIN_BACKOFF_MILLIS = 2;
     private static final long MAX_BACKOFF_MILLIS = 100;
 
@@ -31,6 +36,7 @@ abstract class ShardCall<R, T> {
     private long attemptEpoch;
     private boolean isInFlight;
     private long backoffMillis = MIN_BACKOFF_MILLIS;
+    private EventLoop.Timer timer = () -> {};
     private String lastFailure = "no leader has replied";
 
     ShardCall(ClientContext context, int shard) {
@@ -51,6 +57,11 @@ abstract class ShardCall<R, T> {
         result.completeExceptionally(new SonmarException(SqlState.CANNOT_CONNECT_NOW, message));
     }
 
+    /** Returns how long a healthy leader may hold the request. */
+    Duration getExpectedWait() {
+        return Duration.ZERO;
+    }
+
     long getAttemptEpoch() {
         return attemptEpoch;
     }
@@ -61,8 +72,7 @@ abstract class ShardCall<R, T> {
         loop.execute(() -> {
             Set<ShardCall<?, ?>> calls = context.callsByShard().get(shard);
             calls.add(this);
-            EventLoop.Timer timer =
-                    loop.schedule(timeout, () -> giveUp("timed out after " + timeout.toMillis() + " ms"));
+            scheduleCheck(FIRST_REFRESH_DELAY.plus(getExpectedWait()), loop.getNanos(), timeout);
             result.whenComplete((_, _) -> loop.execute(() -> {
                 calls.remove(this);
                 timer.cancel();
@@ -82,6 +92,18 @@ abstract class ShardCall<R, T> {
     void giveUp(String reason) {
         abandonAttempt();
         onGiveUp("log shard " + shard + " is unavailable: the request " + reason + "; " + lastFailure);
+    }
+
+    private void scheduleCheck(Duration delay, long startNanos, Duration timeout) {
+        EventLoop loop = context.loop();
+        timer = loop.schedule(Comparators.min(delay, timeout), () -> {
+            if (loop.hasElapsed(startNanos, timeout)) {
+                giveUp("timed out after " + timeout.toMillis() + " ms");
+            } else {
+                context.directory().refresh(shard);
+                scheduleCheck(REFRESH_INTERVAL, startNanos, timeout);
+            }
+        });
     }
 
     private void abandonAttempt() {

@@ -9,7 +9,6 @@ import java.util.HashSet;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
@@ -30,9 +29,8 @@ final class CatalogCache {
     private final AtomicBoolean watching = new AtomicBoolean();
     private volatile @Nullable CatalogHistory history;
 
-    // Guarded by this.
-    private CompletableFuture<CatalogHistory> lastRead = CompletableFuture.completedFuture(null);
-    private boolean hasLastReadStarted = true;
+    /** After a barrier, every running query of a gateway asks at once. */
+    private final SharedRead<CatalogHistory> sharedRead = new SharedRead<>(() -> runRead(Scope.NEW_CHANGES));
 
     /** Which changes a refresh looks for. */
     enum Scope {
@@ -64,26 +62,7 @@ final class CatalogCache {
     }
 
     CatalogHistory readHistory(Scope scope) {
-        return scope == Scope.NEW_CHANGES ? Futures.getResult(joinNextRead().copy()) : runRead(scope);
-    }
-
-    /**
-     * Returns a read that has not started yet, which is therefore linearizable for all who share it. After a barrier, every
-     * running query of a gateway asks at once.
-     */
-    private synchronized CompletableFuture<CatalogHistory> joinNextRead() {
-        if (hasLastReadStarted) {
-            hasLastReadStarted = false;
-            lastRead = lastRead.handleAsync(
-                    (_, _) -> {
-                        synchronized (this) {
-                            hasLastReadStarted = true;
-                        }
-                        return runRead(Scope.NEW_CHANGES);
-                    },
-                    Thread::startVirtualThread);
-        }
-        return lastRead;
+        return scope == Scope.NEW_CHANGES ? Futures.getResult(sharedRead.joinNextRead()) : runRead(scope);
     }
 
     private CatalogHistory runRead(Scope scope) {

@@ -8,17 +8,22 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import org.apache.zookeeper.common.IOUtils;
 import org.apache.zookeeper.server.DatadirCleanupManager;
 import org.apache.zookeeper.server.NettyServerCnxnFactory;
 import org.apache.zookeeper.server.ServerCnxnFactory;
 import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.ZooKeeperServer;
+import org.apache.zookeeper.server.quorum.Follower;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.util.ServiceUtils;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A running ZooKeeper peer. It listens only on its configured host. */
 final class EmbeddedPeer implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(EmbeddedPeer.class);
     private static final int TICK_MILLIS = 500;
     private static final int INIT_LIMIT_TICKS = 20;
     private static final int SYNC_LIMIT_TICKS = 8;
@@ -110,6 +115,18 @@ final class EmbeddedPeer implements AutoCloseable {
 
     long getEpoch() throws IOException {
         return peer.getCurrentEpoch();
+    }
+
+    /** Starts an election if this peer follows the server at {@code serverIndex}. */
+    void leaveIfLeader(int serverIndex) {
+        Follower follower;
+        synchronized (peer) {
+            follower = peer.getCurrentVote().getId() == serverIndex + 1L ? peer.follower : null;
+        }
+        if (follower != null && follower.getSocket() != null) {
+            LOG.warn("Leaving ZooKeeper's leader, server {}, because it answers no heartbeat", serverIndex + 1);
+            IOUtils.closeStream(follower.getSocket());
+        }
     }
 
     boolean isServing() {

@@ -40,6 +40,8 @@ public final class MetadataServer implements AutoCloseable {
     private final Settings settings;
     private final RpcClient rpcClient;
     private final PeerDisk disk;
+    private final EpochService epochService;
+    private final LeaderMonitor leaderMonitor;
     private volatile PeerStatus diskStatus;
     private volatile @Nullable EmbeddedPeer peer;
 
@@ -70,6 +72,9 @@ public final class MetadataServer implements AutoCloseable {
         this.diskStatus = disk.recoverStatus();
         rpcServer.register(GET_STATUS, _ -> CompletableFuture.completedFuture(getStatus()));
         rpcServer.register(ClusterClock.GET_TIME, _ -> CompletableFuture.completedFuture(System.currentTimeMillis()));
+        epochService =
+                new EpochService(new Ensemble(List.of(self)).getConnectString(), settings, this::isServing, rpcServer);
+        leaderMonitor = new LeaderMonitor(ensemble.withoutServer(selfIndex).servers(), rpcClient, this::leaveIfLeader);
     }
 
     /** Waits, without a timeout, until the guard allows it, starts the peer and waits until it serves. */
@@ -160,7 +165,8 @@ public final class MetadataServer implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
-        try {
+        leaderMonitor.close();
+        try (epochService) {
             supervisor.interrupt();
             supervisor.join();
             EmbeddedPeer current = peer;
@@ -169,6 +175,13 @@ public final class MetadataServer implements AutoCloseable {
             }
         } catch (InterruptedException e) {
             throw Futures.toCancellation(e);
+        }
+    }
+
+    private void leaveIfLeader(NodeAddress server) {
+        EmbeddedPeer current = peer;
+        if (current != null) {
+            current.leaveIfLeader(ensemble.servers().indexOf(server));
         }
     }
 

@@ -2,58 +2,58 @@ package com.sonmar.metadata.zookeeper;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.sonmar.common.concurrent.Futures;
 import com.sonmar.metadata.EpochStore;
 import com.sonmar.metadata.Subscription;
 import com.sonmar.metadata.VersionedBytes;
+import com.sonmar.rpc.NodeAddress;
+import com.sonmar.rpc.RpcClient;
+import com.sonmar.rpc.RpcMethod;
+import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
-import org.apache.zookeeper.KeeperException;
-import org.apache.zookeeper.Watcher;
-import org.apache.zookeeper.ZooKeeper;
-import org.apache.zookeeper.data.Stat;
-import org.jspecify.annotations.Nullable;
 
-/** One node per shard, whose data version is the register's version. */
+/**
+ * Sends each request through the session and, if that is slow, to every metadata node's {@link EpochService} too. A session
+ * needs seconds to leave a silent server, and that server often shares its host or zone with the log node to be replaced.
+ */
 final class ZooKeeperEpochStore implements EpochStore {
-    private final Session session;
+    private static final Duration HEDGE_DELAY = Duration.ofMillis(50);
 
-    ZooKeeperEpochStore(Session session) {
+    private final Session session;
+    private final EpochNodes nodes;
+    private final List<NodeAddress> servers;
+    private final RpcClient rpcClient;
+
+    ZooKeeperEpochStore(Session session, List<NodeAddress> servers, RpcClient rpcClient) {
         this.session = session;
+        this.servers = servers;
+        this.rpcClient = rpcClient;
+        nodes = new EpochNodes(session::run);
     }
 
     @Override
     public CompletableFuture<VersionedBytes> read(int shard) {
-        return CompletableFuture.supplyAsync(
-                () -> session.run("read the epoch of shard " + shard, zooKeeper -> {
-                    Session.synchronize(zooKeeper);
-                    return readValue(zooKeeper, shard, null);
-                }),
-                Thread::startVirtualThread);
+        return hedgeRequest(nodes.read(shard), EpochService.READ, shard);
     }
 
     @Override
     public CompletableFuture<Boolean> compareAndSet(int shard, int expectedVersion, byte[] data) {
         checkArgument(expectedVersion >= 0, "expectedVersion is negative: %s", expectedVersion);
-        return CompletableFuture.supplyAsync(
-                () -> session.runOnce("write the epoch of shard " + shard, zooKeeper -> {
-                    try {
-                        zooKeeper.setData(
-                                Znodes.getPath(Znodes.EPOCHS, shard), Znodes.checkSize(data), expectedVersion);
-                        return true;
-                    } catch (KeeperException.BadVersionException e) {
-                        return false;
-                    }
-                }),
-                Thread::startVirtualThread);
+        return hedgeRequest(
+                nodes.compareAndSet(shard, expectedVersion, data),
+                EpochService.WRITE,
+                new EpochService.Write(shard, expectedVersion, data));
     }
 
     @Override
     public Subscription watch(int shard, Consumer<VersionedBytes> listener) {
         AtomicInteger deliveredVersion = new AtomicInteger(-1);
         return session.startTask("epoch-watch", task -> {
-            VersionedBytes value =
-                    session.run("watch the epoch of shard " + shard, zooKeeper -> readValue(zooKeeper, shard, task));
+            VersionedBytes value = session.run(
+                    "watch the epoch of shard " + shard, zooKeeper -> EpochNodes.readValue(zooKeeper, shard, task));
             if (value.version() > deliveredVersion.get()) {
                 listener.accept(value);
                 deliveredVersion.set(value.version());
@@ -61,10 +61,19 @@ final class ZooKeeperEpochStore implements EpochStore {
         });
     }
 
-    private static VersionedBytes readValue(ZooKeeper zooKeeper, int shard, @Nullable Watcher watcher)
-            throws KeeperException, InterruptedException {
-        Stat stat = new Stat();
-        byte[] data = zooKeeper.getData(Znodes.getPath(Znodes.EPOCHS, shard), watcher, stat);
-        return new VersionedBytes(stat.getVersion(), data);
+    /** Returns the first reply, or the session's failure. */
+    private <Q, R> CompletableFuture<R> hedgeRequest(
+            CompletableFuture<R> sessionReply, RpcMethod<Q, R> method, Q request) {
+        CompletableFuture<R> result = sessionReply.copy();
+        Thread.startVirtualThread(() -> {
+            Futures.sleep(HEDGE_DELAY);
+            while (!result.isDone()) {
+                servers.forEach(server -> rpcClient
+                        .call(server, method, request, EpochService.REQUEST_TIMEOUT)
+                        .thenAccept(result::complete));
+                Futures.sleep(EpochService.REQUEST_TIMEOUT);
+            }
+        });
+        return result;
     }
 }

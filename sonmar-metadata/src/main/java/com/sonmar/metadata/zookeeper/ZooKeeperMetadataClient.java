@@ -58,7 +58,7 @@ public final class ZooKeeperMetadataClient implements MetadataClient, AutoClosea
         pinRegistry = new ZooKeeperPinRegistry(
                 session, self, () -> clock.get().instant(), settings.get(MetadataSettings.CUT_RETENTION));
         taskLeases = new ZooKeeperTaskLeases(session, self);
-        epochStore = new ZooKeeperEpochStore(session);
+        epochStore = new ZooKeeperEpochStore(session, settings.get(MetadataSettings.SERVERS), rpcClient);
     }
 
     /** Waits for a quorum without a timeout. The first client of a new cluster creates its metadata. */

@@ -149,7 +149,7 @@ class SystemScenarioTest {
     void gatewaysServeWhileNoNodeReachesTheMetadata() {
         runScenario(() -> {
             cluster.gateways.forEach(host -> client.readRows(ORDERS, host));
-cluster.listHosts().forEach(this::isolateFromMetadata);
+            cluster.listHosts().forEach(this::isolateFromMetadata);
             Futures.sleep(BEYOND_RETENTION);
             insertRows(ORDERS, 1);
             Read read = client.readRows(ORDERS, gateway).orElseThrow();

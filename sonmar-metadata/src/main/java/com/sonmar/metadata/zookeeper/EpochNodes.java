@@ -1,0 +1,61 @@
+package com.sonmar.metadata.zookeeper;
+
+import com.sonmar.metadata.VersionedBytes;
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.Watcher;
+import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.data.Stat;
+import org.jspecify.annotations.Nullable;
+
+/** One node per shard, whose data version is the version of its register in the {@link EpochStore}. */
+final class EpochNodes {
+    private final Runner runner;
+    private final SharedRead<Boolean> synchronization;
+
+    /** Runs an operation, and again after a lost connection. */
+    interface Runner {
+        <T> T run(String description, Session.Operation<T> operation);
+    }
+
+    EpochNodes(Runner runner) {
+        this.runner = runner;
+        synchronization = new SharedRead<>(() -> runner.run("read the shards' epochs", zooKeeper -> {
+            Session.synchronize(zooKeeper);
+            return true;
+        }));
+    }
+
+    static VersionedBytes readValue(ZooKeeper zooKeeper, int shard, @Nullable Watcher watcher)
+            throws KeeperException, InterruptedException {
+        Stat stat = new Stat();
+        byte[] data = zooKeeper.getData(Znodes.getPath(Znodes.EPOCHS, shard), watcher, stat);
+        return new VersionedBytes(stat.getVersion(), data);
+    }
+
+    CompletableFuture<VersionedBytes> read(int shard) {
+        return synchronization
+                .joinNextRead()
+                .thenApplyAsync(
+                        _ -> runner.run(
+                                "read the epoch of shard " + shard, zooKeeper -> readValue(zooKeeper, shard, null)),
+                        Thread::startVirtualThread);
+    }
+
+    /** The result is also true if another copy of this request has written {@code data}. */
+    CompletableFuture<Boolean> compareAndSet(int shard, int expectedVersion, byte[] data) {
+        return CompletableFuture.supplyAsync(
+                () -> runner.run("write the epoch of shard " + shard, zooKeeper -> {
+                    try {
+                        zooKeeper.setData(
+                                Znodes.getPath(Znodes.EPOCHS, shard), Znodes.checkSize(data), expectedVersion);
+                        return true;
+                    } catch (KeeperException.BadVersionException e) {
+                        VersionedBytes stored = readValue(zooKeeper, shard, null);
+                        return stored.version() == expectedVersion + 1 && Arrays.equals(stored.data(), data);
+                    }
+                }),
+                Thread::startVirtualThread);
+    }
+}
