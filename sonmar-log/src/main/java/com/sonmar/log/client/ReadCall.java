@@ -1,6 +1,6 @@
 package com.sonmar.log.client;
-import com.google.common.collect.Comparators;
 
+import com.google.common.collect.Comparators;
 import com.sonmar.log.DataEntry;
 import com.sonmar.log.ReadRequest;
 import com.sonmar.log.ReadResult;
@@ -17,9 +17,9 @@ import java.util.concurrent.CompletableFuture;
 /** Reads from the leader. Any holder can serve a sealed epoch, so retries of such a read rotate through them. */
 final class ReadCall extends ShardCall<ReadResult, ReadResult> {
     /** Readers poll an idle shard for this long. A longer wait is for an entry that is known to be committed. */
-private static final Duration MAX_EXPECTED_WAIT = Duration.ofSeconds(1);
+    private static final Duration MAX_EXPECTED_WAIT = Duration.ofSeconds(1);
 
-private final ReadRequest request;
+    private final ReadRequest request;
     private final long startNanos;
     private int sealedAttemptCount;
 

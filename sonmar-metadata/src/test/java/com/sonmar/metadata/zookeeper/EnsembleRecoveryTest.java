@@ -4,7 +4,11 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.sonmar.common.settings.Settings;
 import com.sonmar.metadata.CatalogStore;
+import com.sonmar.metadata.VersionedBytes;
+import com.sonmar.rpc.NettyTransport;
+import com.sonmar.rpc.NodeAddress;
 import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -107,6 +111,36 @@ class EnsembleRecoveryTest {
                     30_000,
                     _ -> {})) {
                 assertThat(repaired.getChildren("/sonmar/catalog", false)).hasSize(2);
+            }
+        }
+    }
+
+    @Test
+    void epochServiceAnswersAfterTheLossOfEachServer() throws Exception {
+        try (TestEnsemble ensemble = new TestEnsemble(directory, 3);
+                NettyTransport transport = new NettyTransport(Settings.DEFAULTS)) {
+            ensemble.startAllServers();
+            ensemble.connect("creator").close();
+            Duration timeout = Duration.ofMinutes(1);
+            for (int index = 0; index < 3; index++) {
+                ensemble.stopServer(index);
+                var write = new EpochService.Write(0, index, new byte[] {(byte) index});
+                // The second server gets a hedged copy of a write that has already succeeded.
+                for (NodeAddress server :
+                        List.of(ensemble.getAddress((index + 1) % 3), ensemble.getAddress((index + 2) % 3))) {
+                    await().atMost(timeout).ignoreExceptions().untilAsserted(() -> {
+                        assertThat(transport
+                                        .call(server, EpochService.WRITE, write, timeout)
+                                        .join())
+                                .isTrue();
+                        VersionedBytes stored = transport
+                                .call(server, EpochService.READ, 0, timeout)
+                                .join();
+                        assertThat(stored.version()).isEqualTo(write.expectedVersion() + 1);
+                        assertThat(stored.data()).isEqualTo(write.data());
+                    });
+                }
+                ensemble.startAllServers();
             }
         }
     }

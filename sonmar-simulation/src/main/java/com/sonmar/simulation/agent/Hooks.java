@@ -252,8 +252,11 @@ public final class Hooks {
                 : getProcess().getRandom();
     }
 
+    /** The test for a native frame spares nearly all stack walks, which would be a third of a seed's cost. */
     private static boolean isInitializingClass() {
-        return StackWalker.getInstance()
-                .walk(frames -> frames.anyMatch(frame -> frame.getMethodName().equals("<clinit>")));
+        return (!Thread.currentThread().isVirtual() || JdkInternals.isPinned())
+                && StackWalker.getInstance()
+                        .walk(frames ->
+                                frames.anyMatch(frame -> frame.getMethodName().equals("<clinit>")));
     }
 }

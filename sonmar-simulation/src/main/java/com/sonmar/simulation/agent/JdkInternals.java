@@ -15,6 +15,7 @@ final class JdkInternals {
     private static final MethodHandle GET_STATE;
     private static final MethodHandle TERMINATE_THREAD;
     private static final MethodHandle GET_LOCK_OWNER;
+    private static final MethodHandle IS_PINNED;
     private static final int BLOCKING_STATE;
 
     static {
@@ -30,6 +31,13 @@ final class JdkInternals {
             TERMINATE_THREAD = lookup.findVirtual(type, "afterDone", MethodType.methodType(void.class));
             BLOCKING_STATE = (int)
                     lookup.findStaticVarHandle(type, "BLOCKING", int.class).get();
+            Class<?> scopeType = Class.forName("jdk.internal.vm.ContinuationScope");
+            IS_PINNED = lookup.findStatic(
+                            Class.forName("jdk.internal.vm.Continuation"),
+                            "isPinned",
+                            MethodType.methodType(boolean.class, scopeType))
+                    .bindTo(lookup.findStaticVarHandle(type, "VTHREAD_SCOPE", scopeType)
+                            .get());
             GET_LOCK_OWNER = MethodHandles.privateLookupIn(ReentrantLock.class, MethodHandles.lookup())
                     .findVirtual(ReentrantLock.class, "getOwner", MethodType.methodType(Thread.class));
         } catch (ReflectiveOperationException e) {
@@ -58,6 +66,15 @@ final class JdkInternals {
     static Executor getScheduler(Thread virtualThread) {
         try {
             return (Executor) GET_SCHEDULER.invoke(virtualThread);
+        } catch (Throwable e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    /** Returns whether the current virtual thread has a native frame, as it does in a static initializer. */
+    static boolean isPinned() {
+        try {
+            return (boolean) IS_PINNED.invokeExact();
         } catch (Throwable e) {
             throw new IllegalStateException(e);
         }

@@ -22,7 +22,13 @@ public final class SimulationAgent {
                 Object.class.getModule(),
                 agentModule,
                 Map.of(),
-                Map.of("java.lang", agentModule, "java.util.concurrent.locks", agentModule),
+                Map.of(
+                        "java.lang",
+                        agentModule,
+                        "java.util.concurrent.locks",
+                        agentModule,
+                        "jdk.internal.vm",
+                        agentModule),
                 Set.of(),
                 Map.of());
         // The hooks must be linked before the classes that link them call the hooks.
