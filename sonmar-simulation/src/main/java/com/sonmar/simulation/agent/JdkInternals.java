@@ -3,6 +3,7 @@ package com.sonmar.simulation.agent;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,8 @@ final class JdkInternals {
     private static final MethodHandle TERMINATE_THREAD;
     private static final MethodHandle GET_LOCK_OWNER;
     private static final MethodHandle IS_PINNED;
+    private static final MethodHandle GET_CONTAINER;
+    private static final MethodHandle GET_EXECUTOR_THREADS;
     private static final int BLOCKING_STATE;
 
     static {
@@ -31,6 +34,10 @@ final class JdkInternals {
             TERMINATE_THREAD = lookup.findVirtual(type, "afterDone", MethodType.methodType(void.class));
             BLOCKING_STATE = (int)
                     lookup.findStaticVarHandle(type, "BLOCKING", int.class).get();
+            GET_CONTAINER = lookup.unreflect(Thread.class.getDeclaredMethod("threadContainer"));
+            Class<?> executorType = Class.forName("java.util.concurrent.ThreadPerTaskExecutor");
+            GET_EXECUTOR_THREADS = MethodHandles.privateLookupIn(executorType, MethodHandles.lookup())
+                    .findGetter(executorType, "threads", Set.class);
             Class<?> scopeType = Class.forName("jdk.internal.vm.ContinuationScope");
             IS_PINNED = lookup.findStatic(
                             Class.forName("jdk.internal.vm.Continuation"),
@@ -92,6 +99,10 @@ final class JdkInternals {
     static void terminateThread(Thread virtualThread) {
         try {
             TERMINATE_THREAD.invoke(virtualThread);
+            Object container = GET_CONTAINER.invoke(virtualThread);
+            if (GET_EXECUTOR_THREADS.type().parameterType(0).isInstance(container)) {
+                ((Set<?>) GET_EXECUTOR_THREADS.invoke(container)).remove(virtualThread);
+            }
         } catch (Throwable e) {
             throw new IllegalStateException(e);
         }

@@ -25,6 +25,8 @@ public final class SimulationAgent {
                 Map.of(
                         "java.lang",
                         agentModule,
+                        "java.util.concurrent",
+                        agentModule,
                         "java.util.concurrent.locks",
                         agentModule,
                         "jdk.internal.vm",

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 
 /** Runs SQL statements on all production roles under random faults. See {@link Seeds} for the options. */
 class SystemSimulationTest {
-    private static final int SEEDS_PER_CORE = 24;
+    private static final int SEEDS_PER_CORE = 40;
 
     @Test
     void keepsEveryPromiseUnderRandomFaults() {
