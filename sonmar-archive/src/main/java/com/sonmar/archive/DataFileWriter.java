@@ -4,9 +4,12 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.sonmar.archive.BinarySearch.findPartitionPoint;
 
 import com.sonmar.archive.parquet.ColumnStatistics;
+import com.sonmar.archive.parquet.EncodedChunk;
 import com.sonmar.archive.parquet.ParquetFileWriter;
+import com.sonmar.common.batch.ArrayPool;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.DictionaryVector;
+import com.sonmar.common.batch.EncodedBatch;
 import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.batch.RadixSorter;
 import com.sonmar.common.batch.Vector;
@@ -45,12 +48,17 @@ public final class DataFileWriter {
     private final int shard;
     private final long maxBufferBytes;
     private final List<Column> columns;
-    private final List<Batch> buffer = new ArrayList<>();
+
     private final List<WrittenFile> files = new ArrayList<>();
     private final List<Future<?>> uploads = new ArrayList<>();
-    private int bufferedRowCount;
-    private long bufferedBytes;
+
+    private RowBuffer buffer;
     private int flushCount;
+
+    /** @param rowGroups the buffer's rows in each row group */
+    private record FilePlan(@Nullable Integer day, List<RowGroupPlan> rowGroups) {}
+
+    private record RowGroupPlan(int[] rows, List<EncodedChunk> chunks) {}
 
     /**
      * Creates a writer, which needs about twice {@code maxBufferBytes} of heap.
@@ -70,16 +78,20 @@ public final class DataFileWriter {
         this.shard = shard;
         this.maxBufferBytes = maxBufferBytes;
         columns = StoredColumns.getColumns(table);
+        buffer = createBuffer();
     }
 
     /** Adds rows that have the columns of {@link StoredColumns#getWholeRowColumns}. */
     public void appendRows(Batch rows) {
-        if (bufferedRowCount + rows.rowCount() > MAX_ROW_COUNT || bufferedBytes >= maxBufferBytes) {
+        appendEncodedRows(EncodedBatch.of(rows));
+    }
+
+    /** Like {@link #appendRows}. The columns must stay readable until {@link #finishFiles}. */
+    public void appendEncodedRows(EncodedBatch rows) {
+        if (buffer.getRowCount() + rows.rowCount() > MAX_ROW_COUNT || buffer.getFlatSizeInBytes() >= maxBufferBytes) {
             flushBuffer();
         }
-        buffer.add(rows);
-        bufferedRowCount += rows.rowCount();
-        bufferedBytes += getFlatSizeInBytes(rows);
+        buffer.appendRows(rows);
     }
 
     /** Writes the remaining rows, waits for all uploads and returns the files. */
@@ -109,42 +121,72 @@ public final class DataFileWriter {
         return size;
     }
 
+    private RowBuffer createBuffer() {
+        return new RowBuffer(columns.stream().map(Column::type).toList());
+    }
+
     private void flushBuffer() {
-        if (bufferedRowCount == 0) {
+        if (buffer.getRowCount() == 0) {
             return;
         }
         // Waiting for the previous flush's uploads bounds the memory that they hold.
         uploads.forEach(Futures::getResult);
         uploads.clear();
-        Batch rows = toStoredRows(
-                Batch.concatenate(columns.stream().map(Column::type).toList(), buffer));
-        buffer.clear();
-        bufferedRowCount = 0;
-        bufferedBytes = 0;
         flushCount++;
-        Integer sortColumn = StoredColumns.findSortColumn(table);
-        if (table.timeColumn() != null) {
-            writeByDay(rows, (LongVector) rows.getColumn(table.timeColumn()));
-        } else if (sortColumn != null) {
-            writeFile(rows, RadixSorter.sortRows((LongVector) rows.getColumn(sortColumn)), null);
-        } else {
-            writeFile(rows, IntStream.range(0, rows.rowCount()).toArray(), null);
+        List<FilePlan> plans = planFiles();
+        ArrayPool rowGroupArrays = ArrayPool.createAllocating();
+        ArrayPool encoderArrays = ArrayPool.createAllocating();
+        for (int column = 0; column < columns.size(); column++) {
+            Vector vector = readStoredColumn(column);
+            for (FilePlan plan : plans) {
+                for (RowGroupPlan rowGroup : plan.rowGroups()) {
+                    rowGroup.chunks()
+                            .add(EncodedChunk.encodeColumn(
+                                    columns.get(column),
+                                    selectRows(vector, rowGroup.rows(), rowGroupArrays),
+                                    encoderArrays));
+                }
+            }
         }
+        buffer = createBuffer();
+        plans.forEach(this::writeFile);
     }
 
-    /** Replaces the last column, the row identities, with those of the imported rows only. */
-    private static Batch toStoredRows(Batch rows) {
-        long[] identities = ((LongVector) rows.columns().getLast()).values();
-        boolean[] isLogged = new boolean[rows.rowCount()];
+    private List<FilePlan> planFiles() {
+        Integer sortColumn = StoredColumns.findSortColumn(table);
+        if (table.timeColumn() != null) {
+            return planFilesByDay((LongVector) buffer.readColumn(table.timeColumn()));
+        }
+        return List.of(planFile(
+                sortColumn == null
+                        ? IntStream.range(0, buffer.getRowCount()).toArray()
+                        : RadixSorter.sortRows((LongVector) buffer.readColumn(sortColumn)),
+                null));
+    }
+
+    /** The last column, the row identities, is stored only for imported rows. */
+    private Vector readStoredColumn(int column) {
+        Vector vector = buffer.readColumn(column);
+        if (column < columns.size() - 1) {
+            return vector;
+        }
+        long[] identities = ((LongVector) vector).values();
+        boolean[] isLogged = new boolean[vector.size()];
         for (int row = 0; row < isLogged.length; row++) {
             isLogged[row] = identities[row] >= 0;
         }
-        List<Vector> vectors = new ArrayList<>(rows.columns());
-        vectors.set(vectors.size() - 1, new LongVector(identities, isLogged, isLogged.length));
-        return new Batch(vectors, rows.rowCount());
+        return new LongVector(identities, isLogged, isLogged.length);
     }
 
-    private void writeByDay(Batch rows, LongVector times) {
+    /** The result may be in a scratch array of {@code pool}. */
+    private static Vector selectRows(Vector vector, int[] rows, ArrayPool pool) {
+        return vector instanceof LongVector longs
+                ? longs.selectInto(rows, rows.length, pool.getScratchLongs(rows.length))
+                : vector.select(rows, rows.length);
+    }
+
+    private List<FilePlan> planFilesByDay(LongVector times) {
+        List<FilePlan> plans = new ArrayList<>();
         int[] order = RadixSorter.sortRows(times);
         List<TimePeriod.DayRows> days = new ArrayList<>();
         for (int start = 0; start < order.length; ) {
@@ -153,7 +195,7 @@ public final class DataFileWriter {
                     findPartitionPoint(start, order.length, index -> Objects.equals(day, getDay(times, order[index])));
             int denseStart = day == null ? end : findDenseStart(times.values(), order, start, end);
             if (end - denseStart >= SMALL_FILE_ROW_COUNT) {
-                writeFile(rows, Arrays.copyOfRange(order, denseStart, end), day);
+                plans.add(planFile(Arrays.copyOfRange(order, denseStart, end), day));
             } else {
                 denseStart = end;
             }
@@ -165,11 +207,11 @@ public final class DataFileWriter {
         for (List<TimePeriod.DayRows> fileDays : TimePeriod.planFiles(days)) {
             IntBuffer fileOrder = IntBuffer.allocate(TimePeriod.countRows(fileDays));
             fileDays.forEach(day -> fileOrder.put(order, day.firstRow(), day.rowCount()));
-            writeFile(
-                    rows,
+            plans.add(planFile(
                     fileOrder.array(),
-                    fileDays.size() == 1 ? fileDays.getFirst().day() : null);
+                    fileDays.size() == 1 ? fileDays.getFirst().day() : null));
         }
+        return plans;
     }
 
     /**
@@ -186,20 +228,36 @@ public final class DataFileWriter {
         return times.isNull(row) ? null : TimePeriod.toDay(table, times.values()[row]);
     }
 
-    private void writeFile(Batch rows, int[] order, @Nullable Integer day) {
-        ParquetFileWriter writer = new ParquetFileWriter(columns);
+    private FilePlan planFile(int[] order, @Nullable Integer day) {
+        List<RowGroupPlan> rowGroups = new ArrayList<>();
         int maxRowGroupSize = day == null && table.timeColumn() != null ? MULTI_DAY_ROW_GROUP_SIZE : DAY_ROW_GROUP_SIZE;
         int rowGroupSize = Math.ceilDiv(order.length, Math.ceilDiv(order.length, maxRowGroupSize));
         for (int start = 0; start < order.length; start += rowGroupSize) {
             int[] rowGroup = Arrays.copyOfRange(order, start, Math.min(order.length, start + rowGroupSize));
-            writer.writeRowGroup(rows.select(rowGroup, rowGroup.length));
+            rowGroups.add(new RowGroupPlan(rowGroup, new ArrayList<>()));
+        }
+        return new FilePlan(day, rowGroups);
+    }
+
+    private void writeFile(FilePlan plan) {
+        ParquetFileWriter writer = new ParquetFileWriter(columns);
+        int rowCount = 0;
+        for (RowGroupPlan rowGroup : plan.rowGroups()) {
+            writer.writeChunks(rowGroup.chunks(), rowGroup.rows().length);
+            rowCount += rowGroup.rows().length;
         }
         byte[] bytes = writer.finishFile();
         String location = locations.getDataLocation(UUID.randomUUID(), shard);
         uploads.add(Caches.IO_EXECUTOR.submit(() -> store.write(location, bytes)));
         files.add(new WrittenFile(
                 new ArchiveFile(
-                        location, bytes.length, order.length, shard, day, getSortRange(writer.getStatistics()), null),
+                        location,
+                        bytes.length,
+                        rowCount,
+                        shard,
+                        plan.day(),
+                        getSortRange(writer.getStatistics()),
+                        null),
                 columns,
                 writer.getStatistics()));
     }

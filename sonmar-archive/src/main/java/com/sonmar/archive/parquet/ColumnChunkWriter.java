@@ -4,8 +4,10 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import com.github.luben.zstd.Zstd;
+import com.sonmar.common.batch.ArrayPool;
 import com.sonmar.common.batch.BinaryVector;
 import com.sonmar.common.batch.DoubleVector;
+import com.sonmar.common.batch.LongSummary;
 import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.codec.ByteSink;
@@ -40,6 +42,7 @@ final class ColumnChunkWriter {
     private static final int INITIAL_PAGE_BYTES = 4096;
 
     private final Column column;
+    private final ArrayPool pool;
     private final Type physicalType;
     private final int rowCount;
     private final ByteSink dictionaryPage = new ByteSink(INITIAL_PAGE_BYTES);
@@ -48,8 +51,9 @@ final class ColumnChunkWriter {
     private int dictionarySize;
     private Encoding encoding = Encoding.PLAIN;
 
-    ColumnChunkWriter(Column column, Vector vector) {
+    ColumnChunkWriter(Column column, Vector vector, ArrayPool pool) {
         this.column = column;
+        this.pool = pool;
         physicalType = requireNonNull(ParquetTypes.toSchemaElement(column).getType());
         rowCount = vector.size();
         Vector values = ParquetTypes.toPhysical(column.type(), removeNulls(vector));
@@ -61,12 +65,7 @@ final class ColumnChunkWriter {
         statistics = computeStatistics(values.size() == 0 ? values : writeValues(values), rowCount - values.size());
     }
 
-    ColumnStatistics getStatistics() {
-        return statistics;
-    }
-
-    /** Appends the pages to {@code file} and returns their metadata. */
-    ColumnMetaData writePages(ByteArrayOutputStream file) throws IOException {
+    EncodedChunk writePages() throws IOException {
         byte[] dictionary = dictionaryPage.toBytes();
         byte[] data = dataPage.toBytes();
         byte[] storedDictionary = dictionarySize == 0 ? dictionary : Zstd.compress(dictionary, ZSTD_LEVEL);
@@ -77,50 +76,52 @@ final class ColumnChunkWriter {
             storedDictionary = dictionary;
             storedData = data;
         }
-        int start = file.size();
+        ByteArrayOutputStream prefix = new ByteArrayOutputStream();
         ColumnMetaData metadata = new ColumnMetaData();
         if (dictionarySize > 0) {
-            metadata.setDictionary_page_offset(start);
+            metadata.setDictionary_page_offset(0);
             Util.writePageHeader(
                     new PageHeader(PageType.DICTIONARY_PAGE, dictionary.length, storedDictionary.length)
                             .setDictionary_page_header(
                                     new DictionaryPageHeader(dictionarySize, Encoding.PLAIN_DICTIONARY)),
-                    file);
-            file.writeBytes(storedDictionary);
+                    prefix);
+            prefix.writeBytes(storedDictionary);
         }
-        metadata.setData_page_offset(file.size());
+        metadata.setData_page_offset(prefix.size());
         Util.writePageHeader(
                 new PageHeader(PageType.DATA_PAGE, data.length, storedData.length)
                         .setData_page_header(new DataPageHeader(rowCount, encoding, Encoding.RLE, Encoding.RLE)),
-                file);
-        file.writeBytes(storedData);
+                prefix);
+        long storedBytes = (long) prefix.size() + storedData.length;
+
         Statistics storedStatistics = new Statistics().setNull_count(statistics.nullCount());
         if (statistics.min() != null && statistics.max() != null) {
             storedStatistics.setMin_value(ParquetTypes.encodeBound(column, statistics.min()));
             storedStatistics.setMax_value(ParquetTypes.encodeBound(column, statistics.max()));
         }
-        return metadata.setType(physicalType)
+        metadata.setType(physicalType)
                 .setEncodings(List.of(Encoding.RLE, encoding))
                 .setPath_in_schema(List.of(column.name()))
                 .setCodec(isCompressed ? CompressionCodec.ZSTD : CompressionCodec.UNCOMPRESSED)
                 .setNum_values(rowCount)
-                .setTotal_compressed_size(file.size() - start)
-                .setTotal_uncompressed_size(file.size() - start + (isCompressed ? savedBytes : 0))
+                .setTotal_compressed_size(storedBytes)
+                .setTotal_uncompressed_size(storedBytes + (isCompressed ? savedBytes : 0))
                 .setStatistics(storedStatistics);
+        return new EncodedChunk(List.of(prefix.toByteArray(), storedData), metadata, statistics);
     }
 
-    private static Vector removeNulls(Vector vector) {
+    private Vector removeNulls(Vector vector) {
         boolean[] nulls = vector.nulls();
         if (nulls == null) {
             return vector;
         }
-        int[] rows = new int[vector.size()];
+        int[] rows = pool.getScratchInts(rowCount);
         int count = 0;
-        for (int row = 0; row < rows.length; row++) {
+        for (int row = 0; row < rowCount; row++) {
             rows[count] = row;
             count += nulls[row] ? 0 : 1;
         }
-        return count == rows.length ? vector : vector.select(rows, count);
+        return count == rowCount ? vector : vector.select(rows, count);
     }
 
     private void writeDefinitionLevels(Vector vector, int nonNullCount) {
@@ -128,8 +129,11 @@ final class ColumnChunkWriter {
         if (nonNullCount == 0 || nonNullCount == rowCount) {
             IntegerEncodings.writeRepeatedRun(nonNullCount == 0 ? 0 : 1, rowCount, levels);
         } else {
-            long[] flags = new long[rowCount];
-            Arrays.setAll(flags, row -> vector.isNull(row) ? 0 : 1);
+            long[] flags = pool.getScratchLongs(rowCount);
+            boolean[] nulls = requireNonNull(vector.nulls());
+            for (int row = 0; row < rowCount; row++) {
+                flags[row] = nulls[row] ? 0 : 1;
+            }
             IntegerEncodings.writePackedRun(flags, rowCount, 1, levels);
         }
         dataPage.putBytes(levels.toBytes());
@@ -141,9 +145,10 @@ final class ColumnChunkWriter {
             return writeIntegers(longs);
         }
         if (values instanceof BinaryVector strings && physicalType == Type.BYTE_ARRAY) {
-            DictionaryEncoder.Encoding dictionary = DictionaryEncoder.encode(strings, MAX_STRING_DICTIONARY_SIZE);
+            DictionaryEncoder.Encoding dictionary =
+                    DictionaryEncoder.encode(strings, MAX_STRING_DICTIONARY_SIZE, pool.getScratchLongs(strings.size()));
             if (dictionary != null) {
-                return writeDictionary(dictionary.dictionary(), dictionary.indexes());
+                return writeDictionary(dictionary.dictionary(), dictionary.indexes(), values.size());
             }
         }
         writePlain(values, dataPage);
@@ -152,7 +157,7 @@ final class ColumnChunkWriter {
 
     private Vector writeIntegers(LongVector values) {
         int valueBytes = physicalType == Type.INT32 ? Integer.BYTES : Long.BYTES;
-        ByteSink deltas = new ByteSink(values.size());
+        ByteSink deltas = new ByteSink(values.size() * Short.BYTES);
         IntegerEncodings.writeDeltas(values.values(), values.size(), valueBytes * Byte.SIZE, deltas);
         // The largest power of two of entries with which a dictionary is smaller than the deltas.
         int bitWidth = 0;
@@ -160,22 +165,22 @@ final class ColumnChunkWriter {
                 < deltas.size()) {
             bitWidth++;
         }
-        LongDictionary dictionary = bitWidth == 0 ? null : LongDictionary.encode(values, 1 << bitWidth);
+        LongDictionary dictionary = bitWidth == 0 ? null : LongDictionary.encode(values, 1 << bitWidth, pool);
         if (dictionary != null) {
-            return writeDictionary(dictionary.entries(), dictionary.indexes());
+            return writeDictionary(dictionary.entries(), dictionary.indexes(), values.size());
         }
         encoding = Encoding.DELTA_BINARY_PACKED;
-        dataPage.reserve(deltas.size()).put(deltas.toBytes());
+        dataPage.reserve(deltas.size()).put(deltas.reserve(0).flip());
         return values;
     }
 
-    private Vector writeDictionary(Vector entries, long[] indexes) {
+    private Vector writeDictionary(Vector entries, long[] indexes, int indexCount) {
         encoding = Encoding.PLAIN_DICTIONARY;
         dictionarySize = entries.size();
         writePlain(entries, dictionaryPage);
         int bitWidth = Math.max(1, IntegerEncodings.getBitWidth(dictionarySize - 1));
         dataPage.putByte(bitWidth);
-        IntegerEncodings.writePackedRun(indexes, indexes.length, bitWidth, dataPage);
+        IntegerEncodings.writePackedRun(indexes, indexCount, bitWidth, dataPage);
         return entries;
     }
 
@@ -206,12 +211,9 @@ final class ColumnChunkWriter {
     /** Floating-point and wide numeric columns get no bounds: Parquet does not order them as SQL does. */
     private ColumnStatistics computeStatistics(Vector values, int nullCount) {
         if (values.size() > 0 && values instanceof LongVector longs) {
-            long min = Long.MAX_VALUE;
-            long max = Long.MIN_VALUE;
-            for (int row = 0; row < longs.size(); row++) {
-                min = Math.min(min, longs.values()[row]);
-                max = Math.max(max, longs.values()[row]);
-            }
+            LongSummary summary = LongSummary.of(new LongVector(longs.values(), null, longs.size()));
+            long min = summary.min();
+            long max = summary.max();
             checkArgument(
                     physicalType != Type.INT32 || (min == (int) min && max == (int) max),
                     "column %s has values from %s to %s, which exceed 32 bits",

@@ -1,28 +1,38 @@
 package com.sonmar.archive.parquet;
 
+import com.sonmar.common.batch.ArrayPool;
 import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.batch.VectorHashes;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** The distinct values of an integer column in order of first use, and each row's index into them. */
 record LongDictionary(LongVector entries, long[] indexes) {
-    /** Returns null if {@code vector}, which has no nulls, has more than {@code maxEntryCount} distinct values. */
-    static @Nullable LongDictionary encode(LongVector vector, int maxEntryCount) {
+    /** A column that starts with this many distinct values very likely has too many for a dictionary. */
+    private static final int SAMPLE_SIZE = 4096;
+
+    /** Returns null if {@code vector}, which has no nulls, seems to have more than {@code maxEntryCount} distinct values. The indexes are in a scratch array of {@code pool}. */
+    static @Nullable LongDictionary encode(LongVector vector, int maxEntryCount, ArrayPool pool) {
         long[] values = vector.values();
-        long[] entries = new long[maxEntryCount];
-        long[] indexes = new long[vector.size()];
+        long[] entries = new long[Math.min(maxEntryCount, SAMPLE_SIZE)];
+        long[] indexes = pool.getScratchLongs(vector.size());
         // Open addressing; a slot holds an entry index plus one.
-        int[] slots = new int[Integer.highestOneBit(maxEntryCount + 1) * 4];
-        int mask = slots.length - 1;
+        int slotCount = Integer.highestOneBit(maxEntryCount + 1) * 4;
+        int[] slots = pool.getScratchInts(slotCount);
+        Arrays.fill(slots, 0, slotCount, 0);
+        int mask = slotCount - 1;
         int entryCount = 0;
-        for (int row = 0; row < indexes.length; row++) {
+        for (int row = 0; row < vector.size(); row++) {
             int slot = (int) VectorHashes.hashLong(values[row]) & mask;
             while (slots[slot] != 0 && entries[slots[slot] - 1] != values[row]) {
                 slot = (slot + 1) & mask;
             }
             if (slots[slot] == 0) {
-                if (entryCount == maxEntryCount) {
-                    return null;
+                if (entryCount == entries.length) {
+                    if (entryCount == maxEntryCount || entryCount == row) {
+                        return null;
+                    }
+                    entries = Arrays.copyOf(entries, maxEntryCount);
                 }
                 entries[entryCount++] = values[row];
                 slots[slot] = entryCount;

@@ -1,7 +1,7 @@
 package com.sonmar.archive.parquet;
 
-import static java.util.Objects.requireNonNull;
-
+import com.google.common.primitives.Bytes;
+import com.sonmar.common.batch.ArrayPool;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.codec.ByteSink;
 import com.sonmar.common.codec.Checksums;
@@ -13,6 +13,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.ColumnOrder;
@@ -29,47 +31,54 @@ public final class ParquetFileWriter {
     private static final String CREATED_BY = "sonmar version 1.0.0 (build 1)";
 
     private final List<Column> columns;
-    private final FileBuffer file = new FileBuffer();
+    private final List<byte[]> fileParts = new ArrayList<>();
+    private final ArrayPool pool = ArrayPool.createAllocating();
     private final List<RowGroup> rowGroups = new ArrayList<>();
     private final List<ColumnStatistics> statistics;
     private long rowCount;
 
-    private static final class FileBuffer extends ByteArrayOutputStream {
-        /** Returns the checksum of the bytes from {@code start} on. */
-        int computeChecksum(int start) {
-            return Checksums.computeCrc32c(buf, start, count - start);
-        }
-    }
+    private long fileSize;
 
     public ParquetFileWriter(List<Column> columns) {
         this.columns = columns;
         statistics = new ArrayList<>(Collections.nCopies(columns.size(), new ColumnStatistics(0, 0, null, null)));
-        file.writeBytes(ParquetFooter.MAGIC);
+        writeBytes(ParquetFooter.MAGIC);
     }
 
     /** Appends at least one row as a row group. */
     public void writeRowGroup(Batch rows) {
-        int start = file.size();
+        writeChunks(
+                IntStream.range(0, columns.size())
+                        .mapToObj(index -> EncodedChunk.encodeColumn(columns.get(index), rows.getColumn(index), pool))
+                        .toList(),
+                rows.rowCount());
+    }
+
+    /** Appends a row group that has one of {@code encodedChunks} for each column. */
+    public void writeChunks(List<EncodedChunk> encodedChunks, int groupRowCount) {
+        long start = fileSize;
         long uncompressedBytes = 0;
         List<ColumnChunk> chunks = new ArrayList<>();
         for (int index = 0; index < columns.size(); index++) {
-            ColumnChunkWriter writer = new ColumnChunkWriter(columns.get(index), rows.getColumn(index));
-            try {
-                int chunkStart = file.size();
-                ColumnMetaData metadata = writer.writePages(file);
-                metadata.addToKey_value_metadata(new KeyValue(ParquetFooter.CHECKSUM_KEY)
-                        .setValue(HexFormat.of().toHexDigits(file.computeChecksum(chunkStart))));
-                chunks.add(new ColumnChunk(0).setMeta_data(metadata));
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
+            EncodedChunk chunk = encodedChunks.get(index);
+            ColumnMetaData metadata = chunk.metadata().deepCopy();
+            metadata.setData_page_offset(fileSize + metadata.getData_page_offset());
+            if (metadata.isSetDictionary_page_offset()) {
+                metadata.setDictionary_page_offset(fileSize + metadata.getDictionary_page_offset());
             }
-            uncompressedBytes += requireNonNull(chunks.getLast().getMeta_data()).getTotal_uncompressed_size();
-            statistics.set(index, statistics.get(index).merge(writer.getStatistics()));
+            CRC32C checksum = new CRC32C();
+            chunk.pages().forEach(checksum::update);
+            chunk.pages().forEach(this::writeBytes);
+            metadata.addToKey_value_metadata(new KeyValue(ParquetFooter.CHECKSUM_KEY)
+                    .setValue(HexFormat.of().toHexDigits((int) checksum.getValue())));
+            chunks.add(new ColumnChunk(0).setMeta_data(metadata));
+            uncompressedBytes += metadata.getTotal_uncompressed_size();
+            statistics.set(index, statistics.get(index).merge(chunk.statistics()));
         }
-        rowGroups.add(new RowGroup(chunks, uncompressedBytes, rows.rowCount())
+        rowGroups.add(new RowGroup(chunks, uncompressedBytes, groupRowCount)
                 .setFile_offset(start)
-                .setTotal_compressed_size(file.size() - start));
-        rowCount += rows.rowCount();
+                .setTotal_compressed_size(fileSize - start));
+        rowCount += groupRowCount;
     }
 
     /** Returns each column's statistics over the rows written so far. */
@@ -82,7 +91,7 @@ public final class ParquetFileWriter {
         List<SchemaElement> schema = new ArrayList<>();
         schema.add(new SchemaElement("table").setNum_children(columns.size()));
         columns.forEach(column -> schema.add(ParquetTypes.toSchemaElement(column)));
-        FileBuffer footer = new FileBuffer();
+        ByteArrayOutputStream footer = new ByteArrayOutputStream();
         try {
             Util.writeFileMetaData(
                     new FileMetaData(1, schema, rowCount, rowGroups)
@@ -93,14 +102,20 @@ public final class ParquetFileWriter {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        writeInt(footer.computeChecksum(0));
-        file.writeBytes(footer.toByteArray());
+        byte[] footerBytes = footer.toByteArray();
+        writeInt(Checksums.computeCrc32c(footerBytes, 0, footerBytes.length));
+        writeBytes(footerBytes);
         writeInt(footer.size());
-        file.writeBytes(ParquetFooter.MAGIC);
-        return file.toByteArray();
+        writeBytes(ParquetFooter.MAGIC);
+        return Bytes.concat(fileParts.toArray(byte[][]::new));
     }
 
     private void writeInt(int value) {
-        file.writeBytes(ByteSink.wrap(new byte[Integer.BYTES]).putInt(value).array());
+        writeBytes(ByteSink.wrap(new byte[Integer.BYTES]).putInt(value).array());
+    }
+
+    private void writeBytes(byte[] bytes) {
+        fileParts.add(bytes);
+        fileSize += bytes.length;
     }
 }

@@ -15,7 +15,11 @@ public record LongVector(long[] values, boolean @Nullable [] nulls, int size) im
 
     @Override
     public LongVector select(int[] rows, int count) {
-        long[] selected = new long[count];
+        return selectInto(rows, count, new long[count]);
+    }
+
+    /** Like {@link #select}, with {@code selected} as the result's array. */
+    public LongVector selectInto(int[] rows, int count, long[] selected) {
         for (int i = 0; i < count; i++) {
             selected[i] = values[rows[i]];
         }

@@ -18,13 +18,12 @@ public final class DictionaryEncoder {
 
     /** Returns null if over half of the rows, or over 4,096, are distinct. The result depends only on the values. */
     static @Nullable Encoding encode(BinaryVector vector) {
-        return encode(vector, MAX_ENTRY_COUNT);
+        return encode(vector, MAX_ENTRY_COUNT, new long[vector.size()]);
     }
 
-    /** Returns null if over half of the rows, or over {@code maxEntryCount}, are distinct. */
-    public static @Nullable Encoding encode(BinaryVector vector, int maxEntryCount) {
+    /** Returns null if over half of the rows, or over {@code maxEntryCount}, are distinct. It overwrites {@code indexes}, except at null rows. */
+    public static @Nullable Encoding encode(BinaryVector vector, int maxEntryCount, long[] indexes) {
         DictionaryBuilder dictionary = new DictionaryBuilder(Math.min(maxEntryCount, vector.size() / 2));
-        long[] indexes = new long[vector.size()];
         boolean isComplete =
                 vector instanceof DictionaryVector source && source.dictionary().size() <= vector.size()
                         ? renumberEntries(source, dictionary, indexes)
@@ -33,7 +32,7 @@ public final class DictionaryEncoder {
     }
 
     private static boolean numberValues(BinaryVector vector, DictionaryBuilder dictionary, long[] indexes) {
-        for (int row = 0; row < indexes.length; row++) {
+        for (int row = 0; row < vector.size(); row++) {
             if (!vector.isNull(row)) {
                 indexes[row] = dictionary.findOrAddEntry(vector.data(), vector.getStart(row), vector.getEnd(row));
                 if (indexes[row] == DictionaryBuilder.FULL) {
@@ -49,7 +48,7 @@ public final class DictionaryEncoder {
         boolean[] nulls = source.nulls();
         int[] entriesBySourceIndex = new int[source.dictionary().size()];
         Arrays.fill(entriesBySourceIndex, ABSENT);
-        for (int row = 0; row < indexes.length; row++) {
+        for (int row = 0; row < source.size(); row++) {
             if (nulls != null && nulls[row]) {
                 continue;
             }

@@ -1,0 +1,88 @@
+package com.sonmar.archive;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.sonmar.common.batch.ArrayPool;
+import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.EncodedBatch;
+import com.sonmar.common.batch.EncodedColumn;
+import com.sonmar.common.batch.LongVector;
+import com.sonmar.common.batch.Vector;
+import com.sonmar.common.type.DataType;
+import com.sonmar.common.type.Representation;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The rows of a {@link DataFileWriter}. Columns of longs stay encoded until they are read, one at a time and into the same
+ * array: decoding all of them first would make the garbage collector copy each row several times.
+ */
+final class RowBuffer {
+    private final List<DataType> types;
+    private final List<EncodedBatch> batches = new ArrayList<>();
+
+    /** For each column that is not held as longs, one batch for each of {@code batches}. */
+    private final ListMultimap<Integer, Batch> decodedColumns = ArrayListMultimap.create();
+
+    private final ArrayPool pool = ArrayPool.createRecycling();
+    private long[] values = {};
+    private int rowCount;
+    private long flatBytes;
+
+    RowBuffer(List<DataType> types) {
+        this.types = types;
+    }
+
+    int getRowCount() {
+        return rowCount;
+    }
+
+    /** Returns the size of the rows without any encoding. */
+    long getFlatSizeInBytes() {
+        return flatBytes;
+    }
+
+    void appendRows(EncodedBatch rows) {
+        List<EncodedColumn> columns = new ArrayList<>(rows.columns());
+        ArrayPool allocator = ArrayPool.createAllocating();
+        for (int column = 0; column < types.size(); column++) {
+            if (isLongColumn(column)) {
+                flatBytes += (long) Long.BYTES * rows.rowCount();
+            } else {
+                Vector vector = columns.get(column).decodeRows(rows.rows(), rows.rowCount(), allocator);
+                decodedColumns.put(column, Batch.of(vector));
+                // The encoded column may hold a decompressed copy, with the rows that are not selected.
+                columns.set(column, (_, _, _) -> vector);
+                flatBytes += DataFileWriter.getFlatSizeInBytes(Batch.of(vector));
+            }
+        }
+        batches.add(new EncodedBatch(columns, rows.rows(), rows.rowCount()));
+        rowCount += rows.rowCount();
+    }
+
+    /** Returns all rows of {@code column}. The vector is valid until the next call. */
+    Vector readColumn(int column) {
+        if (!isLongColumn(column)) {
+            return Batch.concatenate(List.of(types.get(column)), decodedColumns.get(column))
+                    .getColumn(0);
+        }
+        values = values.length < rowCount ? new long[rowCount] : values;
+        boolean[] nulls = null;
+        int start = 0;
+        for (EncodedBatch batch : batches) {
+            LongVector part = (LongVector) batch.columns().get(column).decodeRows(batch.rows(), batch.rowCount(), pool);
+            System.arraycopy(part.values(), 0, values, start, batch.rowCount());
+            if (part.nulls() instanceof boolean[] partNulls) {
+                nulls = nulls == null ? new boolean[rowCount] : nulls;
+                System.arraycopy(partNulls, 0, nulls, start, batch.rowCount());
+            }
+            start += batch.rowCount();
+            pool.releaseArrays();
+        }
+        return new LongVector(values, nulls, rowCount);
+    }
+
+    private boolean isLongColumn(int column) {
+        return types.get(column).getRepresentation() == Representation.LONG;
+    }
+}
