@@ -14,10 +14,10 @@ public final class TieringSettings {
             "Minimum time between commits that only advance the log positions of a table with no new rows, so that the log can be trimmed. A shorter cut.retention replaces it.");
     public static final Setting<Integer> ROUND_ROWS_PER_SHARD = Setting.ofInteger(
             "tiering.round-rows-per-shard",
-            1_500_000,
+            4_200_000,
             1,
             100_000_000,
-            "Number of rows after which a tiering round stops reading a shard.");
+            "Number of rows after which a tiering round stops reading a shard. A change of a keyed table counts as three.");
     public static final Setting<Integer> SHARED_ROUND_ROWS = Setting.ofInteger(
             "tiering.shared-round-rows",
             4_000_000,

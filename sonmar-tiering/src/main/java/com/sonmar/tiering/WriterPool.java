@@ -3,11 +3,13 @@ package com.sonmar.tiering;
 import com.sonmar.common.concurrent.Futures;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** The threads that sort and encode rows. Their number and their buffers are sized to the heap. */
 public final class WriterPool implements AutoCloseable {
@@ -39,6 +41,14 @@ public final class WriterPool implements AutoCloseable {
     /** Returns the size of the rows that one thread may buffer. */
     public long getBufferBytes() {
         return bufferBytes;
+    }
+
+    <R> Future<R> submitJob(Callable<R> job) {
+        return executor.submit(job);
+    }
+
+    <R> R runJob(Supplier<R> job) {
+        return runJobs(List.of(job), Supplier::get).getFirst();
     }
 
     /** Applies {@code job} to the inputs in parallel, and returns the results in the same order. */

@@ -13,6 +13,7 @@ import com.sonmar.log.entry.RowChanges;
 import com.sonmar.union.LogRange;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
@@ -21,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One table's changes in one shard, from an archive snapshot's position on. It reads the log on demand. Thread-safe. */
 public final class ShardTail {
-    private static final int MAX_READ_BYTES = 8 << 20;
+    /** After a restart all tails read at once, and each holds up to two replies and a copy on the heap. */
+    private static final int MAX_READ_BYTES = Math.clamp(Runtime.getRuntime().maxMemory() >> 10, 1 << 18, 4 << 20);
     /** A cut's positions are committed, so a reader waits only for a replica to learn that. */
     private static final Duration COMMIT_WAIT = Duration.ofSeconds(10);
 
@@ -79,15 +81,7 @@ public final class ShardTail {
      */
     public long readUpTo(long endPosition, long maxRowCount) {
         if (published.getEndPosition() < endPosition) {
-            runLocked(lockedWriter -> {
-                while (published.getEndPosition() < endPosition && lockedWriter.getRowCount() < maxRowCount) {
-                    if (!readOnce(lockedWriter, COMMIT_WAIT)) {
-                        throw SqlState.SYSTEM_ERROR.toException(
-                                "shard %d has no committed entry at position %d, before the required end %d",
-                                shard, published.getEndPosition(), endPosition);
-                    }
-                }
-            });
+            runLocked(lockedWriter -> readRange(lockedWriter, endPosition, maxRowCount));
         }
         return Math.min(endPosition, published.getEndPosition());
     }
@@ -97,7 +91,7 @@ public final class ShardTail {
         AtomicBoolean hasChanges = new AtomicBoolean();
         runLocked(lockedWriter -> {
             long rowCount = lockedWriter.getRowCount();
-            readOnce(lockedWriter, Duration.ZERO);
+            applyEntries(lockedWriter, Futures.getResult(startRead(published.getEndPosition(), Duration.ZERO)));
             hasChanges.set(lockedWriter.getRowCount() > rowCount);
         });
         return hasChanges.get();
@@ -118,10 +112,31 @@ public final class ShardTail {
         });
     }
 
-    private boolean readOnce(TailWriter lockedWriter, Duration maxWait) {
-        long position = published.getEndPosition();
-        ReadResult result =
-                Futures.getResult(log.read(new ReadRequest(shard, position, table.id(), MAX_READ_BYTES, maxWait)));
+    /** Each read is in flight while the entries of the previous one are decoded. */
+    private void readRange(TailWriter lockedWriter, long endPosition, long maxRowCount) {
+        Future<ReadResult> nextRead = null;
+        while (published.getEndPosition() < endPosition && lockedWriter.getRowCount() < maxRowCount) {
+            long position = published.getEndPosition();
+            ReadResult result = Futures.getResult(nextRead == null ? startRead(position, COMMIT_WAIT) : nextRead);
+            if (result.nextPosition() == position) {
+                throw SqlState.SYSTEM_ERROR.toException(
+                        "shard %d has no committed entry at position %d, before the required end %d",
+                        shard, position, endPosition);
+            }
+            long rowCount = lockedWriter.getRowCount()
+                    + result.entries().stream().mapToLong(DataEntry::rowCount).sum();
+            nextRead = result.nextPosition() < endPosition && rowCount < maxRowCount
+                    ? startRead(result.nextPosition(), COMMIT_WAIT)
+                    : null;
+            applyEntries(lockedWriter, result);
+        }
+    }
+
+    private Future<ReadResult> startRead(long position, Duration maxWait) {
+        return log.read(new ReadRequest(shard, position, table.id(), MAX_READ_BYTES, maxWait));
+    }
+
+    private void applyEntries(TailWriter lockedWriter, ReadResult result) {
         boolean isApplied = false;
         try {
             for (DataEntry entry : result.entries()) {
@@ -134,7 +149,6 @@ public final class ShardTail {
             }
         }
         publish(lockedWriter, published.getStartPosition(), result.nextPosition());
-        return result.nextPosition() > position;
     }
 
     private void publish(TailWriter lockedWriter, long start, long end) {
