@@ -1,8 +1,8 @@
 package com.sonmar.logoffload;
 
-import static java.util.Objects.requireNonNull;
-
 import com.github.benmanes.caffeine.cache.AsyncCache;
+import com.google.common.collect.Range;
+import com.google.common.primitives.Bytes;
 import com.sonmar.archive.Caches;
 import com.sonmar.archive.ObjectStore;
 import com.sonmar.common.concurrent.Futures;
@@ -14,6 +14,8 @@ import com.sonmar.log.ReadRequest;
 import com.sonmar.log.ReadResult;
 import com.sonmar.metadata.ClusterInfo;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -22,6 +24,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -41,6 +44,9 @@ public final class OffloadStore {
     private static final double CACHE_FRACTION = 0.02;
     private static final int ENTRY_OVERHEAD_BYTES = 80;
 
+    /** A read fetches whole blocks, so it exceeds its requested size by about this much for each table. */
+    private static final int BLOCK_BYTES = 128 << 10;
+
     private final ObjectStore store;
     private final String rootLocation;
 
@@ -48,17 +54,15 @@ public final class OffloadStore {
     private final Map<Integer, NavigableMap<Long, SegmentRange>> listings = new ConcurrentHashMap<>();
 
     private final AsyncCache<String, Index> indexes = Caches.create(
-            CACHE_FRACTION, index -> ENTRY_OVERHEAD_BYTES * (index.tableIds().size() + 4L));
-    private final AsyncCache<String, TableEntries> tableEntries =
-            Caches.create(CACHE_FRACTION, TableEntries::getSizeInBytes);
+            CACHE_FRACTION, index -> ENTRY_OVERHEAD_BYTES * (index.blocks().size() + 4L));
 
-    private record Index(List<Long> tableIds) {}
+    /** @param blocks in order of their first position */
+    private record Index(List<Block> blocks) {}
 
-    private record TableEntries(List<DataEntry> entries) {
-        long getSizeInBytes() {
-            return entries.stream().mapToLong(OffloadStore::getSizeInBytes).sum();
-        }
-    }
+    /** Consecutive entries of one table, and their bytes in that table's object. */
+    private record Block(long tableId, long firstPosition, long lastPosition, int startOffset, int endOffset) {}
+
+    private record BlockEntries(List<DataEntry> entries) {}
 
     public OffloadStore(ObjectStore store, ClusterInfo cluster) {
         this.store = store;
@@ -79,12 +83,32 @@ public final class OffloadStore {
     public void writeSegment(SegmentRange range, List<DataEntry> entries, SegmentRetention retention) {
         Map<Long, List<DataEntry>> entriesByTable =
                 entries.stream().collect(Collectors.groupingBy(DataEntry::tableId, TreeMap::new, Collectors.toList()));
-        runRequests(
-                entriesByTable.keySet().stream().filter(tableId -> retention.isNeeded(range, tableId)),
-                tableId -> store.write(
-                        getEntriesLocation(range, tableId),
-                        RecordCodec.encodeObject(new TableEntries(requireNonNull(entriesByTable.get(tableId))))));
-        store.write(getIndexLocation(range), RecordCodec.encodeObject(new Index(List.copyOf(entriesByTable.keySet()))));
+        Collection<Block> blocks = new ConcurrentSkipListSet<>(Comparator.comparingLong(Block::firstPosition));
+        runRequests(entriesByTable.entrySet().stream(), table -> {
+            byte[] bytes = encodeBlocks(table.getValue(), blocks);
+            if (retention.isNeeded(range, table.getKey())) {
+                store.write(getEntriesLocation(range, table.getKey()), bytes);
+            }
+        });
+        store.write(getIndexLocation(range), RecordCodec.encodeObject(new Index(List.copyOf(blocks))));
+    }
+
+    /** Returns the object of one table's {@code entries}, and adds its blocks to {@code blocks}. */
+    private static byte[] encodeBlocks(List<DataEntry> entries, Collection<Block> blocks) {
+        List<byte[]> parts = new ArrayList<>();
+        int offset = 0;
+        for (int start = 0, end = 0; start < entries.size(); start = end) {
+            for (long byteCount = 0; end < entries.size() && byteCount < BLOCK_BYTES; end++) {
+                byteCount += getSizeInBytes(entries.get(end));
+            }
+            byte[] bytes = RecordCodec.encodeObject(new BlockEntries(entries.subList(start, end)));
+            DataEntry first = entries.get(start);
+            blocks.add(new Block(
+                    first.tableId(), first.position(), entries.get(end - 1).position(), offset, offset + bytes.length));
+            parts.add(bytes);
+            offset += bytes.length;
+        }
+        return Bytes.concat(parts.toArray(byte[][]::new));
     }
 
     /** Declares that {@code range}, whose entries are lost, has none. */
@@ -117,16 +141,15 @@ public final class OffloadStore {
                         listings.getOrDefault(request.shard(), Collections.emptyNavigableMap()), request.fromPosition())
                 .or(() -> findSegment(listSegments(request.shard()), request.fromPosition()))
                 .orElseThrow(() -> createExpiredError(request, "no offloaded segment covers it"));
-        List<DataEntry> entries = new ArrayList<>();
-        long byteCount = 0;
-        for (DataEntry entry : loadEntries(range, request)) {
-            if (!entries.isEmpty() && byteCount >= request.maxBytes()) {
-                return new ReadResult(entries, entry.position());
+        try {
+            return readSegment(range, request);
+        } catch (SonmarException e) {
+            if (e.getState() != SqlState.UNDEFINED_FILE) {
+                throw e;
             }
-            entries.add(entry);
-            byteCount += entry.payload().length;
+            listings.remove(range.shard());
+            throw createExpiredError(request, e.getMessage());
         }
-        return new ReadResult(entries, range.end());
     }
 
     /** Deletes the objects of {@code shard} that {@code retention} does not need. */
@@ -146,29 +169,45 @@ public final class OffloadStore {
         return new SegmentRange(shard, Long.parseLong(name.group(1)), Long.parseLong(name.group(2)));
     }
 
-    private List<DataEntry> loadEntries(SegmentRange range, ReadRequest request) {
-        try {
-            return loadObject(indexes, getIndexLocation(range), Index.class).tableIds().stream()
-                    .filter(tableId -> request.tableId() == null || tableId.equals(request.tableId()))
-                    .flatMap(tableId ->
-                            loadObject(tableEntries, getEntriesLocation(range, tableId), TableEntries.class)
-                                    .entries()
-                                    .stream())
-                    .filter(entry -> entry.position() >= request.fromPosition())
-                    .sorted(Comparator.comparingLong(DataEntry::position))
-                    .toList();
-        } catch (SonmarException e) {
-            if (e.getState() != SqlState.UNDEFINED_FILE) {
-                throw e;
+    private ReadResult readSegment(SegmentRange range, ReadRequest request) {
+        Index index = Futures.getResult(indexes.get(
+                getIndexLocation(range),
+                location -> RecordCodec.decodeObject(location, store.read(location), Index.class)));
+        Map<Long, List<Block>> blocksByTable = new TreeMap<>();
+        long byteCount = 0;
+        long end = range.end();
+        for (Block block : index.blocks()) {
+            if (block.lastPosition() < request.fromPosition()
+                    || (request.tableId() instanceof Long tableId && tableId != block.tableId())) {
+                continue;
             }
-            listings.remove(range.shard());
-            throw createExpiredError(request, e.getMessage());
+            if (byteCount >= request.maxBytes() && block.firstPosition() > request.fromPosition()) {
+                end = block.firstPosition();
+                break;
+            }
+            blocksByTable
+                    .computeIfAbsent(block.tableId(), _ -> new ArrayList<>())
+                    .add(block);
+            byteCount += block.endOffset() - block.startOffset();
         }
+        Range<Long> positions = Range.closedOpen(request.fromPosition(), end);
+        return new ReadResult(
+                blocksByTable.values().stream()
+                        .flatMap(blocks -> readBlocks(range, blocks))
+                        .filter(entry -> positions.contains(entry.position()))
+                        .sorted(Comparator.comparingLong(DataEntry::position))
+                        .toList(),
+                end);
     }
 
-    private <T extends Record> T loadObject(AsyncCache<String, T> cache, String location, Class<T> type) {
-        return Futures.getResult(
-                cache.get(location, _ -> RecordCodec.decodeObject(location, store.read(location), type)));
+    /** Reads consecutive blocks of one table with one request. */
+    private Stream<DataEntry> readBlocks(SegmentRange range, List<Block> blocks) {
+        String location = getEntriesLocation(range, blocks.getFirst().tableId());
+        int offset = blocks.getFirst().startOffset();
+        byte[] bytes = store.readRange(location, offset, blocks.getLast().endOffset() - offset);
+        return blocks.stream()
+                .map(block -> Arrays.copyOfRange(bytes, block.startOffset() - offset, block.endOffset() - offset))
+                .flatMap(block -> RecordCodec.decodeObject(location, block, BlockEntries.class).entries().stream());
     }
 
     private NavigableMap<Long, SegmentRange> listSegments(int shard) {

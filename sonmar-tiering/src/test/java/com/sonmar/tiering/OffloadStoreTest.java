@@ -1,0 +1,88 @@
+package com.sonmar.tiering;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sonmar.common.error.SqlState;
+import com.sonmar.log.DataEntry;
+import com.sonmar.log.ReadRequest;
+import com.sonmar.log.ReadResult;
+import com.sonmar.logoffload.OffloadStore;
+import com.sonmar.logoffload.SegmentRange;
+import com.sonmar.logoffload.SegmentRetention;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class OffloadStoreTest {
+    private static final int ENTRY_COUNT = 600;
+    private static final int MAX_READ_BYTES = 200_000;
+
+    @Test
+    void readsEachEntryOnceWithoutFetchingItsWholeSegment(@TempDir Path directory) {
+        try (TieringFixture fixture = new TieringFixture(directory, Map.of())) {
+            fixture.stopNode("tiering-1");
+            OffloadStore store = new OffloadStore(fixture.store, fixture.metadata.getClusterInfo());
+            Random random = new Random(1);
+            List<DataEntry> entries = LongStream.range(0, ENTRY_COUNT)
+                    .mapToObj(position -> new DataEntry(
+                            position, random.nextInt(20) == 0 ? 2 : 1, 1, 1, new byte[random.nextInt(20_000)]))
+                    .toList();
+            store.writeSegment(new SegmentRange(0, 0, ENTRY_COUNT), entries, new RetainAll());
+
+            for (Long tableId : Arrays.asList(1L, 2L, 3L, null)) {
+                long start = random.nextInt(100);
+                List<DataEntry> actualEntries = new ArrayList<>();
+                for (long position = start; position < ENTRY_COUNT; ) {
+                    ReadResult result =
+                            store.readEntries(new ReadRequest(0, position, tableId, MAX_READ_BYTES, Duration.ZERO));
+                    assertThat(result.nextPosition()).isGreaterThan(position);
+                    actualEntries.addAll(result.entries());
+                    position = result.nextPosition();
+                }
+                assertThat(actualEntries)
+                        .map(OffloadStoreTest::describeEntry)
+                        .isEqualTo(entries.stream()
+                                .filter(entry ->
+                                        entry.position() >= start && (tableId == null || tableId == entry.tableId()))
+                                .map(OffloadStoreTest::describeEntry)
+                                .toList());
+            }
+
+            String location = fixture.store.toLocation(
+                    fixture.metadata.getClusterInfo().clusterId() + "/log/0/entries/0-" + ENTRY_COUNT + "-table1");
+            byte[] prefix = Arrays.copyOf(fixture.store.read(location), 2 * MAX_READ_BYTES);
+            fixture.store.delete(location);
+            fixture.store.write(location, prefix);
+            assertThat(store.readEntries(new ReadRequest(0, 0, 1L, MAX_READ_BYTES, Duration.ZERO))
+                            .entries())
+                    .isNotEmpty();
+            assertThatThrownBy(() ->
+                            store.readEntries(new ReadRequest(0, ENTRY_COUNT / 2, 1L, MAX_READ_BYTES, Duration.ZERO)))
+                    .hasFieldOrPropertyWithValue("state", SqlState.DATA_CORRUPTED);
+        }
+    }
+
+    private static List<Long> describeEntry(DataEntry entry) {
+        return List.of(entry.position(), entry.tableId(), (long) entry.payload().length);
+    }
+
+    private static final class RetainAll implements SegmentRetention {
+        @Override
+        public boolean isNeeded(SegmentRange range) {
+            return true;
+        }
+
+        @Override
+        public boolean isNeeded(SegmentRange range, long tableId) {
+            return true;
+        }
+    }
+}
