@@ -55,7 +55,7 @@ final class SealedChunk implements TailChunk {
             columnOffsets[column] = sink.size();
             VectorCodec.write(columns.get(column), VectorCodec.Layout.CANONICAL, sink);
         }
-        data = memory.allocate(sink.size()).asByteBuffer().put(0, sink.reserve(0), 0, sink.size());
+        data = memory.allocateImmutable(sink.reserve(0).array(), sink.size()).asByteBuffer();
     }
 
     @Override

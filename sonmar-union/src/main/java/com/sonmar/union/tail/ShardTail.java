@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -129,6 +130,10 @@ public final class ShardTail {
                     ? startRead(result.nextPosition(), COMMIT_WAIT)
                     : null;
             applyEntries(lockedWriter, result);
+            if (nextRead != null && nextRead.isDone()) {
+                // A virtual thread that never blocks would keep its carrier from all queries until the range ends.
+                LockSupport.parkNanos(1);
+            }
         }
     }
 
