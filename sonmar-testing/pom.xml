@@ -79,15 +79,4 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
-  <build>
-    <plugins>
-      <plugin>
-        <artifactId>maven-surefire-plugin</artifactId>
-        <configuration>
-          <!-- Each fork runs a cluster, which keeps about five cores busy. -->
-          <forkCount>0.2C</forkCount>
-        </configuration>
-      </plugin>
-    </plugins>
-  </build>
 </project>
