@@ -198,7 +198,21 @@ final class WorkerClient {
                 (assignment, remaining) -> remaining.stream()
                         .collect(Collectors.groupingBy(
                                 range -> assignment.findShardOwner(range.shard(), directory::isAvailable))),
-                (worker, part, _, attempt) -> call(worker, method, new CountRequest(table, part), attempt));
+                (worker, part, _, attempt) ->
+                        callWithHeartbeats(worker, () -> call(worker, method, new CountRequest(table, part), attempt)));
+    }
+
+    /** A worker that is still reading a long tail must not seem dead, or a substitute would read the same tail too. */
+    private <R> R callWithHeartbeats(Member worker, Supplier<R> call) {
+        try (TaskGroup heartbeats = new TaskGroup(1)) {
+            heartbeats.submit(() -> {
+                while (true) {
+                    Futures.sleep(workerTimeout.dividedBy(3));
+                    call(worker, WorkerProtocol.RENEW, createScanId(), Attempt.FIRST);
+                }
+            });
+            return call.get();
+        }
     }
 
     long countChanges(TableEntry table, List<LogRange> ranges) {
