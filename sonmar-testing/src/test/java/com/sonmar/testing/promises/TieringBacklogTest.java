@@ -1,6 +1,7 @@
 package com.sonmar.testing.promises;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.sonmar.localcluster.NodeStatus;
 import com.sonmar.metadata.Role;
@@ -15,9 +16,10 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-/** F2: the tail of a keyed table outgrows the workers' heaps while tiering is paused. */
+/** F2: the tail of a table outgrows the workers' heaps while tiering is paused. */
 class TieringBacklogTest {
     private static final int KEY_COUNT = 1_500_000;
+    private static final int EVENT_COUNT = 3_000_000;
     private static final int ROWS_PER_STATEMENT = 250_000;
     private static final int UPDATE_ROUND_COUNT = 3;
     private static final int CLIENT_COUNT = 32;
@@ -66,6 +68,36 @@ class TieringBacklogTest {
             assertThat(cluster.getProcesses().getNodes())
                     .as("the processes, none of which died")
                     .isEqualTo(nodes);
+        }
+    }
+
+    @Test
+    void restartedWorkersRebuildAnOffloadedTailThatExceedsTheirHeaps() throws Exception {
+        try (TestCluster cluster = PromiseClusters.startCluster(options -> options.addJvmOption(Role.WORKER, "-Xmx96m")
+                        .addJvmOption(Role.TIERING, "-Xmx1g")
+                        .putSetting("tiering.offload-interval", "1s"));
+                ClusterProbe probe = new ClusterProbe(cluster);
+                SqlClient client = PromiseClusters.connect(cluster, 0)) {
+            client.execute(
+                    "CREATE TABLE events (id bigint, a float8, b float8, c float8, d float8, e float8, f float8, g float8, h float8) WITH (bucket_key = 'id')");
+            // Each shard's whole tail then becomes one segment.
+            cluster.getProcesses().stopNode("tiering-1");
+            for (int start = 0; start < EVENT_COUNT; start += ROWS_PER_STATEMENT) {
+                client.execute("INSERT INTO events SELECT id%s FROM generate_series(%d, %d) AS id"
+                        .formatted(", random()".repeat(8), start, start + ROWS_PER_STATEMENT - 1));
+            }
+            cluster.getProcesses().startNode("tiering-1");
+            await().atMost(Duration.ofMinutes(5))
+                    .until(() -> probe.listShardRecords().stream()
+                            .allMatch(shard -> shard.trimPosition() >= EVENT_COUNT / ROWS_PER_STATEMENT));
+
+            PromiseClusters.killNodes(cluster, Role.WORKER);
+            PromiseClusters.startNodes(cluster, Role.WORKER);
+
+            client.execute("SET sonmar.cache = off");
+            assertThat(client.queryValue("SELECT count(*) FROM events WHERE h < 1"))
+                    .isEqualTo("" + EVENT_COUNT);
+            assertThat(cluster.getProcesses().getNodes()).allMatch(NodeStatus::isRunning);
         }
     }
 
