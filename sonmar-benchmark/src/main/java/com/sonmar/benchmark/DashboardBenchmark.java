@@ -32,9 +32,10 @@ public final class DashboardBenchmark {
     private final Scenario scenario;
     private final Console console;
 
-    /** {@code scale} multiplies the event rate and the history, and {@code queryRate} is in queries per second. */
+    /** {@code scale} multiplies the event rate and the history, {@code orderFactor} those of the orders again, and {@code queryRate} is in queries per second. */
     public record Options(
             double scale,
+            double orderFactor,
             double queryRate,
             int analystCount,
             Duration warmUp,
@@ -42,7 +43,7 @@ public final class DashboardBenchmark {
             Duration timeout,
             long seed) {
         Dataset.Size getSize() {
-            return Dataset.Size.FULL.multiply(scale);
+            return Dataset.Size.FULL.multiply(scale).multiplyOrders(orderFactor);
         }
     }
 

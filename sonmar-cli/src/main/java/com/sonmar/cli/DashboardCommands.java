@@ -34,6 +34,12 @@ final class DashboardCommands {
         double scale = 1;
 
         @Option(
+                names = "--order-factor",
+                paramLabel = "FACTOR",
+                description = "Multiplies the history and the change rate of the orders alone (default 1).")
+        double orderFactor = 1;
+
+        @Option(
                 names = "--query-rate",
                 paramLabel = "N",
                 description = "Panel queries a second, which sets the number of dashboards (default 2400).")
@@ -63,11 +69,13 @@ final class DashboardCommands {
 
         DashboardBenchmark.Options toOptions() {
             checkRange("--scale", scale, 0.001, 10);
+            checkRange("--order-factor", orderFactor, 1, 100);
             checkRange("--query-rate", queryRate, 0, 1_000_000);
             checkRange("--analysts", analystCount, 0, 500);
             checkRange("--duration in seconds", duration.toSeconds(), 1, 3600);
             checkRange("--timeout in seconds", timeout.toSeconds(), 1, 3600);
-            return new DashboardBenchmark.Options(scale, queryRate, analystCount, warmUp, duration, timeout, seed);
+            return new DashboardBenchmark.Options(
+                    scale, orderFactor, queryRate, analystCount, warmUp, duration, timeout, seed);
         }
     }
 

@@ -24,12 +24,33 @@ public final class Dataset {
      * @param rowsPerPeakHour the events in each of the two peak hours of each holiday
      * @param backgroundRowCount the events that are spread over all other times since 2019
      * @param changesPerSecond the live rate of both tables together
+     * @param keyedShare the fraction of that rate that changes orders
      */
-    public record Size(long rowsPerPeakHour, long backgroundRowCount, long orderCount, double changesPerSecond) {
+    public record Size(
+            long rowsPerPeakHour,
+            long backgroundRowCount,
+            long orderCount,
+            double changesPerSecond,
+            double keyedShare) {
         public static final Size FULL = new Size(5_000_000, 100_000_000, 30_000_000, 1_000_000);
 
+        public Size(long rowsPerPeakHour, long backgroundRowCount, long orderCount, double changesPerSecond) {
+            this(rowsPerPeakHour, backgroundRowCount, orderCount, changesPerSecond, KEYED_SHARE);
+        }
+
         public double getKeyedChangesPerSecond() {
-            return changesPerSecond * KEYED_SHARE;
+            return changesPerSecond * keyedShare;
+        }
+
+        /** Multiplies the history and the change rate of the orders alone. */
+        public Size multiplyOrders(double factor) {
+            double rateFactor = 1 + keyedShare * (factor - 1);
+            return new Size(
+                    rowsPerPeakHour,
+                    backgroundRowCount,
+                    (long) Math.ceil(orderCount * factor),
+                    changesPerSecond * rateFactor,
+                    keyedShare * factor / rateFactor);
         }
 
         public Size multiply(double scale) {
@@ -37,7 +58,8 @@ public final class Dataset {
                     (long) Math.ceil(rowsPerPeakHour * scale),
                     (long) Math.ceil(backgroundRowCount * scale),
                     (long) Math.ceil(orderCount * scale),
-                    changesPerSecond * scale);
+                    changesPerSecond * scale,
+                    keyedShare);
         }
     }
 
@@ -87,7 +109,7 @@ public final class Dataset {
     }
 
     public EventStream getEventStream() {
-        return new EventStream(seed, eventHistoryCount, startMicros, size.changesPerSecond * (1 - KEYED_SHARE));
+        return new EventStream(seed, eventHistoryCount, startMicros, size.changesPerSecond * (1 - size.keyedShare));
     }
 
     public OrderStream getOrderStream() {
