@@ -198,12 +198,13 @@ final class ApplyExecutor {
                         && number < 0);
     }
 
-    /** A subquery can distinguish equal values such as 1.0 and 1.00, so those types are matched by their text. */
+    /** A subquery can distinguish equal values such as 1.0 and 1.00, and json has no equality, so those are matched by their text. */
     private static Expression toIdentity(Expression value) {
         Representation representation = value.type().getRepresentation();
         return representation == Representation.LONG
                         || (representation == Representation.BYTES
-                                && !value.type().equals(DataType.JSONB))
+                                && !value.type().equals(DataType.JSONB)
+                                && !value.type().equals(DataType.JSON))
                 ? value
                 : Expressions.cast(value, DataType.TEXT);
     }

@@ -29,6 +29,7 @@ public final class FunctionRegistry {
         NumericFunctions.register(this);
         ArrayFunctions.register(this);
         JsonbFunctions.register(this);
+        JsonPathFunctions.register(this);
         FormattingFunctions.register(this);
         DateArithmeticFunctions.register(this);
         DateTruncationFunctions.register(this);

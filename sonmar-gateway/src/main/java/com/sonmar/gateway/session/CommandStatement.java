@@ -88,7 +88,7 @@ record CommandStatement(GatewaySession session, Command command) implements Sess
                         : complete("CLOSE CURSOR", () -> cursors.closeCursor(name));
             case SourceCommand change ->
                 complete(change.getTag(), () -> new SchemaStatements(session).changeSource(change));
-            case Command.Unlisten _ -> new StatementResult.Completion("UNLISTEN");
+            case Command.NoOperation(String tag) -> new StatementResult.Completion(tag);
             case Command.DeclareCursor _, Command.Prepare _, Command.Execute _ ->
                 throw new IllegalStateException(command + " has a statement class of its own");
             case SchemaCommand change ->

@@ -40,8 +40,15 @@ enum SessionVariable {
     INTEGER_DATETIMES("integer_datetimes", "on", null),
     INTERVAL_STYLE("IntervalStyle", "postgres", allowOnly("postgres")),
     IS_SUPERUSER("is_superuser", "on", null),
-    /** It permits a way of execution, and changes no result. */
+    /** This and the next six tune PostgreSQL's execution, and change no result. */
     JIT("jit", "off", SessionVariable::parseBoolean),
+    ENABLE_HASHJOIN("enable_hashjoin", "on", SessionVariable::parseBoolean),
+    ENABLE_MERGEJOIN("enable_mergejoin", "on", SessionVariable::parseBoolean),
+    ENABLE_NESTLOOP("enable_nestloop", "on", SessionVariable::parseBoolean),
+    ENABLE_SEQSCAN("enable_seqscan", "on", SessionVariable::parseBoolean),
+    MAX_PARALLEL_WORKERS_PER_GATHER(
+            "max_parallel_workers_per_gather", "2", value -> Integer.toString(Integer.parseInt(value))),
+    WORK_MEM("work_mem", "4MB", value -> value),
     LC_COLLATE("lc_collate", "C", null),
     LC_CTYPE("lc_ctype", "C", null),
     /** No statement waits for a lock, so every value is honored. */

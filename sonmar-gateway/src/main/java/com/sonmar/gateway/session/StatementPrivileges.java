@@ -50,7 +50,7 @@ final class StatementPrivileges {
                     Command.Savepoint _,
                     Command.ReleaseSavepoint _,
                     Command.RollbackToSavepoint _,
-                    Command.Unlisten _,
+                    Command.NoOperation _,
                     Command.DeclareCursor _,
                     Command.FetchRows _,
                     Command.CloseCursor _,

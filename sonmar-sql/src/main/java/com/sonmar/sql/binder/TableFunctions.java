@@ -54,6 +54,7 @@ final class TableFunctions {
             "json_array_elements",
             "json_array_elements_text",
             "json_object_keys",
+            "jsonb_path_query",
             "information_schema._pg_expandarray");
 
     private static final List<String> CUT_OFFSETS_NAMES =

@@ -16,13 +16,15 @@ import com.sonmar.sql.statement.Command.SetTransaction;
 import com.sonmar.sql.statement.Command.ShowAll;
 import com.sonmar.sql.statement.Command.ShowSetting;
 import com.sonmar.sql.statement.Command.TransactionModes;
+import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 
 /** Parses the statements that act on the session. */
 final class CommandParser {
     private static final Set<String> FIRST_KEYWORDS = Keywords.toSet(
-            "set reset show begin start commit end rollback abort deallocate discard savepoint release unlisten");
+            "set reset show begin start commit end rollback abort deallocate discard savepoint release unlisten"
+                    + " analyze analyse vacuum");
 
     private final TokenStream tokens;
 
@@ -55,8 +57,10 @@ final class CommandParser {
                 if (!tokens.accept("*")) {
                     tokens.parseIdentifier();
                 }
-                yield new Command.Unlisten();
+                yield new Command.NoOperation("UNLISTEN");
             }
+            case "analyze", "analyse" -> parseMaintenance("ANALYZE");
+            case "vacuum" -> parseMaintenance("VACUUM");
             case "deallocate" -> {
                 tokens.accept("prepare");
                 yield new Deallocate(
@@ -64,6 +68,18 @@ final class CommandParser {
             }
             default -> new Discard(tokens.accept("temporary") ? DiscardTarget.TEMP : parseEnum(DiscardTarget.values()));
         };
+    }
+
+    private Command parseMaintenance(String tag) {
+        tokens.refuse("(", tag + " with options in parentheses");
+        List.of("full", "freeze", "verbose", "analyze", "analyse").forEach(tokens::accept);
+        if (!tokens.isAtStatementEnd()) {
+            do {
+                new QueryParser(tokens, new ShapeBuilder()).parseTableName();
+                tokens.parseOptionalIdentifierList();
+            } while (tokens.accept(","));
+        }
+        return new Command.NoOperation(tag);
     }
 
     private Command parseSet() {

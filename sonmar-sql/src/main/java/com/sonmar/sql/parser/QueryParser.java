@@ -355,6 +355,9 @@ final class QueryParser {
                 || tokens.peek().isKeywordIn(Keywords.VALUE_FUNCTIONS)
                 || tokens.peek(tokens.peek(1).matches(".") ? 3 : 1).matches("(")) {
             FunctionCall call = expressions.parseFunctionCall();
+            if (JsonRecordParser.FUNCTION_NAMES.contains(call.name()) && !tokens.isAt("with")) {
+                return new JsonRecordParser(tokens, call).parseDefinitions();
+            }
             int listIndex = tokens.isAt("as") && !tokens.peek(1).matches("(") ? 2 : 1;
             if (tokens.peek(listIndex).matches("(")
                     && (tokens.isAt("as") || tokens.peek().isIdentifier())

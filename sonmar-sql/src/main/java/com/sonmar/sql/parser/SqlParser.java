@@ -33,9 +33,8 @@ public final class SqlParser {
     private static final Pattern CUT_HINT_START = Pattern.compile("(?i)\\bcut\\b");
     private static final Pattern CUT_HINT = Pattern.compile("(?i)\\bcut\\s*\\(\\s*'((?:[^']++|'')*+)'\\s*\\)");
     private static final Set<String> UNSUPPORTED_STATEMENTS = Keywords.toSet("""
-            alter analyse analyze checkpoint cluster comment do grant import listen
-            load lock merge notify reassign refresh reindex revoke security
-            vacuum""");
+            alter checkpoint cluster comment do grant import listen
+            load lock merge notify reassign refresh reindex revoke security""");
     private static final Set<String> OBJECT_KEYWORDS = Keywords.toSet("""
             access aggregate cast collation constraint conversion database default domain event extension foreign
             function global group index language local materialized operator or owned policy procedure publication

@@ -26,7 +26,7 @@ public sealed interface Command extends Statement, BoundStatement
                 Command.RollbackToSavepoint,
                 Command.Prepare,
                 Command.Execute,
-                Command.Unlisten,
+                Command.NoOperation,
                 Command.DeclareCursor,
                 Command.FetchRows,
                 Command.CloseCursor {
@@ -65,8 +65,8 @@ public sealed interface Command extends Statement, BoundStatement
     /** {@code arguments} are the texts of expressions. */
     record Execute(String name, List<String> arguments) implements Command {}
 
-    /** A session listens to no channel, but connection pools send UNLISTEN to reset one. */
-    record Unlisten() implements Command {}
+    /** UNLISTEN, ANALYZE or VACUUM, which pools and scripts send, and which have nothing to act on. */
+    record NoOperation(String tag) implements Command {}
 
     record DeclareCursor(String name, boolean withHold, DataStatement query) implements Command {}
 

@@ -30,6 +30,14 @@ gen_random_uuid() RETURN overlay(overlay(md5(concat_ws(' ', "write nonce"(), ran
 expanded_element.x($1::integer[]) RETURN $1[1];
 expanded_element.n($1::integer[]) RETURN $1[2];
 
+-- The columns of jsonb_to_record and its relatives.
+json_record.text($1::json, $2::text) RETURN CASE WHEN json_typeof($1) = 'object' THEN $1 ->> $2
+    ELSE "deferred error"('INVALID_PARAMETER_VALUE', 'cannot convert a JSON ' || json_typeof($1) || ' to a record') END;
+json_record.member($1::json, $2::text) RETURN CASE WHEN json_record.text($1, $2) IS NOT NULL THEN $1 -> $2 END;
+json_record.text($1::jsonb, $2::text) RETURN CASE WHEN jsonb_typeof($1) = 'object' THEN $1 ->> $2
+    ELSE "deferred error"('INVALID_PARAMETER_VALUE', 'cannot convert a JSON ' || jsonb_typeof($1) || ' to a record') END;
+json_record.member($1::jsonb, $2::text) RETURN CASE WHEN json_record.text($1, $2) IS NOT NULL THEN $1 -> $2 END;
+
 -- Object names
 to_regclass($1::text) RETURN lookup(array_to_string(parse_ident($1), E'\n'), 'RELATION_OIDS')::oid::regclass;
 to_regnamespace($1::text) RETURN lookup(array_to_string(parse_ident($1), E'\n'), 'SCHEMA_OIDS')::oid::regnamespace;

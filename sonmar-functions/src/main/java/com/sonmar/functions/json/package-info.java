@@ -1,0 +1,5 @@
+/** SQL/JSON paths. */
+@NullMarked
+package com.sonmar.functions.json;
+
+import org.jspecify.annotations.NullMarked;
