@@ -28,6 +28,8 @@ final class WorkerDirectory {
     WorkerDirectory(Membership membership, Duration timeout) {
         this.membership = membership;
         this.timeout = timeout;
+        // Only the first read of a role needs the metadata, which may be unavailable at the first scan.
+        membership.getMembers(Role.SCANNER);
     }
 
     /** Waits until at least one worker is registered. */

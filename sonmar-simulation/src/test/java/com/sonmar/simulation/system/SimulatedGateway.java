@@ -1,5 +1,4 @@
 package com.sonmar.simulation.system;
-import com.sonmar.kafka.ClientSecrets;
 
 import com.google.common.base.Defaults;
 import com.google.common.reflect.Reflection;
@@ -19,6 +18,7 @@ import com.sonmar.gateway.session.SessionServices;
 import com.sonmar.gateway.session.StatementMetrics;
 import com.sonmar.gateway.system.SystemTables;
 import com.sonmar.ingest.LogWriteService;
+import com.sonmar.kafka.ClientSecrets;
 import com.sonmar.kafka.SourceCatalog;
 import com.sonmar.log.client.RemoteLogClient;
 import com.sonmar.metadata.Catalog;
@@ -79,7 +79,10 @@ final class SimulatedGateway implements AutoCloseable {
                 new ClusterSessions(metadata.getMembership(), context.rpcClient()),
                 new Authenticator(metadata.getCatalogStore(), coordinator.getCutResolver(), context.settings()),
                 new SourceCatalog(
-                        metadata.getCatalogStore(), metadata.getRegisterStore(), coordinator.getCutResolver(), new ClientSecrets(context.settings())),
+                        metadata.getCatalogStore(),
+                        metadata.getRegisterStore(),
+                        coordinator.getCutResolver(),
+                        new ClientSecrets(context.settings())),
                 Map.of());
     }
 
