@@ -10,12 +10,7 @@ public final class LogSettings {
             "log.request-timeout", "20s", "How long a log client retries an append, a cut round or a read.");
     public static final Setting<Long> MAX_PENDING_BYTES = Setting.ofByteSize(
             "log.max-pending-bytes", "256MiB", "The unacknowledged bytes above which a log client refuses appends.");
-    public static final Setting<Duration> APPEND_INTERVAL = Setting.ofDuration(
-            "log.append-interval",
-            "0",
-            "A gateway sends overlapping writes with idempotency keys together, at this interval. That saves CPU time, and delays a write by up to two intervals.");
-
-    public static final List<Setting<?>> ALL = List.of(REQUEST_TIMEOUT, MAX_PENDING_BYTES, APPEND_INTERVAL);
+    public static final List<Setting<?>> ALL = List.of(REQUEST_TIMEOUT, MAX_PENDING_BYTES);
 
     private LogSettings() {}
 }

@@ -46,7 +46,6 @@ public final class RemoteLogClient implements LogClient, AutoCloseable {
 
     private final ClientContext context;
     private final CutRoundRunner cutRoundRunner;
-    private final AppendPacer pacer;
     private final List<ProducerSequences> sequencesByShard;
     private final long maxPendingBytes;
     private final AtomicLong pendingBytes = new AtomicLong();
@@ -78,7 +77,6 @@ public final class RemoteLogClient implements LogClient, AutoCloseable {
                         .limit(shardCount)
                         .toList());
         cutRoundRunner = new CutRoundRunner(context);
-        pacer = new AppendPacer(context, settings.get(LogSettings.APPEND_INTERVAL));
         sequencesByShard = Stream.generate(() -> new ProducerSequences(producerId))
                 .limit(shardCount)
                 .toList();
@@ -141,24 +139,24 @@ public final class RemoteLogClient implements LogClient, AutoCloseable {
         EntryHeader header = new EntryHeader(
                 EntryHeader.Kind.DATA, request.tableId(), request.catalogVersion(), request.rowCount(), writeId);
         byte[] entry = EntryCodec.encode(header, request.payload());
-        AppendCall call = new AppendCall(
-                context,
-                request.shard(),
-                entry,
-                request.keyHashes(),
-                request.unchangedSincePosition(),
-                request.reservation());
-        // The gateway merges small writes without a key, and conditional ones may hold up other writers.
-        boolean isPaced = part != null && request.unchangedSincePosition() == null;
-        return (isPaced ? pacer.startCall(call) : call.start(context.requestTimeout())).handle((reply, failure) -> {
-            pendingBytes.addAndGet(-byteCount);
-            if (writeId instanceof WriteId.Sequenced sequenced) {
-                sequences.releaseId(sequenced);
-            }
-            return failure == null
-                    ? toAppendResult(reply)
-                    : new AppendResult.Unknown(SonmarException.from(failure).getMessage());
-        });
+        return new AppendCall(
+                        context,
+                        request.shard(),
+                        entry,
+                        request.keyHashes(),
+                        request.unchangedSincePosition(),
+                        request.reservation())
+                .start(context.requestTimeout())
+                .handle((reply, failure) -> {
+                    pendingBytes.addAndGet(-byteCount);
+                    if (writeId instanceof WriteId.Sequenced sequenced) {
+                        sequences.releaseId(sequenced);
+                    }
+                    return failure == null
+                            ? toAppendResult(reply)
+                            : new AppendResult.Unknown(
+                                    SonmarException.from(failure).getMessage());
+                });
     }
 
     private static CompletableFuture<AppendResult> refuseAppend(RefusalReason reason, String message) {
@@ -209,7 +207,8 @@ public final class RemoteLogClient implements LogClient, AutoCloseable {
 
     /** A control entry writes no rows and may be repeated, so its unknown outcome is reported as unavailability. */
     private CompletableFuture<ClientProtocol.Appended> appendControlEntry(int shard, byte[] entry) {
-        return pacer.startCall(new AppendCall(context, shard, entry, NO_KEY_HASHES, null, null))
+        return new AppendCall(context, shard, entry, NO_KEY_HASHES, null, null)
+                .start(context.requestTimeout())
                 .handle((reply, failure) -> {
                     if (failure != null) {
                         String message = SonmarException.from(failure).getMessage();
@@ -254,7 +253,6 @@ public final class RemoteLogClient implements LogClient, AutoCloseable {
     public void close() {
         context.loop().execute(() -> {
             context.directory().stop();
-            pacer.giveUpCalls("ended with its client");
             context.callsByShard().forEach(calls -> calls.forEach(call -> call.giveUp("ended with its client")));
             cutRoundRunner.failWaiters(SqlState.ADMIN_SHUTDOWN.toException("the log client is closed"));
         });
