@@ -1,9 +1,8 @@
 package com.sonmar.archive;
 
-import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.ListMultimap;
 import com.sonmar.common.batch.ArrayPool;
 import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.DictionaryVector;
 import com.sonmar.common.batch.EncodedBatch;
 import com.sonmar.common.batch.EncodedColumn;
 import com.sonmar.common.batch.LongVector;
@@ -14,15 +13,12 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The rows of a {@link DataFileWriter}. Columns of longs stay encoded until they are read, one at a time and into the same
- * array: decoding all of them first would make the garbage collector copy each row several times.
+ * The rows of a {@link DataFileWriter}. Longs and dictionary indexes stay encoded until their column is
+ * read: decoding all of them first would make the garbage collector copy each row several times.
  */
 final class RowBuffer {
     private final List<DataType> types;
     private final List<EncodedBatch> batches = new ArrayList<>();
-
-    /** For each column that is not held as longs, one batch for each of {@code batches}. */
-    private final ListMultimap<Integer, Batch> decodedColumns = ArrayListMultimap.create();
 
     private final ArrayPool pool = ArrayPool.createRecycling();
     private long[] values = {};
@@ -50,9 +46,10 @@ final class RowBuffer {
                 flatBytes += (long) Long.BYTES * rows.rowCount();
             } else {
                 Vector vector = columns.get(column).decodeRows(rows.rows(), rows.rowCount(), allocator);
-                decodedColumns.put(column, Batch.of(vector));
-                // The encoded column may hold a decompressed copy, with the rows that are not selected.
-                columns.set(column, (_, _, _) -> vector);
+                if (!(vector instanceof DictionaryVector)) {
+                    // The encoded column may hold a decompressed copy, with the rows that are not selected.
+                    columns.set(column, (_, _, _) -> vector);
+                }
                 flatBytes += DataFileWriter.getFlatSizeInBytes(Batch.of(vector));
             }
         }
@@ -63,14 +60,17 @@ final class RowBuffer {
     /** Returns all rows of {@code column}. The vector is valid until the next call. */
     Vector readColumn(int column) {
         if (!isLongColumn(column)) {
-            return Batch.concatenate(List.of(types.get(column)), decodedColumns.get(column))
-                    .getColumn(0);
+            ArrayPool allocator = ArrayPool.createAllocating();
+            List<Batch> parts = batches.stream()
+                    .map(batch -> Batch.of(decodeColumn(batch, column, allocator)))
+                    .toList();
+            return Batch.concatenate(List.of(types.get(column)), parts).getColumn(0);
         }
         values = values.length < rowCount ? new long[rowCount] : values;
         boolean[] nulls = null;
         int start = 0;
         for (EncodedBatch batch : batches) {
-            LongVector part = (LongVector) batch.columns().get(column).decodeRows(batch.rows(), batch.rowCount(), pool);
+            LongVector part = (LongVector) decodeColumn(batch, column, pool);
             System.arraycopy(part.values(), 0, values, start, batch.rowCount());
             if (part.nulls() instanceof boolean[] partNulls) {
                 nulls = nulls == null ? new boolean[rowCount] : nulls;
@@ -84,5 +84,9 @@ final class RowBuffer {
 
     private boolean isLongColumn(int column) {
         return types.get(column).getRepresentation() == Representation.LONG;
+    }
+
+    private static Vector decodeColumn(EncodedBatch batch, int column, ArrayPool arrays) {
+        return batch.columns().get(column).decodeRows(batch.rows(), batch.rowCount(), arrays);
     }
 }
