@@ -22,7 +22,7 @@ public final class SpillableMemory {
     private final long budgetBytes;
 
     private final AtomicLong nativeBytes = new AtomicLong();
-    private final AtomicLong spilledBytes = new AtomicLong();
+
     private final AtomicLong bytesSinceCollection = new AtomicLong();
     private final SpillFiles mutableFiles;
     private final SpillFiles immutableFiles;
@@ -42,7 +42,7 @@ public final class SpillableMemory {
     /** Returns a zeroed segment aligned to 8 bytes. The caller keeps the returned object, not only slices of it. */
     public MemorySegment allocate(long byteCount) {
         MemorySegment segment = tryAllocateNative(byteCount, budgetBytes);
-        return segment != null ? segment : countSpilled(mutableFiles.appendZeros(byteCount));
+        return segment != null ? segment : mutableFiles.allocateZeros(byteCount);
     }
 
     /** Like {@link #allocate}, for a copy of the first {@code byteCount} of {@code bytes} that nobody changes. */
@@ -50,35 +50,27 @@ public final class SpillableMemory {
         MemorySegment segment = tryAllocateNative(byteCount, (long) (MAX_IMMUTABLE_FRACTION * budgetBytes));
         return segment != null
                 ? segment.copyFrom(MemorySegment.ofArray(bytes).asSlice(0, byteCount))
-                : countSpilled(immutableFiles.appendBytes(bytes, byteCount));
+                : immutableFiles.allocateCopy(bytes, byteCount);
     }
 
     public long getNativeBytes() {
         return nativeBytes.get();
     }
 
+    /** Returns the disk space of the spill files. */
     public long getSpilledBytes() {
-        return spilledBytes.get();
+        return mutableFiles.getFileBytes() + immutableFiles.getFileBytes();
     }
 
     private @Nullable MemorySegment tryAllocateNative(long byteCount, long limitBytes) {
         requestCollectionIfDue(byteCount);
-        if (nativeBytes.addAndGet(byteCount) <= limitBytes) {
-            return uncountOnRelease(Arena.ofAuto().allocate(byteCount, Long.BYTES), nativeBytes);
+        if (nativeBytes.addAndGet(byteCount) <= limitBytes || byteCount == 0) {
+            MemorySegment segment = Arena.ofAuto().allocate(byteCount, Long.BYTES);
+            CLEANER.register(segment, () -> nativeBytes.addAndGet(-byteCount));
+            return segment;
         }
         nativeBytes.addAndGet(-byteCount);
         return null;
-    }
-
-    private MemorySegment countSpilled(MemorySegment segment) {
-        spilledBytes.addAndGet(segment.byteSize());
-        return uncountOnRelease(segment, spilledBytes);
-    }
-
-    private static MemorySegment uncountOnRelease(MemorySegment segment, AtomicLong counter) {
-        long byteCount = segment.byteSize();
-        CLEANER.register(segment, () -> counter.addAndGet(-byteCount));
-        return segment;
     }
 
     /** Segments die in the old generation without filling it, so only an explicit (concurrent) collection frees them. */

@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.lang.management.ManagementFactory;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -29,11 +32,31 @@ class SpillableMemoryTest {
         MemorySegment mutable = memory.allocate(4000);
 
         assertThat(memory.getSpilledBytes()).isPositive().isEqualTo(spilledBytes);
-        assertThat(memory.getNativeBytes() + spilledBytes).isEqualTo(20 * 1001 + 4000);
+        assertThat(memory.getNativeBytes() + spilledBytes).isBetween(20 * 1001 + 4000L, 20 * 1008 + 4000L);
         assertThat(mutable.toArray(ValueLayout.JAVA_LONG)).containsOnly(0);
         assertThat(segments)
                 .allSatisfy(segment ->
                         assertThat(segment.toArray(ValueLayout.JAVA_BYTE)).isEqualTo(Arrays.copyOf(bytes, 1001)));
+    }
+
+    @Test
+    void reusesTheRangesOfCollectedSegmentsButNotOfReachableSlices() {
+        SpillableMemory memory = new SpillableMemory(0, directory);
+        Random random = new Random(1);
+        List<ByteBuffer> slices = new ArrayList<>();
+        long allocatedBytes = 0;
+        for (int step = 0; step < 500 && memory.getSpilledBytes() >= allocatedBytes / 5; step++) {
+            for (int index = 0; index < 10; index++) {
+                MemorySegment temporary = memory.allocate(random.nextInt(1, 20_000));
+                assertThat(temporary.toArray(ValueLayout.JAVA_BYTE)).isEqualTo(new byte[(int) temporary.byteSize()]);
+                allocatedBytes += temporary.fill((byte) 1).byteSize();
+            }
+            slices.add(memory.allocate(16).fill((byte) -1).asSlice(8).asByteBuffer());
+            ManagementFactory.getMemoryMXBean().gc();
+        }
+
+        assertThat(memory.getSpilledBytes()).isLessThan(allocatedBytes / 5);
+        assertThat(slices).allMatch(slice -> slice.getLong(0) == -1);
     }
 
     @Test
