@@ -1,11 +1,10 @@
 package com.sonmar.keyed;
 
-import static com.google.common.base.Preconditions.checkState;
-
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import com.sonmar.common.memory.SpillableMemory;
+import com.sonmar.common.schema.TableDefinition;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -13,35 +12,29 @@ import org.roaringbitmap.RoaringBitmap;
  * is newer than all of the file's rows, so its marks are valid for every such snapshot, and each position is applied once.
  */
 final class FileSupersession {
-    private final KeyIndex rowsByKey;
+    private final FileKeyIndex rowsByKey;
 
-    /** Keeps absent keys away from {@code rowsByKey}, which is twelve times larger and may have spilled. */
+    /** Keeps absent keys away from {@code rowsByKey}, which is seven times larger and may have spilled. */
     private final KeyFilter filter;
 
     private final SupersessionMarks marks;
-    private final long rowCount;
+
     private final RangeSet<Long> appliedPositions = TreeRangeSet.create();
     private long minDigest = Long.MAX_VALUE;
     private long maxDigest = Long.MIN_VALUE;
 
-    FileSupersession(long rowCount, SpillableMemory memory) {
-        this.rowCount = rowCount;
+    FileSupersession(TableDefinition table, int rowCount, SpillableMemory memory) {
         filter = new KeyFilter(rowCount, memory);
-        rowsByKey = new KeyIndex(memory);
+        rowsByKey = new FileKeyIndex(table, rowCount, memory);
         marks = new SupersessionMarks(rowCount, memory);
     }
 
     /** Adds the keys of consecutive rows, from row 0 on. A file holds each key once. */
-    void addKeys(KeyDigests keys, long firstRow) {
+    void addKeys(KeyDigests keys, int firstRow) {
         filter.addKeys(keys);
-        rowsByKey.reserve(keys, rowCount - firstRow);
+
         for (int i = 0; i < keys.size(); i++) {
-            long previousRow = rowsByKey.put(keys, i, firstRow + i);
-            checkState(
-                    previousRow == KeyIndex.ABSENT,
-                    "rows %s and %s of an archive file have the same key",
-                    previousRow,
-                    firstRow + i);
+            rowsByKey.addKey(keys, i, firstRow + i);
             minDigest = Math.min(minDigest, keys.first()[i]);
             maxDigest = Math.max(maxDigest, keys.first()[i]);
         }
@@ -50,9 +43,9 @@ final class FileSupersession {
     RoaringBitmap findRows(KeyDigests keys) {
         RoaringBitmap rows = new RoaringBitmap();
         for (int i = 0; i < keys.size(); i++) {
-            long row = filter.mayContain(keys, i) ? rowsByKey.get(keys, i) : KeyIndex.ABSENT;
-            if (row != KeyIndex.ABSENT) {
-                rows.add((int) row);
+            int row = filter.mayContain(keys, i) ? rowsByKey.findRow(keys, i) : FileKeyIndex.ABSENT;
+            if (row != FileKeyIndex.ABSENT) {
+                rows.add(row);
             }
         }
         return rows;
@@ -82,8 +75,8 @@ final class FileSupersession {
                     && filter.mayContain(keys, i)
                     && positions[i] >= startPosition
                     && positions[i] < endPosition) {
-                long row = rowsByKey.get(keys, i);
-                if (row != KeyIndex.ABSENT) {
+                int row = rowsByKey.findRow(keys, i);
+                if (row != FileKeyIndex.ABSENT) {
                     marks.mark(row, positions[i]);
                 }
             }

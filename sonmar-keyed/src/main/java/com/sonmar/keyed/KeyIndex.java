@@ -18,10 +18,6 @@ public final class KeyIndex {
     private long entryCount;
     private long firstRetainedRow;
 
-    public KeyIndex(SpillableMemory memory) {
-        this(0, memory);
-    }
-
     KeyIndex(long minCapacity, SpillableMemory memory) {
         this.minCapacity = minCapacity;
         this.memory = memory;
@@ -38,13 +34,6 @@ public final class KeyIndex {
     /** Maps the key at {@code index} to {@code row}, after {@link #reserve}. Returns its previous row or {@link #ABSENT}. */
     public long put(KeyDigests keys, int index, long row) {
         return put(keys.first()[index], keys.getSecond(index), row);
-    }
-
-    /** Returns the row of the key at {@code index}, or {@link #ABSENT}. */
-    public long get(KeyDigests keys, int index) {
-        return capacity == 0
-                ? ABSENT
-                : slots.getAtIndex(ValueLayout.JAVA_LONG, findSlot(keys.first()[index], keys.getSecond(index))) - 1;
     }
 
     /** Lets the index drop the keys of rows before {@code row} when it next grows. */

@@ -53,12 +53,17 @@ public final class KeyLocator {
         return getMarks(table, file, changes).findRows(changes.getStartPosition(), changes.getEndPosition());
     }
 
+    /** Frees the index of a file that has left the table. */
+    public void evictFile(ArchiveFile file) {
+        files.synchronous().invalidate(file.path());
+    }
+
     private FileSupersession getIndex(TableDefinition table, ArchiveFile file) {
         return Futures.getResult(files.get(file.path(), _ -> indexFile(table, file)));
     }
 
     private FileSupersession indexFile(TableDefinition table, ArchiveFile file) {
-        FileSupersession supersession = new FileSupersession(file.rowCount(), memory);
+        FileSupersession supersession = new FileSupersession(table, file.rowCount(), memory);
         for (RowGroup rowGroup : reader.listRowGroups(table, file, ScanBounds.ALL)) {
             reader.readRowGroup(table, file, rowGroup, table.primaryKey())
                     .forEachRemaining(keys -> supersession.addKeys(KeyDigests.of(keys.batch()), keys.firstRow()));

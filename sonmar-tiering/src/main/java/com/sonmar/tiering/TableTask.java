@@ -295,6 +295,7 @@ final class TableTask implements AutoCloseable {
         Optional<SnapshotChange.Compaction> change = compactor.writeChange(head, selector);
         change.ifPresent(compaction -> {
             committer.commitChange(head, compaction);
+            compaction.removedFiles().forEach(context.keyLocator()::evictFile);
             compactedFiles.increment(compaction.removedFiles().size());
         });
         return change.isPresent();
