@@ -15,17 +15,22 @@ public final class SupersessionMarks {
     /** Holds {@code Long.MAX_VALUE - position}, so that zeroed memory means not superseded. */
     private final MemorySegment marks;
 
+    /** One bit for each row that has a mark, so that a scan reads only those. */
+    private final MemorySegment markedBits;
+
     private long firstPosition = Long.MAX_VALUE;
     private long lastPosition = -1;
 
     public SupersessionMarks(long rowCount, SpillableMemory memory) {
         marks = memory.allocate(rowCount * Long.BYTES);
+        markedBits = memory.allocate(Math.ceilDiv(rowCount, Long.SIZE) * Long.BYTES);
     }
 
     /** Records that the change at {@code position} superseded {@code row}, unless an earlier one did. */
     public void mark(long row, long position) {
         if (position < getPosition(row)) {
             marks.setAtIndex(ValueLayout.JAVA_LONG, row, Long.MAX_VALUE - position);
+            markedBits.setAtIndex(ValueLayout.JAVA_LONG, row / Long.SIZE, getMarkedBits(row) | 1L << row);
             firstPosition = Math.min(firstPosition, position);
             lastPosition = Math.max(lastPosition, position);
         }
@@ -53,16 +58,24 @@ public final class SupersessionMarks {
         RoaringBitmap rows = new RoaringBitmap();
         long rowCount =
                 firstPosition < endPosition && lastPosition >= startPosition ? marks.byteSize() / Long.BYTES : 0;
-        for (int row = 0; row < rowCount; row++) {
-            long position = getPosition(row);
-            if (position >= startPosition && position < endPosition) {
-                rows.add(row);
+        for (int wordRow = 0; wordRow < rowCount; wordRow += Long.SIZE) {
+            for (long bits = getMarkedBits(wordRow); bits != 0; bits &= bits - 1) {
+                int row = wordRow + Long.numberOfTrailingZeros(bits);
+                long position = getPosition(row);
+                if (position >= startPosition && position < endPosition) {
+                    rows.add(row);
+                }
             }
         }
         return rows;
     }
 
-    private long getPosition(long row) {
+    /** Returns the word that has the bit of {@code row}. */
+    long getMarkedBits(long row) {
+        return markedBits.getAtIndex(ValueLayout.JAVA_LONG, row / Long.SIZE);
+    }
+
+    long getPosition(long row) {
         return Long.MAX_VALUE - marks.getAtIndex(ValueLayout.JAVA_LONG, row);
     }
 }

@@ -10,12 +10,12 @@ import com.sonmar.common.batch.EncodedColumn;
 import com.sonmar.common.batch.LongSummary;
 import com.sonmar.common.schema.LongBounds;
 import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.keyed.HiddenRows;
 import com.sonmar.keyed.SupersessionMarks;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.roaringbitmap.PeekableIntIterator;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -90,17 +90,12 @@ record FileRun(
         if (marks == null && !deletedRows.intersects(firstRow, (long) firstRow + rowCount)) {
             return new EncodedBatch(columns, null, rowCount);
         }
-        int[] rows = new int[rowCount];
-        int count = 0;
-        PeekableIntIterator deleted = deletedRows.getIntIterator();
-        deleted.advanceIfNeeded(firstRow);
-        for (int row = 0; row < rows.length; row++) {
-            int nextDeletedRow = deleted.hasNext() ? Math.min(deleted.next() - firstRow, rows.length) : rows.length;
-            while (row < nextDeletedRow) {
-                rows[count++] = row++;
-            }
+        HiddenRows hiddenRows = new HiddenRows(firstRow, rowCount);
+        hiddenRows.addDeletedRows(deletedRows);
+        if (marks != null) {
+            hiddenRows.addSupersededRows(marks, endPosition);
         }
-        return new EncodedBatch(columns, rows, retainUnmarked(firstRow, rows, count));
+        return hiddenRows.selectVisibleRows(columns);
     }
 
     private int retainUnmarked(int firstRow, int[] rows, int count) {

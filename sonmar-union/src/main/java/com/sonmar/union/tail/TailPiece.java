@@ -6,6 +6,7 @@ import com.sonmar.common.batch.EncodedColumn;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.schema.HiddenColumn;
 import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.keyed.HiddenRows;
 import com.sonmar.keyed.SupersessionMarks;
 import com.sonmar.union.RowRun;
 import java.util.ArrayList;
@@ -60,6 +61,11 @@ final class TailPiece implements RowRun {
         SupersessionMarks marks = chunk.marks();
         if (marks == null && isWholeChunk()) {
             return new EncodedBatch(encodedColumns, candidateRows, estimateRowCount());
+        }
+        if (marks != null && candidateRows == null && isWholeChunk()) {
+            HiddenRows hiddenRows = new HiddenRows(0, chunk.getRowCount());
+            hiddenRows.addSupersededRows(marks, endPosition);
+            return hiddenRows.selectVisibleRows(encodedColumns);
         }
         int[] rows = findRowsInRange();
         return new EncodedBatch(
