@@ -41,8 +41,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -110,41 +112,28 @@ class CommitDuringPlanningTest {
     @ParameterizedTest
     @EnumSource
     void gatewayReadsOneCut(Commit commit) {
-        Set<String> steps = new HashSet<>();
+        Set<String> remainingSteps = new TreeSet<>(List.of(
+                "before acquire",
+                "after acquire",
+                "before runCutRound",
+                "after runCutRound",
+                "after resolveFreshCut",
+                "before call",
+                "after call"));
         try (Coordinator coordinator = startCoordinator(database.node.metadata().getCatalogStore())) {
-            CutResolver cuts = coordinator.getCutResolver();
             for (int stepIndex = 0; ; stepIndex++) {
-                writeRevision();
-                waitForAdoption(cuts);
-                int firstRevisionCount = revisionEnds.size();
                 AtomicInteger remainingStepCount = new AtomicInteger(stepIndex);
-                interceptor.setAction(_ -> remainingStepCount.getAndDecrement() == 0, () -> {
-                    writeAndCommit(commit);
-                    if (!Thread.holdsLock(cuts)) {
-                        waitForAdoption(cuts);
-                    }
-                });
-                try (PinnedCut cut = cuts.resolveFreshCut()) {
-                    interceptor.passStep("after resolveFreshCut");
-                    assertThat(countRevisions(cut.getCut())).isGreaterThanOrEqualTo(firstRevisionCount);
-                    checkQuery(coordinator, cut);
-                }
-                Optional<String> step = interceptor.removeAction();
+                Optional<String> step =
+                        commitDuringQuery(coordinator, commit, _ -> remainingStepCount.getAndDecrement() == 0);
                 if (step.isEmpty()) {
                     break;
                 }
-                steps.add(step.get());
+                remainingSteps.remove(step.get());
             }
+            // A query's calls are concurrent, so the order of their steps varies, and every index may miss a step.
+            remainingSteps.forEach(step -> assertThat(commitDuringQuery(coordinator, commit, step::equals))
+                    .contains(step));
         }
-        assertThat(steps)
-                .contains(
-                        "before acquire",
-                        "after acquire",
-                        "before runCutRound",
-                        "after runCutRound",
-                        "after resolveFreshCut",
-                        "before call",
-                        "after call");
     }
 
     @Test
@@ -217,6 +206,26 @@ class CommitDuringPlanningTest {
                 }
             }
         }
+    }
+
+    /** Checks a query during which a commit lands at the first step that {@code isChosen} accepts, and returns that step. */
+    private Optional<String> commitDuringQuery(Coordinator coordinator, Commit commit, Predicate<String> isChosen) {
+        CutResolver cuts = coordinator.getCutResolver();
+        writeRevision();
+        waitForAdoption(cuts);
+        int firstRevisionCount = revisionEnds.size();
+        interceptor.setAction(isChosen, () -> {
+            writeAndCommit(commit);
+            if (!Thread.holdsLock(cuts)) {
+                waitForAdoption(cuts);
+            }
+        });
+        try (PinnedCut cut = cuts.resolveFreshCut()) {
+            interceptor.passStep("after resolveFreshCut");
+            assertThat(countRevisions(cut.getCut())).isGreaterThanOrEqualTo(firstRevisionCount);
+            checkQuery(coordinator, cut);
+        }
+        return interceptor.removeAction();
     }
 
     /** Each revision skips a third of the keys, so that the newest versions are in both tiers. */
