@@ -6,8 +6,11 @@ import com.sonmar.cli.Sonmar;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+/** It requires progress under an open-loop load, so no other test may take its cores. */
+@Tag("exclusive")
 class ChaosTest {
     @Test
     void promisesHoldUnderRandomFaults() {
