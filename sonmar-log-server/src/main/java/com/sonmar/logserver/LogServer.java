@@ -58,6 +58,7 @@ public final class LogServer {
     private volatile boolean isDraining;
     private volatile boolean isDrained;
     private volatile boolean isWritable = true;
+    private volatile long writableNodeCount;
     private volatile long walBytes;
     private volatile long ledShardCount;
     private boolean isStopped;
@@ -115,6 +116,7 @@ public final class LogServer {
         });
         Gauge.builder("sonmar.log.wal.bytes", () -> walBytes).register(context.meters());
         Gauge.builder("sonmar.log.disk.writable", () -> isWritable ? 1 : 0).register(context.meters());
+        Gauge.builder("sonmar.log.writable.nodes", () -> writableNodeCount).register(context.meters());
         Gauge.builder("sonmar.log.led.shards", () -> ledShardCount).register(context.meters());
     }
 
@@ -241,6 +243,9 @@ public final class LogServer {
                 && shards.size() == shardCount
                 && shards.values().stream().allMatch(Shard::isReplicatedElsewhere);
         isWritable = context.wal().isWritable();
+        writableNodeCount = context.peers().getLiveStatuses().stream()
+                .filter(PeerProtocol.NodeStatus::isWritable)
+                .count();
         walBytes = context.wal().getUsedBytes();
         ledShardCount = shards.values().stream().filter(Shard::isLeader).count();
     }
