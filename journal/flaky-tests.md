@@ -12,3 +12,26 @@ other two have no quorum until one is restarted. Any loss of the leader could ca
 `QuorumCnxManager.connectOne` looks up a connection twice, and the connection to the stopped leader closes in between. The second
 lookup belongs to the multi-address feature. ZooKeeper's configuration file turns it off by default, but the field of an embedded
 `QuorumPeer` starts as true. `EmbeddedPeer` now turns it off.
+The loop then passed 2,800 times.
+
+## Found by repeating the suite under contention
+
+The suite ran on 8 virtual cores with up to three clusters at once, with a disk of 1,500 operations a second, with
+`-XX:ActiveProcessorCount=32`, and on 2 cores.
+
+| Failure | Cause | Remedy |
+| --- | --- | --- |
+| `ClusterLoadTest` counted 8 of 16 panels | A load generator began its schedule after its first request, and left out what was due before | The schedule begins at the agreed time |
+| `58000` while all metadata disks were full | A token from just before the outage needed a lower pin, or a catalog version that only the other gateway had seen | See below |
+| A gateway's first scan failed during a metadata outage | It read the membership on first use | It reads it when it starts |
+| `53100` just after full log disks were freed | The test waited for each node's own disk, but a leader learns of the others from heartbeats | It waits for `sonmar_log_writable_nodes` |
+| `CommitDuringPlanningTest` never committed after a call | It chose steps by index, and concurrent calls reorder them | A missed step is chosen by name |
+| `ChaosTest`: 113 of 266 reads succeeded, below its progress limit | Two clusters of cold JVMs, each sized for 32 cores, shared 8 | It runs alone, after the other tests. Its limits are unchanged. |
+
+### Tokens during a metadata outage
+
+Keeping a superseded version pinned for a few seconds would have passed the test, and left every older token failing. Instead, a
+disconnected gateway stores the pin in the background. That pin arrives when a blocking one would, so the query fails in no
+additional case. For a version that it has not seen, it reads its own: if the log's barriers still match, the two differ only in
+how much is archived. `sonmar.cut_offsets` and `sonmar.save_cut` need the exact version, and fail with `58000`. Asking the other
+gateways for the version was not built, since they may be unreachable too.

@@ -42,6 +42,7 @@ final class CutOffsetsFunction implements TableFunctionResolver {
             return List.of();
         }
         try (PinnedCut cut = cuts.resolveReference(token.toString())) {
+            cut.checkExactCatalog();
             return cut.getCatalog().getTables().stream()
                     .map(table -> listOffsets(table, cut.getCut()))
                     .toList();

@@ -112,8 +112,32 @@ final class LogCutResolver implements CutResolver, AutoCloseable {
             throw SqlState.INVALID_PARAMETER_VALUE.toException(
                     "the cut's log positions %s do not exist in this cluster", cut.positions());
         }
-        Catalog catalog = catalogStore.getVersion(cut.catalogVersion());
-        return new OpenCut(cut, catalog, pins.acquire(cut.catalogVersion()));
+        if (!pins.isConnected()) {
+            return openCutWithoutMetadata(cut);
+        }
+        try {
+            return new OpenCut(cut, catalogStore.getVersion(cut.catalogVersion()), pins.acquire(cut.catalogVersion()));
+        } catch (SonmarException e) {
+            if (e.getState() != SqlState.SYSTEM_ERROR) {
+                throw e;
+            }
+            return openCutWithoutMetadata(cut);
+        }
+    }
+
+    private PinnedCut openCutWithoutMetadata(Cut cut) {
+        long version = cut.catalogVersion();
+        if (version > catalogStore.getCached().getVersion()) {
+            // The barriers were complete when the cut was issued. If they still match an older version, the two
+            // differ only in how much of the log is archived, and give the same rows at the cut's positions.
+            try (PinnedCut fresh = resolveFreshCut()) {
+                Catalog older = fresh.getCatalog();
+                if (older.getVersion() < version) {
+                    return new OpenCut(cut, older, pins.acquire(older.getVersion()));
+                }
+            }
+        }
+        return new OpenCut(cut, catalogStore.getVersion(version), pins.acquireUnconfirmed(version));
     }
 
     @Override

@@ -1,5 +1,6 @@
 package com.sonmar.coordinator;
 
+import com.sonmar.common.error.SqlState;
 import com.sonmar.metadata.Catalog;
 import com.sonmar.union.Cut;
 
@@ -7,8 +8,17 @@ import com.sonmar.union.Cut;
 public interface PinnedCut extends AutoCloseable {
     Cut getCut();
 
-    /** Returns the catalog version that the cut names. */
+    /** Returns the catalog version that the cut names or, during a metadata outage, an older one with the same rows. */
     Catalog getCatalog();
+
+    /** Throws SQLSTATE 58000 unless {@link #getCatalog} is the version that the cut names. */
+    default void checkExactCatalog() {
+        if (getCatalog().getVersion() < getCut().catalogVersion()) {
+            throw SqlState.SYSTEM_ERROR.toException(
+                    "cannot read catalog version %d because the metadata service is unavailable",
+                    getCut().catalogVersion());
+        }
+    }
 
     /** Releases the pin. It is idempotent. */
     @Override

@@ -29,7 +29,7 @@ final class WorkerDirectory {
         this.membership = membership;
         this.timeout = timeout;
         // Only the first read of a role needs the metadata, which may be unavailable at the first scan.
-        membership.getMembers(Role.SCANNER);
+        List.of(Role.WORKER, Role.SCANNER).forEach(membership::getMembers);
     }
 
     /** Waits until at least one worker is registered. */

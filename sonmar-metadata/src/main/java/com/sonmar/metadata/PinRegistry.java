@@ -13,6 +13,12 @@ public interface PinRegistry {
      */
     Pin acquire(long version);
 
+    /** Returns a pin that is stored in the background. If {@code version} expires before that, reading it fails. */
+    Pin acquireUnconfirmed(long version);
+
+    /** Returns false while this process has no connection to a metadata quorum, so that a remote call would wait. */
+    boolean isConnected();
+
     /** Advances the horizon as far as pins and retention allow, and returns it. Any node may call it at any time. */
     long advanceHorizon();
 

@@ -21,6 +21,7 @@ record SavedCuts(GatewaySession session) {
                     name, MAX_NAME_LENGTH);
         }
         try (PinnedCut pinned = session.getServices().cutResolver().resolveReference(tokenOrName)) {
+            pinned.checkExactCatalog();
             Cut cut = pinned.getCut();
             commitEdit(catalog -> {
                 if (catalog.findSavedCut(name).isPresent()) {

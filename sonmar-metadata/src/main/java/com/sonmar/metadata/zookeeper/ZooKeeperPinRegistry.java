@@ -84,6 +84,20 @@ final class ZooKeeperPinRegistry implements PinRegistry {
     }
 
     @Override
+    public Pin acquireUnconfirmed(long version) {
+        synchronized (this) {
+            references.add(version);
+        }
+        storeTask.signal();
+        return new Reference(version);
+    }
+
+    @Override
+    public boolean isConnected() {
+        return session.getZooKeeper().getState().isConnected();
+    }
+
+    @Override
     public long advanceHorizon() {
         storePin();
         return advancer.advanceHorizon();

@@ -47,7 +47,7 @@ final class SimulatedGateway implements AutoCloseable {
     /**
      * The result of a query whose columns are all integers.
      *
-     * @param catalog the version that {@code cut} names
+     * @param catalog the version that {@code cut} names, or the last that a gateway without metadata knows
      */
     record QueryResult(List<List<Long>> rows, Cut cut, Catalog catalog) {}
 
@@ -104,7 +104,8 @@ final class SimulatedGateway implements AutoCloseable {
                 BatchStream batches =
                         ((StatementResult.Rows) session.parse(sql).getFirst().execute(List.of())).batches()) {
             Cut cut = Cut.parseToken(session.getLastCutToken());
-            Catalog catalog = services.catalogStore().getVersion(cut.catalogVersion());
+            long knownVersion = services.catalogStore().getCached().getVersion();
+            Catalog catalog = services.catalogStore().getVersion(Math.min(cut.catalogVersion(), knownVersion));
             List<List<Long>> rows = new ArrayList<>();
             for (Batch batch : batches.readAll()) {
                 rows.addAll(toRows(batch));

@@ -146,6 +146,31 @@ class SystemScenarioTest {
     }
 
     @Test
+    void gatewayWithoutMetadataRerunsCutsOfOlderAndNewerVersions() {
+        runScenario(() -> {
+            Duration tieringDelay = Duration.ofMillis(1500);
+            client.executeUntilSuccess("ALTER TABLE orders SET (tiering_interval = '1s')");
+            Read older = client.readRows(ORDERS, gateway).orElseThrow();
+            insertRows(ORDERS, 1);
+            Futures.sleep(tieringDelay);
+            isolateFromMetadata(gateway);
+            client.insertRows(ORDERS, List.of(2L), List.of(otherGateway));
+            Futures.sleep(tieringDelay);
+            cluster.listHosts().forEach(this::isolateFromMetadata);
+            Futures.sleep(tieringDelay);
+            Read current = client.readRows(ORDERS, gateway).orElseThrow();
+            Read newer = client.readRows(ORDERS, otherGateway).orElseThrow();
+            assertThat(List.of(older, current, newer))
+                    .map(read -> read.result().cut().catalogVersion())
+                    .isSorted()
+                    .doesNotHaveDuplicates();
+
+            assertThat(client.rerunRead(older, gateway)).isPresent();
+            assertThat(client.rerunRead(newer, gateway)).isPresent();
+        });
+    }
+
+    @Test
     void gatewaysServeWhileNoNodeReachesTheMetadata() {
         runScenario(() -> {
             cluster.gateways.forEach(host -> client.readRows(ORDERS, host));
