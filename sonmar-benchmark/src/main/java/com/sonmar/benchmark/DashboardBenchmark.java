@@ -23,7 +23,7 @@ public final class DashboardBenchmark {
             Map.of("cut.retention", "2m", "object-store.latency", "20ms", "object-store.failure-rate", "0.01");
 
     private static final double BASE_DISK_BYTES = 3e9;
-    private static final double DISK_BYTES_PER_SCALE = 58e9;
+    private static final double DISK_BYTES_PER_SCALE = 46e9;
     private static final double DISK_BYTES_PER_LIVE_ROW = 20;
     private static final double BASE_MEMORY_BYTES = 6e9;
     private static final double MEMORY_BYTES_PER_SCALE = 58e9;
@@ -32,9 +32,10 @@ public final class DashboardBenchmark {
     private final Scenario scenario;
     private final Console console;
 
-    /** {@code scale} multiplies the event rate and the history, {@code orderFactor} those of the orders again, and {@code queryRate} is in queries per second. */
+    /** {@code scale} multiplies the history, {@code orderFactor} the orders' history and changes, and {@code queryRate} is in queries per second. */
     public record Options(
             double scale,
+            double changesPerSecond,
             double orderFactor,
             double queryRate,
             int analystCount,
@@ -43,7 +44,10 @@ public final class DashboardBenchmark {
             Duration timeout,
             long seed) {
         Dataset.Size getSize() {
-            return Dataset.Size.FULL.multiply(scale).multiplyOrders(orderFactor);
+            return Dataset.Size.FULL
+                    .multiply(scale)
+                    .withChangeRate(changesPerSecond)
+                    .multiplyOrders(orderFactor);
         }
     }
 
@@ -56,7 +60,8 @@ public final class DashboardBenchmark {
     /** Runs the workload on Sonmar and prints its report. Returns whether every checked answer was right. */
     public boolean runWorkload(TemporaryCluster.Options clusterOptions) {
         double liveRowCount = options.getSize().changesPerSecond()
-                * scenario.getLoadDuration().toSeconds();
+                * (Micros.toSeconds(Dataset.WINDOW_MICROS)
+                        + scenario.getLoadDuration().toSeconds());
         double diskBytes =
                 BASE_DISK_BYTES + options.scale * DISK_BYTES_PER_SCALE + liveRowCount * DISK_BYTES_PER_LIVE_ROW;
         double memoryBytes = BASE_MEMORY_BYTES + options.scale * MEMORY_BYTES_PER_SCALE;

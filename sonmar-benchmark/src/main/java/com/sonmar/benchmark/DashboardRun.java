@@ -22,7 +22,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 
 /** The load of the {@code dashboards} workload on one target: continuous ingest, and any number of measured intervals. */
 final class DashboardRun implements AutoCloseable {
@@ -101,7 +100,8 @@ final class DashboardRun implements AutoCloseable {
                 warmUp.toSeconds(), options.duration().toSeconds());
         try (AnalystLoad analysts = new AnalystLoad(client, dataset, options.seed(), options.analystCount(), interval);
                 ClusterMonitor monitor = monitorFactory.apply(interval);
-                TaskGroup actions = new TaskGroup(1)) {
+                TaskGroup actions = new TaskGroup(2)) {
+            actions.submit(() -> printTimeline(dashboards.getTimeline(), interval.endMicros()));
             actions.submit(() -> {
                 Micros.sleepUntil(start);
                 action.run();
@@ -112,6 +112,20 @@ final class DashboardRun implements AutoCloseable {
                     interval.endMicros(), interval.endMicros() + Micros.fromDuration(options.timeout()));
             actions.awaitCompletion();
             return new Measurement(interval, dashboardCount, dashboards, analysts, ingest.finishMeasuring(), monitor);
+        }
+    }
+
+    /** Prints each period's latencies one period after its end. */
+    private void printTimeline(Timeline timeline, long endMicros) {
+        long period = Timeline.PERIOD_MICROS;
+        for (long start = Micros.readClock() / period * period; start + 2 * period < endMicros; start += period) {
+            Micros.sleepUntil(start + 2 * period);
+            Latencies latencies = timeline.getLatencies(start);
+            console.printProgress(
+                    "%,d panels have ended: p50 %s ms, p99 %s ms",
+                    latencies.getCount(),
+                    Latencies.formatMillis(latencies.getMillis(50)),
+                    Latencies.formatMillis(latencies.getMillis(99)));
         }
     }
 
@@ -157,13 +171,6 @@ final class DashboardRun implements AutoCloseable {
         console.printLine("Every figure is measured over %.0f s; none is extrapolated.%n", seconds);
         printLatencies(measurement);
         console.printFailures("Sampled answers whose cut could not be read", client.getSamplingFailures());
-        console.printLine(
-                "Panels' p50/p99 in ms for each %.0f s since the warm-up began: %s",
-                Micros.toSeconds(Timeline.PERIOD_MICROS),
-                measurement.dashboards.getTimeline().listPeriods().stream()
-                        .map(period -> Latencies.formatMillis(period.getMillis(50)) + "/"
-                                + Latencies.formatMillis(period.getMillis(99)))
-                        .collect(Collectors.joining(" ")));
         measurement.monitor.printReport(console);
     }
 

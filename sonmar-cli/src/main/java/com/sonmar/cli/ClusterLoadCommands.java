@@ -87,11 +87,7 @@ final class ClusterLoadCommands {
         boolean runOnCluster(ClusterLoad load) throws IOException {
             checkRange("--history-scale", historyScale, 0.00001, 100);
             checkRange("--change-rate", changeRate, 100, 100_000_000);
-            Dataset.Size history = Dataset.Size.FULL.multiply(historyScale);
-            load.prepareCluster(
-                    seed,
-                    new Dataset.Size(
-                            history.rowsPerPeakHour(), history.backgroundRowCount(), history.orderCount(), changeRate));
+            load.prepareCluster(seed, Dataset.Size.FULL.multiply(historyScale).withChangeRate(changeRate));
             return true;
         }
     }

@@ -6,6 +6,7 @@ import com.sonmar.benchmark.FixedRate;
 import com.sonmar.benchmark.LongTail;
 import com.sonmar.benchmark.RateSearch;
 import com.sonmar.benchmark.clickhouse.ClickHouseTarget;
+import com.sonmar.benchmark.data.Dataset;
 import com.sonmar.benchmark.data.Table;
 import com.sonmar.benchmark.load.Console;
 import com.sonmar.benchmark.target.TemporaryCluster;
@@ -32,6 +33,13 @@ final class DashboardCommands {
                 paramLabel = "FACTOR",
                 description = "Multiplies the history and the rate of 1M changes a second (default 1).")
         double scale = 1;
+
+        @Option(
+                names = "--change-rate",
+                paramLabel = "N",
+                description = "Changes a second, in place of those of --scale.")
+        @Nullable
+        Double changeRate;
 
         @Option(
                 names = "--order-factor",
@@ -74,8 +82,11 @@ final class DashboardCommands {
             checkRange("--analysts", analystCount, 0, 500);
             checkRange("--duration in seconds", duration.toSeconds(), 1, 3600);
             checkRange("--timeout in seconds", timeout.toSeconds(), 1, 3600);
+            double changesPerSecond =
+                    Objects.requireNonNullElse(changeRate, scale * Dataset.Size.FULL.changesPerSecond());
+            checkRange("--change-rate", changesPerSecond, 1000, 10_000_000);
             return new DashboardBenchmark.Options(
-                    scale, orderFactor, queryRate, analystCount, warmUp, duration, timeout, seed);
+                    scale, changesPerSecond, orderFactor, queryRate, analystCount, warmUp, duration, timeout, seed);
         }
     }
 

@@ -24,6 +24,7 @@ import com.sonmar.union.SplitPlanner;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,6 +42,7 @@ public final class Coordinator implements AutoCloseable {
     private final MemoryPool memory;
     private final UserLimits userLimits;
     private final TailEstimates tailRowCounts = new TailEstimates();
+    private final AtomicInteger runningQueryCount = new AtomicInteger();
     private final Semaphore catalogChanges = new Semaphore(1);
     private final Thread adoptionThread =
             Thread.ofVirtual().name("catalog-adoption").unstarted(this::adoptCatalogVersions);
@@ -105,11 +107,22 @@ public final class Coordinator implements AutoCloseable {
                 cut.getCut().timestampMicros(), options.timeZone(), cut.getCut().toToken());
         MemoryBudget budget = memory.createBudget();
         AtomicBoolean isRestartable = new AtomicBoolean(options.restartable());
+        runningQueryCount.incrementAndGet();
         // The plan has run when its stream is returned, so a slow client holds nothing on the workers.
         try (QueryExchange exchange = new QueryExchange(workers, budget);
                 UserLimits.Usage usage = userLimits.new Usage(options.userName())) {
             FragmentRunner runner = new CutFragmentRunner(
-                    cut, options, archive, workers, scanner, budget, exchange, usage, tailRowCounts, isRestartable);
+                    cut,
+                    options,
+                    archive,
+                    workers,
+                    scanner,
+                    budget,
+                    exchange,
+                    usage,
+                    tailRowCounts,
+                    runningQueryCount,
+                    isRestartable);
             return new PlanExecutor(runner, tableFunctions, context, budget)
                     .execute(plan)
                     .onClose(budget::close);
@@ -117,6 +130,7 @@ public final class Coordinator implements AutoCloseable {
             budget.close();
             throw e;
         } finally {
+            runningQueryCount.decrementAndGet();
             isRestartable.set(false);
         }
     }

@@ -17,10 +17,10 @@ public final class CoordinatorSettings {
 
     public static final Setting<Integer> CACHE_WORKERS = Setting.ofInteger(
             "cache.worker-count",
-            1,
+            8,
             1,
             16,
-            "The number of workers that divide one table's shared partial aggregates. Each of them reads the table's whole log.");
+            "The most workers that divide an append-only table's shared partial aggregates. Each of them reads the table's whole log.");
 
     public static final Setting<PerUserLimit> USER_MAX_SCAN_SIZE = new Setting<>(
             "query.user-max-scan-size",
@@ -42,10 +42,10 @@ public final class CoordinatorSettings {
             "How long a large query waits for its user's other ones before it fails with SQLSTATE 53000.");
     public static final Setting<Integer> CACHE_REPLICAS = Setting.ofInteger(
             "cache.replica-count",
-            1,
+            2,
             1,
             16,
-            "The number of copies of a table's shared partial aggregates, each on its own workers. Queries alternate among them, so a second copy is warm when a worker fails. Each copy costs the memory and the upkeep of the first.");
+            "The number of workers that hold each shared partial aggregate, so that one is warm when another fails. Each copy costs the memory and the upkeep of the first, so there are always fewer copies than workers, or one.");
 
     public static final List<Setting<?>> ALL = List.of(
             USER_MAX_SCAN_SIZE,

@@ -25,8 +25,8 @@ import com.sonmar.union.LogRange;
 import com.sonmar.union.Split;
 import com.sonmar.union.SplitPlanner;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -48,6 +48,7 @@ record CutFragmentRunner(
         QueryExchange exchange,
         UserLimits.Usage usage,
         TailEstimates tailRowCounts,
+        AtomicInteger runningQueryCount,
         AtomicBoolean isRestartable)
         implements FragmentRunner {
     private static final Logger LOGGER = LoggerFactory.getLogger(CutFragmentRunner.class);
@@ -154,14 +155,8 @@ record CutFragmentRunner(
             isRestartable.set(false);
             return null;
         }
-        TracedOutput output = readCache(new CacheRequest(
-                ThreadLocalRandom.current().nextLong(),
-                table,
-                snapshot.findLedgerLocation().orElse(""),
-                archive.loadCoverage(table).positions(),
-                snapshot.getRowCount(),
-                cut.getCut().positions(),
-                fragment));
+        TracedOutput output = readCache(
+                scanner.createCacheRequest(table, cut.getCut().positions(), fragment, runningQueryCount.get()));
         if (output == null && isAggregate) {
             isRestartable.set(false);
         }

@@ -1,10 +1,12 @@
 package com.sonmar.coordinator;
 
 import com.sonmar.archive.Archive;
+import com.sonmar.archive.ArchiveSnapshot;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.common.settings.Settings;
 import com.sonmar.coordinator.protocol.WorkerProtocol;
+import com.sonmar.coordinator.protocol.WorkerProtocol.CacheRequest;
 import com.sonmar.execution.fragment.Fragment;
 import com.sonmar.execution.fragment.FragmentRunner;
 import com.sonmar.execution.fragment.ReadCounts;
@@ -39,6 +41,20 @@ public final class TableScanner {
     public List<Split> planSplits(TableEntry table, List<Long> positions, ScanBounds bounds) {
         return SplitPlanner.planSplits(
                 table.definition(), archive.loadSnapshot(table), archive.loadCoverage(table), positions, bounds);
+    }
+
+    public CacheRequest createCacheRequest(
+            TableEntry table, List<Long> positions, Fragment fragment, int runningQueryCount) {
+        ArchiveSnapshot snapshot = archive.loadSnapshot(table);
+        return new CacheRequest(
+                WorkerClient.createScanId(),
+                table,
+                snapshot.findLedgerLocation().orElse(""),
+                archive.loadCoverage(table).positions(),
+                snapshot.getRowCount(),
+                positions,
+                fragment,
+                runningQueryCount);
     }
 
     /** Returns the output of a scan for the cache, which has to fit in memory. */

@@ -31,15 +31,15 @@ import com.sonmar.union.Split;
 import com.sonmar.union.SplitReceipt;
 import com.sonmar.union.TilingCheck;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.BiFunction;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -181,14 +181,30 @@ final class WorkerClient {
     /** Returns a fragment's output from a worker's cache, or null if it has to be scanned. */
     @Nullable
     TracedOutput readCache(CacheRequest request, MemoryBudget budget) {
-        ScanOutput result = retryOnWorkers(
-                assignment -> assignment.findCacheOwner(
-                        request.fragment(), cacheLayout, directory::isAvailable, directory::isAlive),
-                (worker, attempt) ->
-                        readPages(worker, WorkerProtocol.READ_CACHE, request, request.scanId(), attempt, budget));
-        return List.of(new SplitReceipt.WholeTable(request.positions())).equals(result.receipts())
-                ? new TracedOutput(result.rows().takeRows(), true, result.readCounts())
-                : null;
+        for (Attempt attempt = Attempt.FIRST; ; ) {
+            List<Member> owners = listCacheOwners(request.fragment());
+            for (Member worker : owners) {
+                boolean isLast = worker.equals(owners.getLast());
+                try {
+                    ScanOutput result = readPages(
+                            worker,
+                            isLast ? WorkerProtocol.READ_CACHE : WorkerProtocol.READ_WARM_CACHE,
+                            request,
+                            request.scanId(),
+                            attempt,
+                            budget);
+                    if (List.of(new SplitReceipt.WholeTable(request.positions()))
+                            .equals(result.receipts())) {
+                        return new TracedOutput(result.rows().takeRows(), true, result.readCounts());
+                    }
+                    if (isLast) {
+                        return null;
+                    }
+                } catch (SonmarException e) {
+                    attempt = prepareRetry(worker, attempt, e);
+                }
+            }
+        }
     }
 
     /** Sends one request to each owner of the nonempty {@code ranges}, and returns their replies. */
@@ -221,16 +237,13 @@ final class WorkerClient {
                 .sum();
     }
 
-    private <R> R retryOnWorkers(
-            Function<WorkerAssignment, Member> workerChoice, BiFunction<Member, Attempt, R> operation) {
-        for (Attempt attempt = Attempt.FIRST; ; ) {
-            Member worker = workerChoice.apply(directory.getAssignment());
-            try {
-                return operation.apply(worker, attempt);
-            } catch (SonmarException e) {
-                attempt = prepareRetry(worker, attempt, e);
-            }
-        }
+    /** Returns the available replicas in random order, so that each stays warm; or one replica, if none is available. */
+    private List<Member> listCacheOwners(Fragment fragment) {
+        List<Member> owners =
+                new ArrayList<>(directory.getAssignment().findCacheOwners(fragment, cacheLayout, directory::isAlive));
+        Collections.shuffle(owners, ThreadLocalRandom.current());
+        List<Member> available = owners.stream().filter(directory::isAvailable).toList();
+        return available.isEmpty() ? owners.subList(0, 1) : available;
     }
 
     record ScanOutput(

@@ -84,16 +84,17 @@ public final class FragmentCache implements AutoCloseable {
             return null;
         }
         return runOnTable(source, state -> {
-            CubePlan plan = state.cubes.admitFragment(flat, source::isBusy);
-            return plan == null
+            CubePlan plan = state.cubes.admitFragment(flat, source);
+            Batch states = plan == null
                     ? null
-                    : List.of(state.cubes.runPlan(
+                    : state.cubes.runPlan(
                             plan,
                             fragment,
                             source,
                             positions,
                             () -> new TableFeed(source, positions, log, memory, budgetBytes),
-                            queryMemoryLimitBytes));
+                            queryMemoryLimitBytes);
+            return states == null ? null : List.of(states);
         });
     }
 

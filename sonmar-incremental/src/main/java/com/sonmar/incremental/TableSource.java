@@ -15,6 +15,9 @@ public interface TableSource {
 
     List<Long> getCoveredPositions();
 
+    /** Returns the same content through the newest known snapshot, because workers soon free the tails of older ones. */
+    TableSource renewSnapshot();
+
     /** Returns the number of rows in the snapshot. */
     long getArchivedRowCount();
 
@@ -24,6 +27,12 @@ public interface TableSource {
     /** Passes every column of the rows of one shard of a keyed table to {@code consumer}, one batch at a time. */
     void readShard(int shard, List<Long> positions, Consumer<Batch> consumer);
 
-    /** Returns whether several scans are running, so that one more would wait. */
-    boolean isBusy();
+    /** Runs a step that does not block, at a lower priority than queries from the cache, and waits for it. */
+    void runBackgroundStep(Runnable step);
+
+    /** Returns false if another replica should answer while many slices are being scanned. */
+    boolean mayWait();
+
+    /** Returns the number of queries that the query's gateway is running. */
+    int getRunningQueryCount();
 }

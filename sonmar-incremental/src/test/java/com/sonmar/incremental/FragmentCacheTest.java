@@ -2,6 +2,7 @@ package com.sonmar.incremental;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BatchStream;
@@ -273,6 +274,66 @@ class FragmentCacheTest {
             queries.awaitCompletion();
         }
         assertThat(restartCount).hasPositiveValue();
+    }
+
+    @Test
+    void topGroupsAreExactWhenAnotherKeyOvertakesTheLeaders() {
+        Random random = new Random(1);
+        appendSales(
+                LongStream.range(0, 60_000).map(row -> row % 2 == 0 ? row : (long) Math.pow(1000, random.nextDouble())),
+                START_TIME - 100 * SECOND,
+                100L);
+        List<String> queries = List.of("sum(amount)", "count(*)").stream()
+                .map(
+                        "SELECT id, %s FROM events WHERE t > now() - interval '3 minutes' GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 3"
+                                ::formatted)
+                .toList();
+        // Each step adds a new key in many slices, of which none shows that it leads. A NULL sum sorts first.
+        for (int step = 0; step < 4; step++) {
+            Cut cut = new Cut(1, log.runCutRound().join().positions(), START_TIME);
+            IntStream.range(0, 4)
+                    .forEach(_ -> queries.forEach(
+                            sql -> assertThat(runQuery(sql, cut, true)).isEqualTo(runQuery(sql, cut, false))));
+            long key = step == 2 ? 1 : 100_001 + step;
+            for (int slice = 0; slice < 30; slice++) {
+                appendSales(
+                        LongStream.generate(() -> key).limit(100),
+                        START_TIME - slice * 5 * SECOND,
+                        Arrays.asList(100L, null, -500L, 0L).get(step));
+            }
+        }
+        assertThat(missCount).hasValue(queries.size());
+    }
+
+    @Test
+    void coldReplicaMissesInsteadOfWaitingAndBecomesWarm() {
+        writeRandomRows(new Random(1), START_TIME, 3000);
+        Cut cut = new Cut(1, log.runCutRound().join().positions(), START_TIME);
+        String sql =
+                "SELECT count(*) FROM events WHERE t BETWEEN now() - interval '3 hours' AND now() - interval '1 minute'";
+        CompletableFuture<Boolean> scanGate = new CompletableFuture<>();
+        tables.get("events").blockScansUntil(scanGate);
+        tables.get("events").forbidWaiting();
+        List<List<Object>> expected = runQuery(sql, cut, false);
+        while (tables.get("events").getScanCount() == 0) {
+            assertThat(runQuery(sql, cut, true)).isEqualTo(expected);
+        }
+
+        scanGate.complete(true);
+
+        await().atMost(Duration.ofMinutes(1)).untilAsserted(() -> {
+            missCount.set(0);
+            assertThat(runQuery(sql, cut, true)).isEqualTo(expected);
+            assertThat(missCount).hasValue(0);
+        });
+    }
+
+    private void appendSales(LongStream ids, long time, Long amount) {
+        tables.get("events")
+                .appendRows(
+                        ids.mapToObj(id -> Arrays.<Object>asList(id, time, 1L, ByteString.ofUtf8("web"), amount, 0.0))
+                                .toList(),
+                        _ -> false);
     }
 
     private void writeRandomRows(Random random, long now, int rowCount) {

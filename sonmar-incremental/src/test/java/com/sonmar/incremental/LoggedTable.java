@@ -31,6 +31,7 @@ final class LoggedTable implements TableSource {
     private final InMemoryLogClient log;
     private final List<ShardTail> tails;
     private final AtomicLong scanCount = new AtomicLong();
+    private volatile boolean mayWait = true;
     private volatile CompletableFuture<Boolean> scanGate = CompletableFuture.completedFuture(true);
 
     LoggedTable(TableDefinition table, InMemoryLogClient log, SpillableMemory memory) {
@@ -69,6 +70,10 @@ final class LoggedTable implements TableSource {
 
     void blockScansUntil(CompletableFuture<Boolean> gate) {
         scanGate = gate;
+    }
+
+    void forbidWaiting() {
+        mayWait = false;
     }
 
     long getScanCount() {
@@ -128,7 +133,22 @@ final class LoggedTable implements TableSource {
     }
 
     @Override
-    public boolean isBusy() {
-        return false;
+    public void runBackgroundStep(Runnable step) {
+        step.run();
+    }
+
+    @Override
+    public TableSource renewSnapshot() {
+        return this;
+    }
+
+    @Override
+    public boolean mayWait() {
+        return mayWait;
+    }
+
+    @Override
+    public int getRunningQueryCount() {
+        return 1;
     }
 }

@@ -1,15 +1,12 @@
 package com.sonmar.localcluster;
 
-import com.google.common.collect.Iterables;
 import com.sonmar.metadata.Role;
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** The JVM options of each role. */
@@ -27,15 +24,11 @@ final class JvmOptions {
             "--sun-misc-unsafe-memory-access=allow",
             "-XX:+ExitOnOutOfMemoryError",
             "-XX:+UseCompactObjectHeaders",
+            System.getProperty("os.name").equals("Linux") ? "-XX:+UseTransparentHugePages" : "-XX:-UseLargePages",
             // SpillableMemory requests collections to free off-heap segments.
             "-XX:+ExplicitGCInvokesConcurrent",
             "-Daws.disableEc2Metadata=true");
     private static final Pattern COLLECTOR_OPTION = Pattern.compile("-XX:\\+Use\\w+GC");
-
-    private static final Pattern MAX_HEAP_OPTION = Pattern.compile("-Xmx(\\d+)([kKmMgG])");
-
-    /** ZGC allocates and relocates in pages of 2 MiB, and runs out of them on a smaller heap that is half empty. */
-    private static final long MIN_ZGC_HEAP_MIB = 512;
 
     private JvmOptions() {}
 
@@ -51,23 +44,8 @@ final class JvmOptions {
         if (overrides.stream().anyMatch(COLLECTOR_OPTION.asMatchPredicate())) {
             options.removeIf(COLLECTOR_OPTION.asMatchPredicate());
         }
-        if (getMaxHeapBytes(Iterables.concat(options, overrides)) < MIN_ZGC_HEAP_MIB * MIB) {
-            Collections.replaceAll(options, "-XX:+UseZGC", "-XX:+UseG1GC");
-        }
         options.addAll(overrides);
         return options;
-    }
-
-    private static long getMaxHeapBytes(Iterable<String> options) {
-        long heapBytes = 0;
-        for (String option : options) {
-            Matcher size = MAX_HEAP_OPTION.matcher(option);
-            if (size.matches()) {
-                int exponent = 1 + "kmg".indexOf(size.group(2).toLowerCase(Locale.ROOT));
-                heapBytes = Long.parseLong(size.group(1)) << (10 * exponent);
-            }
-        }
-        return heapBytes;
     }
 
     /** Returns the options for a node on a host of unknown size with {@code hostRoles}. */
@@ -109,7 +87,12 @@ final class JvmOptions {
                 new Profile(
                         16,
                         31_744,
-                        List.of("-XX:+UseZGC", "-XX:ThreadPriorityPolicy=1", "-XX:JavaPriority1_To_OSPriority=10"));
+                        List.of(
+                                "-XX:+UseG1GC",
+                                "-XX:MaxGCPauseMillis=20",
+                                "-XX:MaxHeapFreeRatio=100",
+                                "-XX:ThreadPriorityPolicy=1",
+                                "-XX:JavaPriority1_To_OSPriority=10"));
             // A heap that has shrunk while idle would be collected many times a second under load.
             case GATEWAY ->
                 new Profile(10, 16_384, List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20", "-XX:MaxHeapFreeRatio=100"));

@@ -68,7 +68,7 @@ final class ClientConnection extends SimpleChannelInboundHandler<Frame> {
         void complete(Frame reply) {
             try {
                 if (reply.kind() == Frame.Kind.REPLY) {
-                    result.complete(MessageCodec.decode(reply.payload(), method.replyType()));
+                    result.complete(MessageCodec.decodeTransient(reply.payload(), method.replyType()));
                 } else {
                     Frame.Failure failure = MessageCodec.decode(reply.payload(), Frame.Failure.class);
                     result.completeExceptionally(new SonmarException(failure.state(), failure.message()));

@@ -38,7 +38,7 @@ record Frame(Kind kind, long callId, String methodName, byte[] payload) {
 
     /** Encodes a request or reply, or throws SQLSTATE 54000 if it exceeds {@link #MAX_PAYLOAD_BYTES}. */
     static byte[] encodePayload(Object message) {
-        byte[] payload = MessageCodec.encode(message);
+        byte[] payload = MessageCodec.encodeTransient(message);
         if (payload.length > MAX_PAYLOAD_BYTES) {
             throw SqlState.PROGRAM_LIMIT_EXCEEDED.toException(
                     "a %s message of %d bytes exceeds the limit of %d bytes",

@@ -32,7 +32,7 @@ final class ServerConnection extends SimpleChannelInboundHandler<Frame> {
     record Handler<Q, R>(RpcMethod<Q, R> method, Function<Q, CompletableFuture<R>> function) {
         CompletableFuture<byte[]> handleRequest(byte[] payload) {
             try {
-                return function.apply(MessageCodec.decode(payload, method.requestType()))
+                return function.apply(MessageCodec.decodeTransient(payload, method.requestType()))
                         .thenApply(Frame::encodePayload);
             } catch (RuntimeException | StackOverflowError e) {
                 return CompletableFuture.failedFuture(e);

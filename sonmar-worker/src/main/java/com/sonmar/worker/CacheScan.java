@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BatchStream;
 import com.sonmar.common.concurrent.TaskGroup;
+import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.coordinator.TableScanner;
@@ -13,25 +14,30 @@ import com.sonmar.execution.fragment.Fragment;
 import com.sonmar.execution.fragment.FragmentOutput;
 import com.sonmar.incremental.FragmentCache;
 import com.sonmar.incremental.TableSource;
+import com.sonmar.metadata.CatalogStore;
 import com.sonmar.union.LogRange;
 import com.sonmar.union.Split;
 import com.sonmar.union.SplitReader;
 import com.sonmar.union.SplitReceipt;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Answers one request from the worker's cache, which reads the table through the request's snapshot. */
 record CacheScan(
         CacheRequest request,
+        CatalogStore catalogStore,
         TableScanner scanner,
         SplitReader reader,
-        IntSupplier fragmentScanCount,
-        ReadCounter counter)
+        ScanScheduler scheduler,
+
+        ReadCounter counter,
+        boolean mayWait)
         implements TableSource {
+    private static final Logger LOGGER = LoggerFactory.getLogger(CacheScan.class);
     private static final int MAX_CONCURRENT_SPLITS = 4;
-    private static final int BUSY_SCAN_COUNT = 4;
 
     /** The result has no receipt if the cache does not answer. */
     ScanResult run(FragmentCache cache) {
@@ -58,6 +64,27 @@ record CacheScan(
     @Override
     public List<Long> getCoveredPositions() {
         return request.coveredPositions();
+    }
+
+    @Override
+    public TableSource renewSnapshot() {
+        try {
+            CacheRequest renewed = scanner.createCacheRequest(
+                    catalogStore.getCached().getTable(getDefinition().id()),
+                    request.positions(),
+                    request.fragment(),
+                    0);
+            return renewed.table().definition().equals(getDefinition())
+                            && renewed.contentId().equals(getContentId())
+                    ? new CacheScan(renewed, catalogStore, scanner, reader, scheduler, counter, mayWait)
+                    : this;
+        } catch (SonmarException e) {
+            LOGGER.debug(
+                    "Cannot load the newest snapshot of table {}: {}",
+                    getDefinition().name(),
+                    e.getMessage());
+            return this;
+        }
     }
 
     @Override
@@ -97,7 +124,12 @@ record CacheScan(
     }
 
     @Override
-    public boolean isBusy() {
-        return fragmentScanCount.getAsInt() >= BUSY_SCAN_COUNT;
+    public void runBackgroundStep(Runnable step) {
+        scheduler.runCacheStep(step);
+    }
+
+    @Override
+    public int getRunningQueryCount() {
+        return request.runningQueryCount();
     }
 }

@@ -31,6 +31,8 @@ final class FragmentScan {
     private static final int MAX_THREAD_COUNT = ScanScheduler.limitByHeap(64);
 
     private static final int MIN_THREAD_COUNT = 2;
+    /** A scan for many cubes is limited by the cores, and several of them run at once. */
+    private static final int MAX_FILL_CHUNK_COUNT = 192;
 
     /** One column of a row group, as fetched and as converted. */
     private static final long COLUMN_CHUNK_BYTES = 512 << 10;
@@ -89,7 +91,9 @@ final class FragmentScan {
         int columnCount = request.fragment().columns().size();
         long scannedBytes =
                 Split.estimateArchiveBytes(request.splits(), request.table().definition(), columnCount);
-        int threadCount = MAX_THREAD_COUNT;
+        int threadCount = request.purpose() == ScanPurpose.CACHE_FILL
+                ? Math.clamp(MAX_FILL_CHUNK_COUNT / Math.max(1, columnCount), 1, MAX_THREAD_COUNT)
+                : MAX_THREAD_COUNT;
         while (threadCount > MIN_THREAD_COUNT
                 && !readAhead.tryResize(
                         Math.min(scannedBytes, COLUMN_CHUNK_BYTES * columnCount * threadCount),

@@ -3,9 +3,10 @@ package com.sonmar.worker;
 import com.sonmar.execution.memory.MemoryPool;
 import com.sonmar.union.SplitReader;
 
-/** What the uncached scans of a worker share. */
-record ScanResources(SplitReader reader, ScanScheduler scheduler, ScanAdmission admission, MemoryPool memory) {
-    ScanResources withAdmission(ScanAdmission other) {
-        return new ScanResources(reader, scheduler, other, memory);
+/** What the scans of one worker share. */
+record ScanResources(
+        SplitReader reader, ScanScheduler scheduler, ScanAdmission admission, MemoryPool memory, boolean isForCache) {
+    ScanResources adaptForCache(ScanAdmission cacheAdmission) {
+        return new ScanResources(reader, scheduler, cacheAdmission, memory, true);
     }
 }

@@ -23,6 +23,8 @@ final class ScanScheduler implements AutoCloseable {
     /** Beyond this, scans take turns, so that a long one is not starved by a stream of medium ones. */
     private static final long MAX_RANKED_NANOS = Duration.ofSeconds(1).toNanos();
 
+    /** Dashboards wait for the scans of the cache, so those count only this part of their time. */
+    private static final int CACHE_PRIORITY_FACTOR = 20;
     /** A step that runs this long, such as a cross join, stops counting towards the pool's size. */
     private static final Duration OVERLONG_STEP_TIME = Duration.ofMillis(100);
 
@@ -62,7 +64,7 @@ final class ScanScheduler implements AutoCloseable {
     private void resizePool(int threadCount) {
         long now = System.nanoTime();
         long overlongCount = runningSteps.stream()
-                .filter(step -> now - step.startNanos > OVERLONG_STEP_TIME.toNanos())
+                .filter(step -> !step.isForCache && now - step.startNanos > OVERLONG_STEP_TIME.toNanos())
                 .count();
         int size = threadCount + (int) Math.min(overlongCount, MAX_OVERLONG_STEP_COUNT);
         if (size > pool.getCorePoolSize()) {
@@ -78,6 +80,12 @@ final class ScanScheduler implements AutoCloseable {
     final class Account {
         private final AtomicLong usedNanos = new AtomicLong();
         private final AtomicBoolean isInlineRunning = new AtomicBoolean();
+
+        private final boolean isForCache;
+
+        Account(boolean isForCache) {
+            this.isForCache = isForCache;
+        }
 
         long getUsedNanos() {
             return usedNanos.get();
@@ -95,26 +103,35 @@ final class ScanScheduler implements AutoCloseable {
                 isInlineRunning.set(false);
                 return;
             }
-            RankedStep task = new RankedStep(
-                    timedStep, Math.min(usedNanos.get(), MAX_RANKED_NANOS), nextSequence.getAndIncrement());
-            pool.execute(task);
-            try {
-                Futures.getResult(task);
-            } finally {
-                task.cancel(true);
-            }
+            long rank = Math.min(usedNanos.get(), MAX_RANKED_NANOS);
+            runInPool(new RankedStep(timedStep, isForCache ? rank / CACHE_PRIORITY_FACTOR : rank, isForCache));
+        }
+    }
+
+    /** Runs a step of the cache's own upkeep, and waits for it. */
+    void runCacheStep(Runnable step) {
+        runInPool(new RankedStep(step, INLINE_NANOS, true));
+    }
+
+    private void runInPool(RankedStep task) {
+        pool.execute(task);
+        try {
+            Futures.getResult(task);
+        } finally {
+            task.cancel(true);
         }
     }
 
     private final class RankedStep extends FutureTask<Boolean> implements Comparable<RankedStep> {
         private final long rank;
-        private final long sequence;
+        private final long sequence = nextSequence.getAndIncrement();
+        private final boolean isForCache;
         private long startNanos;
 
-        RankedStep(Runnable step, long rank, long sequence) {
+        RankedStep(Runnable step, long rank, boolean isForCache) {
             super(step, true);
             this.rank = rank;
-            this.sequence = sequence;
+            this.isForCache = isForCache;
         }
 
         @Override

@@ -31,7 +31,7 @@ record TaskRun(
                                     ? join.build().getSizeInBytes()
                                     : 0)
                             .sum());
-            ScanScheduler.Account account = resources.scheduler().new Account();
+            ScanScheduler.Account account = resources.scheduler().new Account(resources.isForCache());
             if (output == null) {
                 FragmentExecutor executor = new FragmentExecutor(task.stages(), task.output(), task.context(), budget);
                 List<SplitReceipt> receipts = feeder.apply(new TaskRun(executor, account, ticket, budget));

@@ -13,7 +13,9 @@ import com.sonmar.coordinator.protocol.WorkerAssignment;
 import com.sonmar.coordinator.protocol.WorkerProtocol;
 import com.sonmar.coordinator.protocol.WorkerProtocol.BlockPage;
 import com.sonmar.coordinator.protocol.WorkerProtocol.BlockRequest;
+import com.sonmar.coordinator.protocol.WorkerProtocol.CacheRequest;
 import com.sonmar.coordinator.protocol.WorkerProtocol.CountRequest;
+import com.sonmar.coordinator.protocol.WorkerProtocol.ScanPage;
 import com.sonmar.execution.memory.MemoryPool;
 import com.sonmar.incremental.FragmentCache;
 import com.sonmar.keyed.KeyLocator;
@@ -27,6 +29,7 @@ import com.sonmar.metadata.Role;
 import com.sonmar.metadata.TableEntry;
 import com.sonmar.node.NodeContext;
 import com.sonmar.node.RoleService;
+import com.sonmar.rpc.RpcMethod;
 import com.sonmar.rpc.RpcServer;
 import com.sonmar.union.SplitReader;
 import com.sonmar.union.tail.TailStore;
@@ -42,7 +45,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -54,7 +56,8 @@ public final class WorkerNode implements RoleService {
     private static final Logger LOGGER = LoggerFactory.getLogger(WorkerNode.class);
     private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(500);
     private static final Duration BLOCK_READ_TIMEOUT = Duration.ofSeconds(10);
-    private static final int MAX_LONG_FILL_COUNT = 2;
+    private static final int MAX_LONG_FILL_COUNT =
+            Math.clamp(Runtime.getRuntime().maxMemory() >> 31, 2, 8);
     private static final Duration FILL_QUEUE_TIMEOUT = Duration.ofMinutes(10);
     private static final Duration IDLE_TAIL_TIMEOUT = Duration.ofSeconds(30);
 
@@ -76,7 +79,7 @@ public final class WorkerNode implements RoleService {
     private final ScanRegistry scans = new ScanRegistry();
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
     private final Map<TableShard, Future<?>> followers = new HashMap<>();
-    private final AtomicInteger fragmentScanCount = new AtomicInteger();
+
     private final ScanAdmission fillAdmission = new ScanAdmission(MAX_LONG_FILL_COUNT, FILL_QUEUE_TIMEOUT);
     private volatile boolean isReady;
 
@@ -104,7 +107,8 @@ public final class WorkerNode implements RoleService {
                 scheduler,
                 new ScanAdmission(
                         settings.get(WorkerSettings.MAX_LONG_SCANS), settings.get(WorkerSettings.QUEUE_TIMEOUT)),
-                MemoryPool.create(settings, context.dataDirectory()));
+                MemoryPool.create(settings, context.dataDirectory()),
+                false);
 
         MeterRegistry meters = context.meterRegistry();
         meters.gauge("sonmar.query.memory.bytes", resources.memory(), MemoryPool::getReservedBytes);
@@ -128,13 +132,22 @@ public final class WorkerNode implements RoleService {
                 context.settings());
         server.register(
                 WorkerProtocol.START, request -> node.scans.start(request.scanId(), () -> node.scanFragment(request)));
-        server.register(
-                WorkerProtocol.READ_CACHE,
-                request -> node.scans.start(
-                        request.scanId(),
-                        () -> new CacheScan(
-                                        request, scanner, node.reader, node.fragmentScanCount::get, new ReadCounter())
-                                .run(node.cache)));
+        for (RpcMethod<CacheRequest, ScanPage> method :
+                List.of(WorkerProtocol.READ_CACHE, WorkerProtocol.READ_WARM_CACHE)) {
+            server.register(
+                    method,
+                    request -> node.scans.start(
+                            request.scanId(),
+                            () -> new CacheScan(
+                                            request,
+                                            context.metadata().getCatalogStore(),
+                                            scanner,
+                                            node.reader,
+                                            node.scheduler,
+                                            new ReadCounter(),
+                                            method.equals(WorkerProtocol.READ_CACHE))
+                                    .run(node.cache)));
+        }
         server.register(
                 WorkerProtocol.START_EXCHANGE,
                 request -> node.scans.start(
@@ -185,16 +198,12 @@ public final class WorkerNode implements RoleService {
     }
 
     private ScanResult scanFragment(WorkerProtocol.ScanRequest request) {
-        fragmentScanCount.incrementAndGet();
-        try {
-            return FragmentScan.runScan(
-                    request,
-                    request.purpose() == WorkerProtocol.ScanPurpose.QUERY
-                            ? resources
-                            : resources.withAdmission(fillAdmission));
-        } finally {
-            fragmentScanCount.decrementAndGet();
-        }
+
+        return FragmentScan.runScan(
+                request,
+                request.purpose() == WorkerProtocol.ScanPurpose.QUERY
+                        ? resources
+                        : resources.adaptForCache(fillAdmission));
     }
 
     private <T> CompletableFuture<T> readTails(CountRequest request, Function<List<TailView>, T> reader) {

@@ -16,7 +16,7 @@ class ScanSchedulerTest {
         try (ScanScheduler scheduler = new ScanScheduler(2);
                 TaskGroup endlessSteps = new TaskGroup(3);
                 TaskGroup shortSteps = new TaskGroup(1)) {
-            ScanScheduler.Account runaway = scheduler.new Account();
+            ScanScheduler.Account runaway = scheduler.new Account(false);
             CountDownLatch started = new CountDownLatch(3);
             IntStream.range(0, 3)
                     .forEach(_ -> endlessSteps.submit(() -> runaway.runStep(() -> {
@@ -25,7 +25,7 @@ class ScanSchedulerTest {
                     })));
             started.await();
 
-            ScanScheduler.Account shortScan = scheduler.new Account();
+            ScanScheduler.Account shortScan = scheduler.new Account(false);
             CompletableFuture<String> threadName = new CompletableFuture<>();
             shortSteps.submit(() -> {
                 shortScan.runStep(() -> Futures.sleep(Duration.ofMillis(10)));

@@ -53,6 +53,10 @@ public final class Dataset {
                     keyedShare * factor / rateFactor);
         }
 
+        public Size withChangeRate(double newChangesPerSecond) {
+            return new Size(rowsPerPeakHour, backgroundRowCount, orderCount, newChangesPerSecond, keyedShare);
+        }
+
         public Size multiply(double scale) {
             return new Size(
                     (long) Math.ceil(rowsPerPeakHour * scale),

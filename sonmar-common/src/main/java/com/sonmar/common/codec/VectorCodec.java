@@ -177,7 +177,8 @@ public final class VectorCodec {
     }
 
     private static void writeBinary(BinaryVector vector, Layout layout, ByteSink sink) {
-        DictionaryEncoder.Encoding encoding = DictionaryEncoder.encode(vector);
+        DictionaryEncoder.Encoding encoding =
+                layout == Layout.TRANSIENT && vector.size() == 1 ? null : DictionaryEncoder.encode(vector);
         if (encoding == null && layout == Layout.TRANSIENT) {
             sink.putByte(UNCOMPRESSED_BYTES);
             long[] lengths = getLengths(vector);

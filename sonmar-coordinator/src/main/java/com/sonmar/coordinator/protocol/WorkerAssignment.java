@@ -11,9 +11,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
-import java.util.stream.LongStream;
 
 /**
  * Says which worker scans what. The first 16 workers by name form the serving group, which divides the shards, with
@@ -98,35 +96,48 @@ public final class WorkerAssignment {
         return isAvailable.test(owner) ? owner : findByHash(rotatedPartition, scanPool, isAvailable);
     }
 
-    /** A table's cache has {@code replicaCount} copies, each divided among {@code partitionCount} workers. */
-    public record CacheLayout(int partitionCount, int replicaCount) {}
+    /** At most {@code workerCount} workers divide a table's cubes, and {@code replicaCount} of them hold each. */
+    public record CacheLayout(int workerCount, int replicaCount) {}
 
     /**
-     * Returns a worker whose cache serves a fragment. Fragments that can share a cube read the same columns. A worker with
-     * a cold cache is chosen only if no replica is alive.
+     * Returns the workers whose caches serve a fragment. Fragments that can share a cube read the same columns.
+     * A keyed table has only one worker for each replica, because each needs a copy of its rows.
      */
-    public Member findCacheOwner(
-            Fragment fragment, CacheLayout layout, Predicate<Member> isAvailable, Predicate<Member> isAlive) {
-        int key = (int)
-                fragment.columns().stream().mapToLong(VectorHashes::hashLong).sum();
-        long first = fragment.table().id() + Math.floorMod(key, layout.partitionCount());
-        List<Member> replicas = LongStream.range(0, layout.replicaCount())
-                .mapToObj(replica -> servingGroup.get(Math.floorMod(
-                        first + replica * Math.max(1, servingGroup.size() / layout.replicaCount()),
-                        servingGroup.size())))
-                .filter(isAlive)
-                .toList();
-        return replicas.isEmpty()
-                ? findByHash((int) first, servingGroup, isAvailable)
-                : findByHash(ThreadLocalRandom.current().nextInt(), replicas, isAvailable);
+    public List<Member> findCacheOwners(Fragment fragment, CacheLayout layout, Predicate<Member> isAlive) {
+        List<Member> alive = servingGroup.stream().filter(isAlive).toList();
+        List<Member> candidates = alive.isEmpty() ? servingGroup : alive;
+        int replicaCount = Math.clamp(candidates.size() - 1, 1, layout.replicaCount());
+        int tableKey = (int) fragment.table().id();
+        if (fragment.table().isKeyed()) {
+            return rankByHash(tableKey, candidates, replicaCount);
+        }
+        int key = tableKey
+                + (int) fragment.columns().stream()
+                        .mapToLong(VectorHashes::hashLong)
+                        .sum();
+        return rankByHash(
+                key, rankByHash(tableKey, candidates, Math.max(replicaCount, layout.workerCount())), replicaCount);
+    }
+
+    private static List<Member> rankByHash(int key, List<Member> candidates, int count) {
+        return candidates.size() <= count
+                ? candidates
+                : candidates.stream()
+                        .sorted(Comparator.comparingLong(candidate -> computeWeight(key, candidate)))
+                        .limit(count)
+                        .toList();
+    }
+
+    private static long computeWeight(int key, Member candidate) {
+        return VectorHashes.hashLong(
+                (long) key << Integer.SIZE ^ candidate.name().hashCode());
     }
 
     private static Member findByHash(int key, List<Member> candidates, Predicate<Member> isAvailable) {
         Member best = candidates.getFirst();
         long bestScore = Long.MIN_VALUE;
         for (Member candidate : candidates) {
-            long weight = VectorHashes.hashLong(
-                    (long) key << Integer.SIZE ^ candidate.name().hashCode());
+            long weight = computeWeight(key, candidate);
             long score = isAvailable.test(candidate) ? weight & Long.MAX_VALUE : weight | Long.MIN_VALUE;
             if (score > bestScore) {
                 best = candidate;

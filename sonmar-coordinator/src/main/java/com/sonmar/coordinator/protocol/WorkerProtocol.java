@@ -33,6 +33,10 @@ public final class WorkerProtocol {
     public static final RpcMethod<CacheRequest, ScanPage> READ_CACHE =
             new RpcMethod<>("worker.read-cache", CacheRequest.class, ScanPage.class);
 
+    /** Like READ_CACHE, but a cache that lacks much of the answer starts to load it and has no receipt, so that another replica answers. */
+    public static final RpcMethod<CacheRequest, ScanPage> READ_WARM_CACHE =
+            new RpcMethod<>("worker.read-warm-cache", CacheRequest.class, ScanPage.class);
+
     public static final RpcMethod<Long, ScanPage> POLL = new RpcMethod<>("worker.poll", Long.class, ScanPage.class);
     public static final RpcMethod<Long, Boolean> CANCEL = new RpcMethod<>("worker.cancel", Long.class, Boolean.class);
     /** Returns the number of changes of each bucket in some log ranges. */
@@ -100,6 +104,7 @@ public final class WorkerProtocol {
      *
      * @param contentId changes whenever the table's rows change other than through the log
      * @param fragment an aggregation, or any fragment of a small table
+     * @param runningQueryCount on the gateway
      */
     public record CacheRequest(
             long scanId,
@@ -108,7 +113,8 @@ public final class WorkerProtocol {
             List<Long> coveredPositions,
             long archivedRowCount,
             List<Long> positions,
-            Fragment fragment) {}
+            Fragment fragment,
+            int runningQueryCount) {}
 
     /**
      * @param receipts null unless this is the last page

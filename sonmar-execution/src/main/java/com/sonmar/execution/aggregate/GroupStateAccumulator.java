@@ -39,11 +39,21 @@ final class GroupStateAccumulator implements Accumulator {
 
     @Override
     public void addValues(int[] groups, Vector values) {
+        if (groupCount > values.size()) {
+            for (int row = 0; row < values.size(); row++) {
+                GroupState state = getOrCreateState(groups[row]);
+                long previousBytes = state.getSizeInBytes();
+                state.addValue(values, row);
+                stateBytes += state.getSizeInBytes() - previousBytes;
+            }
+            return;
+        }
         for (int row = 0; row < values.size(); row++) {
-            GroupState state = getOrCreateState(groups[row]);
-            long previousBytes = state.getSizeInBytes();
-            state.addValue(values, row);
-            stateBytes += state.getSizeInBytes() - previousBytes;
+            getOrCreateState(groups[row]).addValue(values, row);
+        }
+        stateBytes = 0;
+        for (GroupState state : states) {
+            stateBytes += state == null ? 0 : state.getSizeInBytes();
         }
     }
 

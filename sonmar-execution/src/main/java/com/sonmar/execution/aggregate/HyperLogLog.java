@@ -66,25 +66,27 @@ final class HyperLogLog implements GroupState {
     /** Writes all registers; or the hashes, which are shorter; or the nonzero registers, padded to a length that hashes cannot have. */
     @Override
     public void writeState(ByteArrayDataOutput output) {
-        for (long hash : hashes) {
-            if (hash != 0) {
-                output.writeLong(hash);
-            }
-        }
         if (registers.length == 0) {
+            ByteBuffer exact = ByteBuffer.allocate(Long.BYTES * (hashCount + 1));
+            int length = 0;
+            for (long hash : hashes) {
+                exact.putLong(length, hash);
+                length += hash == 0 ? 0 : Long.BYTES;
+            }
+            output.write(exact.array(), 0, length);
             return;
         }
         ByteBuffer sparse = ByteBuffer.allocate(REGISTER_COUNT / 2);
+        int length = 0;
         for (int index = 0; index < REGISTER_COUNT; index++) {
-            if (registers[index] != 0) {
-                if (sparse.remaining() <= SPARSE_REGISTER_BYTES) {
-                    output.write(registers);
-                    return;
-                }
-                sparse.putShort((short) index).put(registers[index]);
+            if (length + SPARSE_REGISTER_BYTES >= sparse.capacity()) {
+                output.write(registers);
+                return;
             }
+            sparse.putShort(length, (short) index).put(length + Short.BYTES, registers[index]);
+            length += Integer.signum(registers[index]) * SPARSE_REGISTER_BYTES;
         }
-        output.write(sparse.array(), 0, sparse.position() + (sparse.position() % Long.BYTES == 0 ? 1 : 0));
+        output.write(sparse.array(), 0, length + (length % Long.BYTES == 0 ? 1 : 0));
     }
 
     @Override

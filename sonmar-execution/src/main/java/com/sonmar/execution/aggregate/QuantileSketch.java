@@ -14,11 +14,20 @@ import org.jspecify.annotations.Nullable;
  */
 final class QuantileSketch implements GroupState {
     private static final int DROPPED_BIT_COUNT = 45;
+    /** A written bin shares an int with its count, which is 0 if a long follows. */
+    private static final int COUNT_BIT_COUNT = DROPPED_BIT_COUNT - Integer.SIZE;
+
+    private static final int MAX_INLINE_COUNT = (1 << COUNT_BIT_COUNT) - 1;
+    private static final int MAX_PENDING_COUNT = 512;
     private static final long FIXED_BYTES = 160;
 
     private final @Nullable Double fraction;
     private final LongIndex bins = new LongIndex();
     private long[] counts = {};
+    /** Entries as they are written, which a small sketch only collects. */
+    private int[] pending = {};
+
+    private int pendingCount;
     private long minBits = Long.MAX_VALUE;
     private long maxBits = Long.MIN_VALUE;
 
@@ -39,7 +48,10 @@ final class QuantileSketch implements GroupState {
         minBits = Math.min(minBits, input.getLong());
         maxBits = Math.max(maxBits, input.getLong());
         while (input.hasRemaining()) {
-            addToBin(input.getInt(), input.getLong());
+            int entry = input.getInt();
+            addToBin(
+                    entry >> COUNT_BIT_COUNT,
+                    (entry & MAX_INLINE_COUNT) == 0 ? input.getLong() : entry & MAX_INLINE_COUNT);
         }
     }
 
@@ -48,10 +60,20 @@ final class QuantileSketch implements GroupState {
         output.writeLong(minBits);
         output.writeLong(maxBits);
         long[] keys = bins.getKeys();
-        for (int id = 0; id < keys.length; id++) {
-            output.writeInt((int) keys[id]);
-            output.writeLong(counts[id]);
+        ByteBuffer entries =
+                ByteBuffer.allocate(keys.length * (Integer.BYTES + Long.BYTES) + pendingCount * Integer.BYTES);
+        for (int index = 0; index < pendingCount; index++) {
+            entries.putInt(pending[index]);
         }
+        for (int id = 0; id < keys.length; id++) {
+            int entry = (int) keys[id] << COUNT_BIT_COUNT;
+            if (counts[id] <= MAX_INLINE_COUNT) {
+                entries.putInt(entry | (int) counts[id]);
+            } else {
+                entries.putInt(entry).putLong(counts[id]);
+            }
+        }
+        output.write(entries.array(), 0, entries.position());
     }
 
     @Override
@@ -59,6 +81,7 @@ final class QuantileSketch implements GroupState {
         if (fraction == null) {
             return null;
         }
+        countPendingEntries();
         long count = Arrays.stream(counts).sum();
         long rank = Math.max(1, (long) Math.ceil(fraction * count));
         if (rank == 1 || rank == count) {
@@ -77,10 +100,31 @@ final class QuantileSketch implements GroupState {
 
     @Override
     public long getSizeInBytes() {
-        return FIXED_BYTES + bins.getSizeInBytes() + (long) Long.BYTES * counts.length;
+        return FIXED_BYTES
+                + bins.getSizeInBytes()
+                + (long) Long.BYTES * counts.length
+                + (long) Integer.BYTES * pending.length;
     }
 
     private void addToBin(long bin, long count) {
+        if (counts.length == 0 && count <= MAX_INLINE_COUNT && pendingCount < MAX_PENDING_COUNT) {
+            if (pendingCount == pending.length) {
+                pending = Arrays.copyOf(pending, Math.max(8, 4 * pendingCount));
+            }
+            pending[pendingCount++] = (int) bin << COUNT_BIT_COUNT | (int) count;
+            return;
+        }
+        countPendingEntries();
+        countBin(bin, count);
+    }
+
+    private void countPendingEntries() {
+        for (; pendingCount > 0; pendingCount--) {
+            countBin(pending[pendingCount - 1] >> COUNT_BIT_COUNT, pending[pendingCount - 1] & MAX_INLINE_COUNT);
+        }
+    }
+
+    private void countBin(long bin, long count) {
         int id = bins.add(bin);
         if (id == counts.length) {
             counts = Arrays.copyOf(counts, Accumulator.growLength(counts.length, id + 1));

@@ -48,7 +48,7 @@ public final class Batches {
                         Batch.TARGET_ROW_COUNT));
     }
 
-    private static BatchStream splitByRowCount(Batch batch, int maxRowCount) {
+    public static BatchStream splitByRowCount(Batch batch, int maxRowCount) {
         return new BatchStream() {
             private int start;
 

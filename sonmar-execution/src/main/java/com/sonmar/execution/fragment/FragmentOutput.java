@@ -32,10 +32,13 @@ public sealed interface FragmentOutput {
      */
     record GroupLimit(SortKey key, long count) {}
 
+    /** Every row, as {@link TaggedBatch}es whose tag is the middle row's value of {@code tagColumn}, which has longs. */
+    record TaggedRows(int tagColumn) implements FragmentOutput {}
+
     /**
      * Several aggregations of one scan, each separately for some of the disjoint, ordered time slices from {@code starts} to
-     * {@code ends}, exclusive. A batch has the states of one aggregation in one slice, and then a column whose value is {@code
-     * aggregationIndex * starts.length + sliceIndex}.
+     * {@code ends}, exclusive. The output consists of {@link TaggedBatch}es with states of one aggregation in one slice, whose
+     * tag is {@code aggregationIndex * starts.length + sliceIndex}. A group may be in several of them.
      *
      * @param time never NULL
      */
@@ -45,7 +48,7 @@ public sealed interface FragmentOutput {
     /**
      * @param columns the input columns that the expressions index
      * @param slices ascending indexes
-     * @param maxTableBytes a slice whose table exceeds this has, instead of states, one row with the complement of its tag
+     * @param maxTableBytes a slice whose states exceed this has an empty batch with the complement of its tag, and incomplete states
      */
     record SlicedAggregation(
             List<Integer> columns,

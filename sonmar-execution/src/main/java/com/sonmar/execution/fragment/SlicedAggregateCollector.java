@@ -3,13 +3,11 @@ package com.sonmar.execution.fragment;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BatchStream;
 import com.sonmar.common.batch.LongVector;
-import com.sonmar.common.batch.Vector;
-import com.sonmar.common.batch.VectorBuilder;
-import com.sonmar.common.type.Value;
 import com.sonmar.execution.aggregate.GroupTable;
 import com.sonmar.execution.aggregate.PartialAggregator;
 import com.sonmar.execution.batch.Batches;
 import com.sonmar.execution.memory.MemoryBudget;
+import com.sonmar.execution.memory.SpillBuffer;
 import com.sonmar.functions.evaluate.Evaluator;
 import com.sonmar.functions.evaluate.ExpressionCompiler;
 import com.sonmar.functions.evaluate.RowFilter;
@@ -22,9 +20,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedDeque;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -33,16 +31,24 @@ import java.util.stream.Stream;
  * receives several batches at a time, so that its table stays in the processor's cache.
  */
 final class SlicedAggregateCollector implements OutputCollector {
-    private static final int BUFFERED_ROW_COUNT = 16_384;
+    private static final int BUFFERED_ROW_COUNT = 65_536;
 
     /** Larger tables have few groups in common, so only the receiver merges them. */
     private static final int MAX_MERGED_GROUP_COUNT = 32_768;
+
+    private static final int MAX_CACHED_GROUP_COUNT = 200_000;
+    /** The tables of all cells together allow at least this many threads. */
+    private static final int MIN_TABLE_COUNT = 32;
+    /** A larger table with fewer rows for each group is emitted at once, so that it stays in the processor's cache. */
+    private static final int MIN_ROWS_PER_GROUP = 2;
+
+    private static final int MAX_BATCH_BYTES = 12 << 20;
 
     private final FragmentOutput.SlicedAggregates output;
     private final MemoryBudget budget;
     private final List<SliceInput> inputs;
     private final List<Member> members = new ArrayList<>();
-    private final Queue<Batch> batches = new ConcurrentLinkedQueue<>();
+    private final SpillBuffer batches;
     private int mergeRound;
 
     private record Member(
@@ -54,11 +60,12 @@ final class SlicedAggregateCollector implements OutputCollector {
     /** A filter over the scan's columns, evaluated once for all aggregations that have it. */
     private record SharedFilter(int index, RowFilter predicate) {}
 
-    private record Table(GroupTable groups, MemoryBudget.Reservation memory) {}
+    private record Table(GroupTable groups, MemoryBudget.Reservation memory, AtomicLong rowCount) {}
 
     SlicedAggregateCollector(FragmentOutput.SlicedAggregates output, MemoryBudget budget) {
         this.output = output;
         this.budget = budget;
+        batches = new SpillBuffer(budget);
         inputs = Stream.generate(SliceInput::new).limit(output.starts().length).toList();
         Map<List<Object>, SharedFilter> filters = new HashMap<>();
         for (FragmentOutput.SlicedAggregation each : output.aggregations()) {
@@ -72,7 +79,10 @@ final class SlicedAggregateCollector implements OutputCollector {
                     new PartialAggregator(each.groupKeys(), each.aggregates(), each.context()),
                     new ArrayList<>());
             for (int slice : each.slices()) {
-                Cell cell = new Cell(member, (long) members.size() * inputs.size() + slice);
+                Cell cell = new Cell(
+                        member,
+                        (long) members.size() * inputs.size() + slice,
+                        Math.ceilDiv(MIN_TABLE_COUNT, output.aggregations().size()));
                 member.cells().add(cell);
                 inputs.get(slice).cells.add(cell);
             }
@@ -104,9 +114,7 @@ final class SlicedAggregateCollector implements OutputCollector {
 
     @Override
     public BatchStream finish() {
-        MemoryBudget.Reservation memory = budget.createReservation();
-        memory.grow(batches.stream().mapToLong(Batch::getSizeInBytes).sum());
-        return BatchStream.of(List.copyOf(batches)).onClose(memory::close);
+        return batches.takeRows();
     }
 
     private void divideRows(Batch batch, long[] times) {
@@ -214,28 +222,39 @@ final class SlicedAggregateCollector implements OutputCollector {
         private final Member member;
         private final long tag;
         private final Deque<Table> idleTables = new ConcurrentLinkedDeque<>();
-        private volatile boolean hasTable;
+        private final AtomicLong emittedBytes = new AtomicLong();
+        private final Semaphore tablePermits;
 
         private volatile boolean isOversized;
 
-        Cell(Member member, long tag) {
+        Cell(Member member, long tag, int maxTableCount) {
+            tablePermits = new Semaphore(maxTableCount);
             this.member = member;
             this.tag = tag;
         }
 
         boolean isBusy() {
-            return hasTable && idleTables.isEmpty();
+            return tablePermits.availablePermits() == 0;
         }
 
         void addRows(List<Batch> input) {
             if (isOversized || input.isEmpty()) {
                 return;
             }
-            hasTable = true;
+            tablePermits.acquireUninterruptibly();
+            try {
+                addToTable(input);
+            } finally {
+                tablePermits.release();
+            }
+        }
+
+        private void addToTable(List<Batch> input) {
             Table table = Objects.requireNonNullElseGet(
                     idleTables.pollFirst(),
-                    () -> new Table(member.aggregator().createTable(), budget.createReservation()));
+                    () -> new Table(member.aggregator().createTable(), budget.createReservation(), new AtomicLong()));
             for (Batch batch : input) {
+                table.rowCount().addAndGet(batch.rowCount());
                 member.aggregator()
                         .addRows(
                                 table.groups(),
@@ -243,8 +262,15 @@ final class SlicedAggregateCollector implements OutputCollector {
             }
             long sizeInBytes = table.groups().getSizeInBytes();
             table.memory().resize(sizeInBytes);
-            idleTables.addFirst(table);
-            if (isOversized || sizeInBytes > member.definition().maxTableBytes()) {
+            int groupCount = table.groups().getGroupCount();
+            if (groupCount > MAX_CACHED_GROUP_COUNT
+                    && (long) groupCount * MIN_ROWS_PER_GROUP > table.rowCount().get()) {
+                emitTable(table);
+            } else {
+                idleTables.addFirst(table);
+            }
+            if (isOversized
+                    || sizeInBytes + emittedBytes.get() > member.definition().maxTableBytes()) {
                 isOversized = true;
                 for (Table idle = idleTables.poll(); idle != null; idle = idleTables.poll()) {
                     idle.memory().close();
@@ -254,23 +280,29 @@ final class SlicedAggregateCollector implements OutputCollector {
 
         void emitStates() {
             if (isOversized) {
-                batches.add(Batch.of(LongVector.of(new long[] {~tag})));
+                batches.addRows(
+                        TaggedBatch.encodeRows(~tag, new Batch(List.of(), 0)).toRow());
             }
             for (Table table = idleTables.pollLast(); table != null; table = idleTables.pollLast()) {
-                Batch states = table.groups().getStates();
-                if (states.rowCount() <= MAX_MERGED_GROUP_COUNT && !idleTables.isEmpty()) {
-                    idleTables.getFirst().groups().mergeStates(states);
+                if (table.groups().getGroupCount() <= MAX_MERGED_GROUP_COUNT && !idleTables.isEmpty()) {
+                    idleTables.getFirst().groups().mergeStates(table.groups().getStates());
+                    table.memory().close();
                 } else {
-                    Batches.splitRows(states).forEach(this::emitBatch);
+                    emitTable(table);
                 }
-                table.memory().close();
             }
         }
 
-        private void emitBatch(Batch states) {
-            List<Vector> columns = new ArrayList<>(states.columns());
-            columns.add(VectorBuilder.repeat(Value.ofBigint(tag), states.rowCount()));
-            batches.add(new Batch(columns, states.rowCount()));
+        private void emitTable(Table table) {
+            Batch states = table.groups().getStates();
+            int batchCount = (int) (states.getSizeInBytes() / MAX_BATCH_BYTES) + 1;
+            Batches.splitByRowCount(states, Math.ceilDiv(states.rowCount(), batchCount))
+                    .forEach(part -> {
+                        TaggedBatch encoded = TaggedBatch.encodeRows(tag, part);
+                        emittedBytes.addAndGet(encoded.bytes().length);
+                        batches.addRows(encoded.toRow());
+                    });
+            table.memory().close();
         }
     }
 }

@@ -13,19 +13,15 @@ public final class GroupIndex {
     /** The ID of a key that is not in the index. */
     public static final int ABSENT = KeyIndex.ABSENT;
 
-    /** The low bits of the second ID come below the first ID, so that few small IDs form a small range of pairs. */
-    private static final int LOW_BIT_COUNT = 4;
-
     private final KeyIndex[] columnIndexes;
-    private final LongIndex[] pairIndexes;
+    private final PairIndex[] pairIndexes;
     private int[] columnIds = {};
-    private long[] pairs = {};
 
     public GroupIndex(List<DataType> keyTypes) {
         columnIndexes = new KeyIndex[keyTypes.size()];
-        pairIndexes = new LongIndex[Math.max(0, keyTypes.size() - 1)];
+        pairIndexes = new PairIndex[Math.max(0, keyTypes.size() - 1)];
         Arrays.setAll(columnIndexes, column -> KeyIndex.create(keyTypes.get(column)));
-        Arrays.setAll(pairIndexes, _ -> new LongIndex());
+        Arrays.setAll(pairIndexes, _ -> new PairIndex());
     }
 
     /** Writes the ID of each row to {@code ids}, and adds the keys that are new. */
@@ -36,16 +32,13 @@ public final class GroupIndex {
             return;
         }
         columnIndexes[0].addAll(keys.getColumn(0), ids);
-        if (pairIndexes.length > 0 && pairs.length < count) {
+        if (pairIndexes.length > 0 && columnIds.length < count) {
             columnIds = new int[count];
-            pairs = new long[count];
         }
         for (int column = 1; column < columnIndexes.length; column++) {
             columnIndexes[column].addAll(keys.getColumn(column), columnIds);
-            for (int row = 0; row < count; row++) {
-                pairs[row] = combineIds(ids[row], columnIds[row]);
-            }
-            pairIndexes[column - 1].addAll(pairs, count, ids);
+            int prefixCount = column == 1 ? columnIndexes[0].size() : pairIndexes[column - 2].size();
+            pairIndexes[column - 1].addAll(ids, prefixCount, columnIds, columnIndexes[column].size(), count);
         }
     }
 
@@ -59,10 +52,10 @@ public final class GroupIndex {
         for (int column = 1; column < columnIndexes.length; column++) {
             int[] nextIds = new int[count];
             columnIndexes[column].findAll(keys.getColumn(column), nextIds);
-            LongIndex pairIndex = pairIndexes[column - 1];
+            PairIndex pairIndex = pairIndexes[column - 1];
             for (int row = 0; row < count; row++) {
                 boolean isAbsent = ids[row] == ABSENT || nextIds[row] == ABSENT;
-                ids[row] = isAbsent ? ABSENT : pairIndex.find(combineIds(ids[row], nextIds[row]));
+                ids[row] = isAbsent ? ABSENT : pairIndex.findId(ids[row], nextIds[row]);
             }
         }
         return ids;
@@ -70,7 +63,11 @@ public final class GroupIndex {
 
     /** Lets the index grow to its final size in one step. It has at least one column. */
     public void setExpectedSize(int keyCount) {
-        (pairIndexes.length == 0 ? columnIndexes[0] : pairIndexes[pairIndexes.length - 1]).setExpectedSize(keyCount);
+        if (pairIndexes.length == 0) {
+            columnIndexes[0].setExpectedSize(keyCount);
+        } else {
+            pairIndexes[pairIndexes.length - 1].setExpectedSize(keyCount);
+        }
     }
 
     public int size() {
@@ -81,18 +78,13 @@ public final class GroupIndex {
     }
 
     public long getSizeInBytes() {
-        long size = (long) (Integer.BYTES + Long.BYTES) * pairs.length;
+        long size = (long) Integer.BYTES * columnIds.length;
         for (KeyIndex index : columnIndexes) {
             size += index.getSizeInBytes();
         }
-        for (KeyIndex index : pairIndexes) {
+        for (PairIndex index : pairIndexes) {
             size += index.getSizeInBytes();
         }
         return size;
-    }
-
-    private static long combineIds(int firstId, int secondId) {
-        return Long.rotateLeft((long) (secondId >>> LOW_BIT_COUNT) << Integer.SIZE | firstId, LOW_BIT_COUNT)
-                | (secondId & ((1 << LOW_BIT_COUNT) - 1));
     }
 }

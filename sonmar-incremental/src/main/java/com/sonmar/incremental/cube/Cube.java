@@ -1,10 +1,13 @@
 package com.sonmar.incremental.cube;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.incremental.feed.Version;
 import com.sonmar.incremental.plan.CubePlan;
+import com.sonmar.incremental.rows.TimeRows;
 import com.sonmar.incremental.time.Slice;
 import com.sonmar.incremental.time.SliceLevels;
 import java.time.Duration;
@@ -14,24 +17,42 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The nodes of one cube definition, by time slice. A missing node is computed once, in the background. Thread-safe. */
 final class Cube {
-    /** The number of slices after the head whose nodes are created while they are still empty. */
-    static final int FUTURE_SLICE_COUNT = 3;
-
     private static final long REPLACED_LIFETIME_NANOS = Duration.ofSeconds(15).toNanos();
 
-    private final CubeAggregator aggregator;
-    private final SliceLoader loader;
-    private final ConcurrentMap<Slice, SliceNode<StateRun>> nodes = new ConcurrentHashMap<>();
-    private volatile @Nullable Long replacementNanos;
+    private static final long LIVE_WINDOW_LIFETIME_NANOS = Duration.ofMinutes(2).toNanos();
 
-    Cube(TableDefinition table, CubePlan plan, SliceLoader loader) {
-        this.loader = loader;
-        aggregator = new CubeAggregator(table, plan.cube(), plan.lookup());
+    private static final long MAX_HEAD_EXTENSION = 60 * SliceLevels.SECOND;
+
+    private static final int MAX_TOP_QUERY_COUNT = 1024;
+    private static final Duration TOP_QUERY_LIFETIME = Duration.ofSeconds(35);
+
+    private final CubeAggregator aggregator;
+    private final Function<Slice, SliceLoader> loaders;
+    private final ConcurrentMap<Slice, SliceNode<StateRun>> nodes = new ConcurrentHashMap<>();
+    private final Cache<TopQuery, TopCandidates> topCandidates = Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .maximumSize(MAX_TOP_QUERY_COUNT)
+            .expireAfterAccess(TOP_QUERY_LIFETIME)
+            .build();
+    private volatile @Nullable Long replacementNanos;
+    private volatile @Nullable LiveWindow liveWindow;
+
+    /** Identifies the top-N queries that have about the same answer. */
+    record TopQuery(TopCandidates.Ranking ranking, long lookupHash, long roundedWindowLength) {}
+
+    private record LiveWindow(long start, long lastUseNanos) {}
+
+    Cube(TableDefinition table, CubePlan plan, Function<Slice, SliceLoader> loaders) {
+        this.loaders = loaders;
+        aggregator = new CubeAggregator(table, plan);
     }
 
     /** A cube evaluates rows that a query excludes, and keeps more groups, so it can fail where the query does not. */
@@ -55,6 +76,16 @@ final class Cube {
         return nodes.isEmpty() || (replaced != null && System.nanoTime() - replaced > REPLACED_LIFETIME_NANOS);
     }
 
+    Cache<TopQuery, TopCandidates> getTopCandidates() {
+        return topCandidates;
+    }
+
+    boolean hasScanBacklog() {
+        return nodes.values().stream()
+                .anyMatch(node -> node.findBase() == null
+                        && loaders.apply(node.getSlice()).hasBacklog());
+    }
+
     CubeAggregator getAggregator() {
         return aggregator;
     }
@@ -73,22 +104,18 @@ final class Cube {
         return node == null || node.hasFailed() ? null : node;
     }
 
-    /** Returns a slice's node, which is scanned unless it exists or an empty node includes it. */
+    /** Returns a slice's node, which is scanned unless it exists. */
     SliceNode<StateRun> loadNode(Slice slice, long windowStart, ReadContext context, SliceLoader.Urgency urgency) {
-        SliceNode<StateRun> node = obtainNode(slice, windowStart, () -> {
-            SliceNode.State<StateRun> empty = findEmptyFuture(slice, context);
-            return empty != null
-                    ? new SliceNode<>(slice, aggregator, empty.version(), empty.base())
-                    : loader.loadSlice(aggregator, slice, context, urgency);
-        });
+        SliceNode<StateRun> node =
+                obtainNode(slice, windowStart, () -> loaders.apply(slice).loadSlice(aggregator, slice, context));
         if (urgency == SliceLoader.Urgency.NEEDED && node.findBase() == null) {
-            loader.expediteNode(node);
+            loaders.apply(slice).expediteSlice(slice);
         }
         return node;
     }
 
     /** Returns a slice's node, which is computed from {@code content} unless it exists. */
-    SliceNode<StateRun> computeNode(Slice slice, long windowStart, NodeContent content) {
+    SliceNode<StateRun> computeNode(Slice slice, long windowStart, NodeContent content, Executor executor) {
         return obtainNode(
                 slice,
                 windowStart,
@@ -97,26 +124,46 @@ final class Cube {
                         aggregator,
                         content.getVersion(),
                         CompletableFuture.supplyAsync(
-                                () -> aggregator.mergeLayers(content.awaitRuns(), content.awaitRows()),
-                                Thread::startVirtualThread)));
+                                () -> aggregator.mergeLayers(content.awaitRuns(), content.awaitRows()), executor)));
+    }
+
+    /** Records that a query's window, which now starts at {@code windowStart}, includes the arriving rows. */
+    void recordLiveWindow(long windowStart) {
+        liveWindow = new LiveWindow(windowStart, System.nanoTime());
+    }
+
+    /** Creates the nodes of {@code range} from the few rows of {@code future}, also between refreshes that are far apart or wait for scans. */
+    void extendHead(SliceNode<List<TimeRows>> future, Slice range, Version version) {
+        LiveWindow window = liveWindow;
+        if (window == null || System.nanoTime() - window.lastUseNanos() > LIVE_WINDOW_LIFETIME_NANOS) {
+            return;
+        }
+        long windowStart = window.start() <= Slice.MIN_TIME
+                ? window.start()
+                : window.start() + TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - window.lastUseNanos());
+        for (Slice slice : new Slice(Math.max(range.start(), range.end() - MAX_HEAD_EXTENSION), range.end())
+                .divide(SliceLevels.HEAD_LENGTH)) {
+            NodeContent content = new NodeContent(version, null);
+            if (content.addBlockRange(future, slice)) {
+                computeNode(slice, windowStart, content, Runnable::run);
+            }
+        }
     }
 
     /** Returns whether a slice costs less from its children, or theirs, than from a scan. */
     boolean hasChildren(Slice slice) {
-        if (aggregator.getSizeLimits().isOversized(slice)) {
-            return true;
-        }
         List<Slice> children = SliceLevels.listChildren(slice);
-        return !children.isEmpty()
-                && 2
-                                * children.stream()
-                                        .filter(child -> nodes.containsKey(child) || hasEnds(child))
-                                        .count()
-                        >= children.size();
+        int count = 0;
+        for (Slice child : children) {
+            if ((nodes.containsKey(child) || hasEnds(child)) && 2 * ++count >= children.size()) {
+                return true;
+            }
+        }
+        return aggregator.getSizeLimits().isOversized(slice);
     }
 
     /** Starts to merge a slice's node from its children, if all of them are ready and small enough. */
-    void mergeChildren(Slice slice, long windowStart, Version version) {
+    void mergeChildren(Slice slice, long windowStart, ReadContext context) {
         List<SliceNode<StateRun>> children = new ArrayList<>();
         long childrenBytes = 0;
         for (Slice child : SliceLevels.listChildren(slice)) {
@@ -126,13 +173,13 @@ final class Cube {
                 return;
             }
             children.add(node);
-            childrenBytes += base.getSizeInBytes();
+            childrenBytes += node.getSizeInBytes();
         }
-        NodeContent content = new NodeContent(version, null);
+        NodeContent content = new NodeContent(context.version(), null);
         if (aggregator.getSizeLimits().isWorthMerging(childrenBytes)
                 && children.stream().allMatch(child -> content.addCubeNode(child) != null)) {
             long inputBytes = childrenBytes;
-            computeNode(slice, windowStart, content)
+            computeNode(slice, windowStart, content, BackgroundSteps.createExecutor(context.source()))
                     .whenLoaded(parent -> aggregator.getSizeLimits().recordMerge(inputBytes, parent.getSizeInBytes()));
         }
     }
@@ -161,20 +208,5 @@ final class Cube {
         }
         node.retainFor(lifetime);
         return node;
-    }
-
-    /** Returns an empty state of a node that starts at or before {@code slice} and has no end. */
-    private SliceNode.@Nullable State<StateRun> findEmptyFuture(Slice slice, ReadContext context) {
-        Slice head = context.getHeadSlice();
-        for (int step = FUTURE_SLICE_COUNT + 1; step >= 1; step--) {
-            long start = head.start() + step * SliceLevels.HEAD_LENGTH;
-            SliceNode<StateRun> future = start <= slice.start() ? findNode(new Slice(start, Slice.MAX_TIME)) : null;
-            SliceNode.State<StateRun> state =
-                    future == null ? null : future.findStateBefore(context.version(), Slice.MIN_TIME);
-            if (state != null) {
-                return state;
-            }
-        }
-        return null;
     }
 }

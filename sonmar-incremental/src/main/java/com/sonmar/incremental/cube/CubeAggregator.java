@@ -2,51 +2,69 @@ package com.sonmar.incremental.cube;
 
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BinaryVector;
+import com.sonmar.common.batch.BytesVector;
 import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.batch.Vector;
+import com.sonmar.common.batch.VectorBuilder;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.DataType;
 import com.sonmar.execution.aggregate.GroupTable;
 import com.sonmar.execution.aggregate.PartialAggregator;
-import com.sonmar.functions.evaluate.ExpressionCompiler;
-import com.sonmar.functions.evaluate.RowFilter;
+import com.sonmar.execution.fragment.TaggedBatch;
+import com.sonmar.functions.expression.Expressions;
 import com.sonmar.incremental.plan.CubeDefinition;
+import com.sonmar.incremental.plan.CubePlan;
 import com.sonmar.incremental.rows.HashIndex;
 import com.sonmar.incremental.rows.Lookup;
 import com.sonmar.incremental.rows.RowSelection;
+import com.sonmar.incremental.rows.SelectionReader;
 import com.sonmar.incremental.rows.TimeRows;
-import com.sonmar.incremental.rows.Vectors;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Computes a cube's states from rows, and merges them. Thread-safe. */
 final class CubeAggregator implements Layers<StateRun> {
     private static final int MIN_ARRANGED_GROUP_COUNT = 512;
+    private static final int PARTITION_ROW_COUNT = 16_384;
+    private static final int MIN_PARTITION_COUNT = 8;
+    private static final int MAX_PARTITION_COUNT = 256;
 
     private final TableDefinition table;
     private final @Nullable Lookup lookup;
+    private final @Nullable Lookup rowLookup;
+    private final AtomicInteger maxGroupCount = new AtomicInteger();
     private final CubeDefinition definition;
     private final NodeSizeLimits sizeLimits;
-    private final RowFilter filter;
-    private final PartialAggregator aggregator;
-    private final List<DataType> columnTypes;
-    private final List<DataType> stateTypes;
-    private final List<Integer> stateColumns;
 
-    /** @param lookup that of a typical query */
-    CubeAggregator(TableDefinition table, CubeDefinition definition, @Nullable Lookup lookup) {
-        this.lookup = lookup;
+    private final PartialAggregator aggregator;
+    private final SelectionReader rowReader;
+    private final List<DataType> stateTypes;
+    private final SelectionReader stateReader;
+
+    /** @param plan that of a typical query */
+    CubeAggregator(TableDefinition table, CubePlan plan) {
+        lookup = plan.lookup();
+        rowLookup = plan.getRowLookup();
         sizeLimits = new NodeSizeLimits(lookup != null);
         this.table = table;
-        this.definition = definition;
-        filter = ExpressionCompiler.compileFilter(definition.filter(), definition.createContext());
+        definition = plan.cube();
+
         aggregator =
                 new PartialAggregator(definition.dimensions(), definition.aggregates(), definition.createContext());
-        columnTypes = definition.columns().stream().map(table::getColumnType).toList();
+        rowReader = new SelectionReader(
+                definition.columns(),
+                definition.columns().stream().map(table::getColumnType).toList(),
+                definition.filter(),
+                definition.createContext());
         stateTypes = aggregator.createTable().getStateTypes();
-        stateColumns = IntStream.range(0, stateTypes.size()).boxed().toList();
+        stateReader = new SelectionReader(
+                IntStream.range(0, stateTypes.size()).boxed().toList(),
+                stateTypes,
+                Expressions.TRUE,
+                definition.createContext());
     }
 
     CubeDefinition getDefinition() {
@@ -57,37 +75,27 @@ final class CubeAggregator implements Layers<StateRun> {
         return sizeLimits;
     }
 
-    List<DataType> getStateTypes() {
-        return stateTypes;
+    SelectionReader getStateReader() {
+        return stateReader;
     }
 
-    /** Merges batches that start with the state columns. Returns null if they have too many groups. */
-    @Nullable
-    StateRun mergeBatches(List<Batch> batches) {
-        GroupTable groups = aggregator.createTable();
-        for (Batch batch : batches) {
-            groups.mergeStates(batch);
-            if (NodeSizeLimits.isTooLarge(groups)) {
-                return null;
-            }
+    StateRun mergeBatches(List<TaggedBatch> batches) {
+        if (batches.size() == 1) {
+            return new StateRun(
+                    List.of(StateRun.packStates(arrangeStates(batches.getFirst().decodeRows()))), -1);
         }
-        return createRun(groups, !batches.isEmpty());
+        return mergeRows(
+                batches.stream()
+                        .map(batch -> StateRun.packStates(batch.decodeRows()))
+                        .toList(),
+                List.of());
     }
 
     @Override
     public StateRun mergeLayers(List<StateRun> runs, List<RowSelection> changes) {
-        GroupTable groups = aggregator.createTable();
         List<RowSelection> states = new ArrayList<>();
         runs.forEach(run -> run.selectStates(null, states));
-        RowSelection.forEachBatch(states, stateColumns, stateTypes, groups::mergeStates);
-        boolean hasRows = addRows(groups, changes, TimeRows.Sign.ADDED) || !states.isEmpty();
-        if (table.isKeyed()) {
-            GroupTable removed = aggregator.createTable();
-            if (addRows(removed, changes, TimeRows.Sign.REMOVED)) {
-                groups.subtractStates(removed.getStates());
-            }
-        }
-        return createRun(groups, hasRows);
+        return mergeRows(states, changes);
     }
 
     @Override
@@ -100,11 +108,50 @@ final class CubeAggregator implements Layers<StateRun> {
         return run.getRowCount() == 0;
     }
 
-    private StateRun createRun(GroupTable groups, boolean hasRows) {
-        Batch states = groups.getStates();
-        // Without dimensions there is always one group, which must not stand for rows that do not exist.
-        return new StateRun(
-                arrangeStates(table.isKeyed() ? dropZeroStates(states) : hasRows ? states : states.slice(0, 0)));
+    /** Many groups are merged one partition at a time, in tables that fit the processor's cache. */
+    private StateRun mergeRows(List<RowSelection> states, List<RowSelection> changes) {
+        long expectedCount =
+                RowSelection.countRows(states) + Math.min(maxGroupCount.get(), RowSelection.countRows(changes));
+        int partitionCount =
+                (int) Math.min(MAX_PARTITION_COUNT, Long.highestOneBit(expectedCount / PARTITION_ROW_COUNT));
+        StateRun run;
+        if (lookup == null || rowLookup == null || partitionCount < MIN_PARTITION_COUNT) {
+            run = new StateRun(List.of(mergePartition(states, changes)), -1);
+        } else {
+            List<List<RowSelection>> stateParts = RowSelection.partitionRows(states, lookup.column(), partitionCount);
+            List<List<RowSelection>> changeParts =
+                    RowSelection.partitionRows(changes, rowLookup.column(), partitionCount);
+            run = new StateRun(
+                    IntStream.range(0, partitionCount)
+                            .mapToObj(index -> mergePartition(stateParts.get(index), changeParts.get(index)))
+                            .toList(),
+                    lookup.column());
+        }
+        maxGroupCount.accumulateAndGet(run.getRowCount(), Math::max);
+        return run;
+    }
+
+    private RowSelection mergePartition(List<RowSelection> states, List<RowSelection> changes) {
+        return StateRun.packStates(arrangeStates(computeStates(states, changes)));
+    }
+
+    /** Returns the sum of {@code states} and {@code changes}, with one row for each group. */
+    Batch computeStates(List<RowSelection> states, List<RowSelection> changes) {
+        GroupTable groups = aggregator.createTable();
+        stateReader.readBatches(states, batch -> {
+            groups.mergeStates(batch);
+            NodeSizeLimits.checkTable(groups);
+        });
+        boolean hasRows = addRows(groups, changes, TimeRows.Sign.ADDED) || !states.isEmpty();
+        if (!table.isKeyed()) {
+            // Without dimensions there is always one group, which must not stand for rows that do not exist.
+            return hasRows ? groups.getStates() : groups.getStates().slice(0, 0);
+        }
+        GroupTable removed = aggregator.createTable();
+        if (addRows(removed, changes, TimeRows.Sign.REMOVED)) {
+            groups.subtractStates(removed.getStates());
+        }
+        return dropZeroStates(groups.getStates());
     }
 
     /** Stores a large run so that a lookup reads adjacent rows, and compares each distinct text once. */
@@ -114,7 +161,11 @@ final class CubeAggregator implements Layers<StateRun> {
         }
         List<Vector> columns = new ArrayList<>(states.columns());
         for (int column = 0; column < definition.dimensions().size(); column++) {
-            columns.set(column, Vectors.encodeDictionary(stateTypes.get(column), columns.get(column)));
+            if (columns.get(column) instanceof BytesVector text) {
+                VectorBuilder builder = VectorBuilder.createWithDictionary(stateTypes.get(column), text.size());
+                builder.appendAll(text);
+                columns.set(column, builder.build());
+            }
         }
         Batch encoded = new Batch(columns, states.rowCount());
         return lookup == null ? encoded : HashIndex.clusterRows(encoded, lookup.column());
@@ -123,20 +174,16 @@ final class CubeAggregator implements Layers<StateRun> {
     /** Returns whether any row passed the filter. */
     private boolean addRows(GroupTable groups, List<RowSelection> selections, TimeRows.Sign sign) {
         boolean[] hasRows = {false};
-        RowSelection.forEachBatch(
+        rowReader.readBatches(
                 table.isKeyed()
                         ? selections.stream()
                                 .filter(selection -> selection.sign() == sign)
                                 .toList()
                         : selections,
-                definition.columns(),
-                columnTypes,
-                batch -> {
-                    Batch rows = filter.apply(batch);
-                    if (rows.rowCount() > 0) {
-                        aggregator.addRows(groups, rows);
-                        hasRows[0] = true;
-                    }
+                rows -> {
+                    aggregator.addRows(groups, rows);
+                    NodeSizeLimits.checkTable(groups);
+                    hasRows[0] = true;
                 });
         return hasRows[0];
     }

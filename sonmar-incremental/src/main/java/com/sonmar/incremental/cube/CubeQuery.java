@@ -1,5 +1,6 @@
 package com.sonmar.incremental.cube;
 
+import com.google.common.math.LongMath;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.execution.aggregate.GroupTable;
 import com.sonmar.execution.fragment.Fragment;
@@ -18,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers one fragment from a cube: the states of its segments pass through the plan's remaining stages. */
 final class CubeQuery {
+    private static final int MIN_PRUNED_STATE_COUNT = 20_000;
+
     private final Cube cube;
     private final CubePlan plan;
 
@@ -28,30 +31,69 @@ final class CubeQuery {
 
     /** Returns the fragment's partial states, given the content of each of the plan's segments. */
     Batch run(Fragment fragment, List<NodeContent> contents, long memoryLimitBytes) {
+        List<List<RowSelection>> segments =
+                contents.stream().map(this::selectStates).toList();
+        if (fragment.table().isKeyed()) {
+            return RetractableStates.convertStates(
+                    plan, mergeStates(fragment, segments, memoryLimitBytes).getStates());
+        }
+        FragmentOutput.GroupLimit limit = ((FragmentOutput.PartialAggregate) fragment.output()).limit();
+        return selectFirstStates(
+                mergeLeadingStates(fragment, segments, limit, memoryLimitBytes), limit, memoryLimitBytes);
+    }
+
+    private List<RowSelection> selectStates(NodeContent content) {
+        List<RowSelection> states = new ArrayList<>();
+        content.awaitRuns().forEach(run -> run.selectStates(plan.lookup(), states));
+        List<RowSelection> rows = content.awaitRows();
+        if (!rows.isEmpty()) {
+            states.add(StateRun.packStates(cube.getAggregator().computeStates(List.of(), rows)));
+        }
+        return states;
+    }
+
+    /** Returns at least the groups that {@code limit} admits. */
+    private GroupTable mergeLeadingStates(
+            Fragment fragment,
+            List<List<RowSelection>> segments,
+            FragmentOutput.@Nullable GroupLimit limit,
+            long memoryLimitBytes) {
+        TopCandidates.Ranking ranking = limit == null
+                        || segments.stream().mapToLong(RowSelection::countRows).sum() < MIN_PRUNED_STATE_COUNT
+                ? null
+                : TopCandidates.Ranking.matchPlan(plan, limit);
+        if (ranking == null) {
+            return mergeStates(fragment, segments, memoryLimitBytes);
+        }
+        long windowLength = LongMath.saturatedSubtract(
+                fragment.context().nowMicros(), plan.segments().getFirst().start());
+        Cube.TopQuery query = new Cube.TopQuery(
+                ranking, plan.lookup() == null ? 0 : plan.lookup().hashes()[0], Long.highestOneBit(windowLength));
+        TopCandidates candidates = cube.getTopCandidates().getIfPresent(query);
+        GroupTable groups = candidates == null
+                ? null
+                : candidates.mergeCandidates(segments, states -> mergeStates(fragment, states, memoryLimitBytes));
+        if (groups == null) {
+            groups = mergeStates(fragment, segments, memoryLimitBytes);
+            cube.getTopCandidates().put(query, new TopCandidates(ranking, groups.getStates()));
+        }
+        return groups;
+    }
+
+    private GroupTable mergeStates(Fragment fragment, List<List<RowSelection>> segments, long memoryLimitBytes) {
         GroupTable groups = new GroupTable(plan.keyTypes(), plan.outputAggregates());
         FragmentExecutor remainder = new FragmentExecutor(
                 plan.stages(),
                 new FragmentOutput.Rows(plan.outputs()),
                 fragment.context(),
-                new MemoryBudget(memoryLimitBytes));
-        CubeAggregator aggregator = cube.getAggregator();
-        StateBuffer buffer = new StateBuffer(aggregator.getStateTypes(), remainder.createSink());
-        for (int index = 0; index < contents.size(); index++) {
-            NodeContent content = contents.get(index);
-            List<RowSelection> states = new ArrayList<>();
-            content.awaitRuns().forEach(run -> run.selectStates(plan.lookup(), states));
-            List<RowSelection> rows = content.awaitRows();
-            if (!rows.isEmpty()) {
-                aggregator.mergeLayers(List.of(), rows).selectStates(null, states);
-            }
-            buffer.addStates(plan.segments().get(index).start(), states);
+                new MemoryBudget(memoryLimitBytes),
+                groups::mergeStates);
+        StateBuffer buffer = new StateBuffer(cube.getAggregator().getStateReader(), remainder.createSink());
+        for (int index = 0; index < segments.size(); index++) {
+            buffer.addStates(plan.segments().get(index).start(), segments.get(index));
         }
         buffer.flush();
-        remainder.finish().forEach(groups::mergeStates);
-        return fragment.table().isKeyed()
-                ? RetractableStates.convertStates(plan, groups.getStates())
-                : selectFirstStates(
-                        groups, ((FragmentOutput.PartialAggregate) fragment.output()).limit(), memoryLimitBytes);
+        return groups;
     }
 
     private Batch selectFirstStates(

@@ -5,6 +5,9 @@ import com.sonmar.incremental.time.SliceLevels;
 
 /** How long an unused node is kept, in microseconds. A window's start moves as fast as the clock. */
 final class Lifetimes {
+    /** A shorter window keeps every level, so its rows are aggregated only when they arrive. */
+    static final long MAX_RETAINED_WINDOW = 16 * 60 * SliceLevels.SECOND;
+
     private static final long EDGE_NODE_LIFETIME = 6 * SliceLevels.SECOND;
     private static final long MAX_SLACK = 600 * SliceLevels.SECOND;
     private static final long SLACK_PER_LENGTH = 4;
@@ -28,7 +31,7 @@ final class Lifetimes {
         }
         long slack = Math.min(SLACK_PER_LENGTH * length, MAX_SLACK);
         long wait = windowStart <= Slice.MIN_TIME ? Long.MAX_VALUE : slice.end() - windowStart;
-        return wait <= Math.min(MAX_WAIT, MAX_NODES_PER_WINDOW * length) ? wait + slack : slack;
+        return wait <= Math.clamp(MAX_NODES_PER_WINDOW * length, MAX_RETAINED_WINDOW, MAX_WAIT) ? wait + slack : slack;
     }
 
     /** Keeps a block until an edge that is now at {@code edgeTime} has passed it. */

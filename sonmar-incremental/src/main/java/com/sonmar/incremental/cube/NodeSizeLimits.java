@@ -9,6 +9,9 @@ import com.sonmar.incremental.feed.OutdatedCuts;
 import com.sonmar.incremental.time.Slice;
 import com.sonmar.incremental.time.SliceLevels;
 import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which slices of a cube are too large for one node. A cube with nearly a group for each row, such as products
@@ -28,6 +31,7 @@ final class NodeSizeLimits {
     private final boolean hasLookup;
     private final Cache<Slice, Boolean> oversizedSlices =
             Caffeine.newBuilder().expireAfterAccess(Duration.ofMinutes(10)).build();
+    private final Map<Long, Long> scannedBytesByLength = new ConcurrentHashMap<>();
     private volatile long maxMergedBytes = TRIAL_MERGE_BYTES;
 
     NodeSizeLimits(boolean hasLookup) {
@@ -48,8 +52,21 @@ final class NodeSizeLimits {
         return OutdatedCuts.createError(slice + " has to be scanned in parts");
     }
 
-    static boolean isTooLarge(GroupTable groups) {
-        return groups.getSizeInBytes() > MAX_TABLE_BYTES;
+    static void checkTable(GroupTable groups) {
+        if (groups.getSizeInBytes() > MAX_TABLE_BYTES) {
+            throw SqlState.PROGRAM_LIMIT_EXCEEDED.toException(
+                    "%d groups exceed %d bytes", groups.getGroupCount(), MAX_TABLE_BYTES);
+        }
+    }
+
+    /** Returns the most that a scan has output for a slice as long as {@code slice}, if there was one. */
+    @Nullable
+    Long findScannedBytes(Slice slice) {
+        return scannedBytesByLength.get(slice.getLength());
+    }
+
+    void recordScan(Slice slice, long outputBytes) {
+        scannedBytesByLength.merge(slice.getLength(), outputBytes, Math::max);
     }
 
     boolean isOversized(Slice slice) {

@@ -1,6 +1,7 @@
 package com.sonmar.incremental.cube;
 
 import com.sonmar.incremental.rows.Lookup;
+import com.sonmar.incremental.rows.TimeRows;
 import com.sonmar.incremental.time.Slice;
 import com.sonmar.incremental.time.SliceLevels;
 import java.util.ArrayList;
@@ -12,6 +13,7 @@ final class ReadAhead {
     private static final long HEAD_LENGTH = SliceLevels.HEAD_LENGTH;
     private static final long MIN_LEAD_TIME = 15 * SliceLevels.SECOND;
     private static final long MAX_LEAD_TIME = 300 * SliceLevels.SECOND;
+    private static final long SECONDS_LEAD_TIME = 7 * SliceLevels.SECOND;
     private static final long MAX_JUMP = 86_400 * SliceLevels.SECOND;
 
     private final Cube cube;
@@ -34,11 +36,6 @@ final class ReadAhead {
         return Math.clamp(length, MIN_LEAD_TIME, MAX_LEAD_TIME);
     }
 
-    /** Returns whether the start of {@code window} appears to follow the clock. */
-    static boolean isMoving(Slice window, ReadContext context) {
-        return context.isLive(window) && window.start() > Slice.MIN_TIME && window.start() % HEAD_LENGTH != 0;
-    }
-
     /** @param lastSlice the last slice of the segment's cover */
     void addSegment(Slice segment, Slice lastSlice, long windowStart) {
         if (segment.start() == Slice.NULL_TIME) {
@@ -54,12 +51,21 @@ final class ReadAhead {
         }
     }
 
-    /** Records that an edge was read from the rows of {@code slice}. */
-    void addEdge(Slice slice) {
+    /**
+     * Records that {@code edge} was read from a row block.
+     *
+     * @param usesNodes whether its whole seconds were read from nodes, which a start needs all at once when it enters a block
+     */
+    void addEdge(Slice edge, boolean usesNodes) {
         actions.add(() -> {
-            Slice next = slice.shift(HEAD_LENGTH);
-            blocks.prepareBlock(next, cube.getAggregator().getDefinition().columns(), rowLookup, context)
-                    .retainFor(Lifetimes.getBlockLifetime(next, slice.start()));
+            Slice whole = Slice.enclose(edge.start(), HEAD_LENGTH);
+            SliceNode<List<TimeRows>> next = prepareBlock(whole.shift(HEAD_LENGTH), whole.start());
+            if (usesNodes && edge.end() == whole.end()) {
+                if (edge.getLength() < HEAD_LENGTH / 2) {
+                    prepareBlock(whole.shift(2 * HEAD_LENGTH), whole.start());
+                }
+                prepareSeconds(next, edge.start());
+            }
         });
     }
 
@@ -67,6 +73,28 @@ final class ReadAhead {
     void start() {
         if (context.scanVersion() != null) {
             actions.forEach(Runnable::run);
+        }
+        actions.clear();
+    }
+
+    private SliceNode<List<TimeRows>> prepareBlock(Slice slice, long edgeTime) {
+        SliceNode<List<TimeRows>> block =
+                blocks.prepareBlock(slice, cube.getAggregator().getDefinition().columns(), rowLookup, context);
+        block.retainFor(Lifetimes.getBlockLifetime(slice, edgeTime));
+        return block;
+    }
+
+    private void prepareSeconds(SliceNode<List<TimeRows>> block, long start) {
+        for (Slice second : block.getSlice().divide(SliceLevels.SECOND)) {
+            if (second.start() > block.getSlice().start()
+                    && second.start() < start + SECONDS_LEAD_TIME
+                    && block.findBase() != null
+                    && cube.findNode(second) == null) {
+                NodeContent content = new NodeContent(context.version(), null);
+                if (content.addBlockRange(block, second)) {
+                    cube.computeNode(second, start, content, BackgroundSteps.createExecutor(context.source()));
+                }
+            }
         }
     }
 
@@ -104,17 +132,16 @@ final class ReadAhead {
         }
     }
 
-    /** The next slices are still empty, so their nodes cost nothing; the log then fills them. */
+    /** A segment reaches beyond the next slices only if the table has too many {@link FutureRows}. */
     private void prepareHead(Slice segment, long windowStart) {
-        for (int step = 0; step <= Cube.FUTURE_SLICE_COUNT; step++) {
-            Slice next = head.shift(step * HEAD_LENGTH);
-            prepareNode(next, windowStart);
-            prepareNode(new Slice(next.end(), Slice.MAX_TIME), windowStart);
-            if (next.end() < segment.end() && segment.end() < Slice.MAX_TIME) {
-                SliceLevels.coverRange(new Slice(next.end(), segment.end()), HEAD_LENGTH).stream()
-                        .filter(slice -> slice.getLength() >= HEAD_LENGTH)
-                        .forEach(slice -> prepareNode(slice, windowStart));
-            }
+        cube.recordLiveWindow(windowStart);
+        for (int step = 0; step <= FutureRows.LEAD_SLICE_COUNT; step++) {
+            prepareNode(head.shift(step * HEAD_LENGTH), windowStart);
+        }
+        if (segment.end() > head.end() + (FutureRows.LEAD_SLICE_COUNT + 1) * HEAD_LENGTH) {
+            SliceLevels.coverSegment(new Slice(head.end(), segment.end()), HEAD_LENGTH, head.end()).stream()
+                    .filter(slice -> slice.getLength() >= HEAD_LENGTH)
+                    .forEach(slice -> prepareNode(slice, windowStart));
         }
     }
 

@@ -36,7 +36,7 @@ record ReadContext(
                 feed,
                 version,
                 older != null ? older : isScannable.test(version) ? version : null,
-                Math.max(nowMicros, feed.getHeadTime()));
+                feed.getHeadTime(nowMicros));
     }
 
     Version getScanVersion() {

@@ -1,22 +1,22 @@
 package com.sonmar.incremental.cube;
 
+import com.google.common.collect.Lists;
 import com.sonmar.common.batch.Batch;
-import com.sonmar.common.batch.Vector;
 import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.execution.fragment.TaggedBatch;
 import com.sonmar.incremental.TableSource;
 import com.sonmar.incremental.feed.Version;
 import com.sonmar.incremental.rows.Lookup;
-import com.sonmar.incremental.rows.RowSelection;
 import com.sonmar.incremental.rows.TimeRows;
-import com.sonmar.incremental.rows.Vectors;
 import com.sonmar.incremental.time.Slice;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
-import java.util.function.IntFunction;
+import java.util.concurrent.Semaphore;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +25,13 @@ import org.jspecify.annotations.Nullable;
  * columns that were read from its predecessor; a cube that needs others adds a wider block. Thread-safe.
  */
 final class RowBlocks {
+    /** Only this many batches are decoded and sorted together. */
+    private static final int BATCHES_PER_RUN = 32;
+
+    private static final int MAX_SCAN_COUNT = 6;
+
     private final TableDefinition table;
+    private final Semaphore scanPermits = new Semaphore(MAX_SCAN_COUNT, true);
     private final ConcurrentMap<Slice, List<Block>> blocks = new ConcurrentHashMap<>();
 
     RowBlocks(TableDefinition table) {
@@ -104,7 +110,7 @@ final class RowBlocks {
         return null;
     }
 
-    private final class Block implements Layers<List<TimeRows>> {
+    private final class Block {
         private final List<Integer> columns;
         private final Set<Integer> usedColumns = ConcurrentHashMap.newKeySet();
         private final Set<Integer> indexedColumns = ConcurrentHashMap.newKeySet();
@@ -115,45 +121,46 @@ final class RowBlocks {
             Version version = context.getScanVersion();
             node = new SliceNode<>(
                     slice,
-                    this,
+                    new RowLayers(table, columns, slice),
                     version,
                     CompletableFuture.supplyAsync(
                             () -> scanRows(context.source(), slice, version), Thread::startVirtualThread));
         }
 
-        @Override
-        public List<TimeRows> mergeLayers(List<List<TimeRows>> layers, List<RowSelection> changes) {
-            List<RowSelection> selections = Stream.concat(
-                            layers.stream().flatMap(List::stream).map(TimeRows::selectAll), changes.stream())
-                    .toList();
-            return TimeRows.combine(table, selections).stream()
-                    .map(rows -> rows.detach(table, columns))
-                    .toList();
-        }
-
-        @Override
-        public long getSizeInBytes(List<TimeRows> layer) {
-            return layer.stream().mapToLong(TimeRows::getSizeInBytes).sum();
-        }
-
-        @Override
-        public boolean isEmpty(List<TimeRows> layer) {
-            return layer.isEmpty();
-        }
-
         private List<TimeRows> scanRows(TableSource source, Slice slice, Version version) {
-            List<Batch> batches =
-                    source.runFragment(SliceScans.createRowFragment(table, columns, slice), version.getPositions());
-            IntFunction<Vector> loader = column -> Vectors.concatenate(
-                    table.getColumnType(column),
-                    batches.stream()
-                            .map(batch -> batch.getColumn(columns.indexOf(column)))
-                            .toList());
-            int rowCount = batches.stream().mapToInt(Batch::rowCount).sum();
-            return rowCount == 0
-                    ? List.of()
-                    : List.of(TimeRows.sortRows(table, rowCount, loader, TimeRows.Sign.ADDED)
-                            .detach(table, columns));
+
+            scanPermits.acquireUninterruptibly();
+            try {
+                return scanWithPermit(source, slice, version);
+            } finally {
+                scanPermits.release();
+            }
+        }
+
+        private List<TimeRows> scanWithPermit(TableSource source, Slice slice, Version version) {
+            List<TaggedBatch> batches =
+                    source
+                            .runFragment(SliceScans.createRowFragment(table, columns, slice), version.getPositions())
+                            .stream()
+                            .map(TaggedBatch::fromRow)
+                            .sorted(Comparator.comparingLong(TaggedBatch::tag))
+                            .toList();
+            List<List<TaggedBatch>> groups = Lists.partition(batches, BATCHES_PER_RUN);
+            TimeRows[] runs = new TimeRows[groups.size()];
+            BackgroundSteps.runSteps(source, runs.length, index -> runs[index] = sortRows(groups.get(index)));
+            return List.of(runs);
+        }
+
+        private TimeRows sortRows(List<TaggedBatch> batches) {
+            Batch rows = Batch.concatenate(
+                    columns.stream().map(table::getColumnType).toList(),
+                    batches.stream().map(TaggedBatch::decodeRows).toList());
+            return TimeRows.sortRows(
+                            table,
+                            rows.rowCount(),
+                            column -> rows.getColumn(columns.indexOf(column)),
+                            TimeRows.Sign.ADDED)
+                    .detach(table, columns);
         }
     }
 }

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds what covers the time segments of one query: a cube's nodes, the rows at the edges, and the changes up to the cut.
- * It takes every state before the query waits for any, so that a slow scan cannot outlast the states of its version.
+ *
  */
 final class SegmentReader {
     /** A node is refreshed when a query has to visit more versions, or aggregate more changed rows, than this. */
@@ -24,17 +24,23 @@ final class SegmentReader {
     /** An edge is read from rows if its lookup selects less than this part of them. Otherwise shared nodes cost less. */
     private static final int MIN_UNSHARED_SELECTIVITY = 16;
 
+    private static final int MAX_WARM_PENDING_COUNT = 3;
+
     private final Cube cube;
     private final RowBlocks blocks;
+    private final FutureRows futureRows;
     private final ReadContext context;
     private final @Nullable Lookup rowLookup;
     private final ReadAhead readAhead;
     private final List<SliceNode<StateRun>> outdatedNodes = new ArrayList<>();
 
+    private final List<Runnable> edges = new ArrayList<>();
+    private int pendingNodeCount;
     /** The adjacent segments that include the current one. */
     private Slice window = Slice.NULLS;
 
-    SegmentReader(Cube cube, RowBlocks blocks, ReadContext context, @Nullable Lookup rowLookup) {
+    SegmentReader(Cube cube, RowBlocks blocks, FutureRows futureRows, ReadContext context, @Nullable Lookup rowLookup) {
+        this.futureRows = futureRows;
         this.cube = cube;
         this.blocks = blocks;
         this.context = context;
@@ -42,9 +48,9 @@ final class SegmentReader {
         readAhead = new ReadAhead(cube, blocks, context, rowLookup);
     }
 
-    /** Returns the content of each segment at {@code positions}, which are not before the context's version. */
+    /** Returns the content of each segment at {@code positions}, which are not before the context's version. Returns null instead of a long wait, unless the source may wait. */
+    @Nullable
     List<NodeContent> readSegments(List<Slice> segments, List<Long> positions) {
-        List<TimeRows> laterChanges = context.version().getChangesUpTo(positions);
         List<NodeContent> contents = new ArrayList<>();
         for (int index = 0; index < segments.size(); index++) {
             Slice segment = segments.get(index);
@@ -52,11 +58,27 @@ final class SegmentReader {
                 window = findWindow(segments.subList(index, segments.size()));
             }
             NodeContent content = new NodeContent(context.version(), rowLookup);
-            List<Slice> slices = SliceLevels.coverSegment(segment, SliceLevels.HEAD_LENGTH, context.headTime());
-            slices.forEach(slice -> addSlice(slice, content));
-            content.addLaterChanges(laterChanges, segment);
             contents.add(content);
-            readAhead.addSegment(segment, slices.getLast(), window.start());
+            Slice remainder = addFutureRows(segment, content);
+            if (remainder.start() < remainder.end()) {
+                List<Slice> slices = SliceLevels.coverSegment(remainder, SliceLevels.HEAD_LENGTH, context.headTime());
+                slices.forEach(slice -> addSlice(slice, content));
+                readAhead.addSegment(remainder, slices.getLast(), window.start());
+            }
+        }
+        if (pendingNodeCount > 0) {
+            // After a long wait the query restarts at a new cut, whose edges are in other blocks.
+            readAhead.start();
+            if (!context.source().mayWait() && (pendingNodeCount > MAX_WARM_PENDING_COUNT || cube.hasScanBacklog())) {
+                return null;
+            }
+            contents.forEach(NodeContent::awaitBases);
+            contents.forEach(NodeContent::awaitRuns);
+        }
+        edges.forEach(Runnable::run);
+        List<TimeRows> laterChanges = context.version().getChangesUpTo(positions);
+        for (int index = 0; index < segments.size(); index++) {
+            contents.get(index).addLaterChanges(laterChanges, segments.get(index));
         }
         readAhead.start();
         if (!outdatedNodes.isEmpty()) {
@@ -78,14 +100,29 @@ final class SegmentReader {
         return new Slice(first.start(), end);
     }
 
+    /** Returns the part of {@code segment} that remains. */
+    private Slice addFutureRows(Slice segment, NodeContent content) {
+        SliceNode<List<TimeRows>> future = segment.start() == Slice.NULL_TIME
+                        || segment.end() < context.getHeadSlice().start() - SliceLevels.HEAD_LENGTH
+                ? null
+                : futureRows.awaitNode(context);
+        if (future == null || segment.end() <= future.getSlice().start()) {
+            return segment;
+        }
+        long start = Math.max(segment.start(), future.getSlice().start());
+        return content.addBlockRange(future, new Slice(start, segment.end()))
+                ? new Slice(segment.start(), start)
+                : segment;
+    }
+
     private void addSlice(Slice slice, NodeContent content) {
         if (slice.getLength() < SliceLevels.HEAD_LENGTH) {
-            addEdge(slice, content);
+            edges.add(() -> addEdge(slice, content));
             return;
         }
         SliceNode<StateRun> node = cube.findNode(slice);
         boolean usesChildren = (node == null || node.findBase() == null)
-                && (cube.hasChildren(slice) || (node == null && isNearMovingStart(slice)));
+                && (cube.hasChildren(slice) || (node == null && willNeedChildren(slice)));
         if (!usesChildren
                 && addNode(cube.loadNode(slice, window.start(), context, SliceLoader.Urgency.NEEDED), content)) {
             return;
@@ -95,16 +132,23 @@ final class SegmentReader {
         }
         SliceLevels.listChildren(slice).forEach(child -> addSlice(child, content));
         if (node == null) {
-            cube.mergeChildren(slice, window.start(), context.version());
+            cube.mergeChildren(slice, window.start(), context);
         }
     }
 
-    private boolean isNearMovingStart(Slice slice) {
-        return slice.getLength() > SliceLevels.HEAD_LENGTH
-                && slice.isBounded()
-                && ReadAhead.isMoving(window, context)
-                && slice.start() - window.start()
-                        < ReadAhead.getLeadTime(SliceLevels.getChildLength(slice.getLength()));
+    /** Returns whether the window's start appears to follow the clock, and will enter {@code slice} while its children are kept. */
+    private boolean willNeedChildren(Slice slice) {
+        if (slice.getLength() <= SliceLevels.HEAD_LENGTH
+                || !slice.isBounded()
+                || !context.isLive(window)
+                || window.start() <= Slice.MIN_TIME) {
+            return false;
+        }
+        return (context.headTime() - window.start() < Lifetimes.MAX_RETAINED_WINDOW
+                        && slice.end() <= context.headTime())
+                || (window.start() % SliceLevels.HEAD_LENGTH != 0
+                        && slice.start() - window.start()
+                                < ReadAhead.getLeadTime(SliceLevels.getChildLength(slice.getLength())));
     }
 
     /** Returns false if a query with a later cut created the node. */
@@ -116,6 +160,7 @@ final class SegmentReader {
         int firstChange = content.getChanges().size();
         SliceNode.State<StateRun> state = content.addCubeNode(node);
         if (state != null) {
+            pendingNodeCount += state.base().isDone() ? 0 : 1;
             checkAge(node, state, content, firstChange);
         }
         return state != null;
@@ -145,8 +190,9 @@ final class SegmentReader {
         SliceNode<List<TimeRows>> block =
                 blocks.obtainBlock(whole, cube.getAggregator().getDefinition().columns(), context);
         block.retainFor(Lifetimes.getBlockLifetime(whole, edge.start() == whole.start() ? edge.end() : edge.start()));
-        readAhead.addEdge(whole);
-        if (!isWorthSharing(block, edge)) {
+        boolean usesNodes = isWorthSharing(block);
+        readAhead.addEdge(edge, usesNodes);
+        if (!usesNodes) {
             addBlockRange(block, edge, content);
             return;
         }
@@ -158,23 +204,23 @@ final class SegmentReader {
         }
     }
 
-    private boolean isWorthSharing(SliceNode<List<TimeRows>> block, Slice edge) {
+    private boolean isWorthSharing(SliceNode<List<TimeRows>> block) {
         List<TimeRows> base = block.findBase();
-        if (base == null) {
+        if (base == null || base.isEmpty()) {
             return false;
         }
-        List<RowSelection> all = new ArrayList<>();
+        TimeRows sample = base.get(base.size() / 2);
         List<RowSelection> selected = new ArrayList<>();
-        base.forEach(rows -> rows.selectRows(edge, null, all));
-        base.forEach(rows -> rows.selectRows(edge, rowLookup, selected));
+        sample.selectRows(Slice.ALL, rowLookup, selected);
         long rowCount = RowSelection.countRows(selected);
-        return rowCount > MAX_PENDING_ROW_COUNT && rowCount * MIN_UNSHARED_SELECTIVITY > RowSelection.countRows(all);
+        return rowCount * base.size() > 2L * MAX_PENDING_ROW_COUNT
+                && rowCount * MIN_UNSHARED_SELECTIVITY > sample.selectAll().getRowCount();
     }
 
     private SliceNode<StateRun> obtainEdgeNode(SliceNode<List<TimeRows>> block, Slice slice) {
         NodeContent content = new NodeContent(context.version(), null);
         addBlockRange(block, slice, content);
-        return cube.computeNode(slice, window.start(), content);
+        return cube.computeNode(slice, window.start(), content, Thread::startVirtualThread);
     }
 
     private static void addBlockRange(SliceNode<List<TimeRows>> block, Slice slice, NodeContent content) {

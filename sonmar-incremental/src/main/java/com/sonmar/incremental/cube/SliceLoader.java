@@ -2,100 +2,168 @@ package com.sonmar.incremental.cube;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.math.LongMath;
 import com.sonmar.common.concurrent.Futures;
+import com.sonmar.incremental.TableSource;
+import com.sonmar.incremental.feed.TableFeed;
+import com.sonmar.incremental.feed.Version;
 import com.sonmar.incremental.time.Slice;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.concurrent.Semaphore;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Collects the slices that a table's cubes lack, and scans them together, so that rows are fetched and decoded once for
- * all cubes. The time between scans grows exponentially with the number that are running, so a cold start takes a few
- * scans, and a long scan delays a short one only a little. Thread-safe.
+ * Queues the slices that a table's cubes lack. A scan takes a few slices with every cube that waits for them, so rows are fetched
+ * and decoded once, and a cube that arrives during a cold start joins the slices that remain. Thread-safe.
  */
 final class SliceLoader {
-    private static final long MIN_SPACING_NANOS = Duration.ofMillis(50).toNanos();
-    private static final int SPACING_FACTOR = 6;
-    private static final long HEAP_BYTES_PER_LARGE_SCAN = 3L << 30;
+    private static final long HEAP_BYTES_PER_SCAN = 3L << 30;
+    private static final int MAX_SCAN_COUNT = Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_SCAN, 2, 6);
+    private static final long TARGET_OUTPUT_BYTES =
+            Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 64);
+    /** The assumed output for a slice of a length that its cube has not scanned yet. */
+    private static final long UNKNOWN_OUTPUT_BYTES = TARGET_OUTPUT_BYTES / 32;
 
-    /** Bounds the memory of the tables that large scans fill. */
-    private final Semaphore largeScanPermits =
-            new Semaphore(Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_LARGE_SCAN, 2, 8), true);
+    private static final long MIN_OUTPUT_BYTES = TARGET_OUTPUT_BYTES / 256;
+    /** The requests of one query arrive within this time. */
+    private static final Duration NEEDED_DELAY = Duration.ofMillis(2);
+    /** Most cubes ask for the same slice within this time. */
+    private static final Duration READ_AHEAD_DELAY = Duration.ofSeconds(1);
+    /** A node cannot start at a much older version, which the feed would release before the node is refreshed. */
+    private static final long MAX_VERSION_AGE_NANOS = TableFeed.HISTORY_NANOS;
 
-    /** The start times of the running scans, oldest first. */
-    private final List<Long> runningNanos = new ArrayList<>();
-
-    private @Nullable SharedScan nextScan;
-    private long nextDueNanos;
+    private final SequencedMap<Slice, QueuedSlice> neededSlices = new LinkedHashMap<>();
+    private final SequencedMap<Slice, QueuedSlice> readAheadSlices = new LinkedHashMap<>();
+    private @Nullable ReadContext scanContext;
+    private int runningCount;
+    private boolean isDispatching;
 
     enum Urgency {
-        NEEDED(2),
-        READ_AHEAD(1000);
-
-        private final long delayNanos;
-
-        Urgency(long delayMillis) {
-            delayNanos = TimeUnit.MILLISECONDS.toNanos(delayMillis);
-        }
+        NEEDED,
+        READ_AHEAD
     }
+
+    private record QueuedSlice(long queuedNanos, List<SliceRequest> requests) {}
 
     /** Returns a node whose base is complete when its scan has ended. */
-    synchronized SliceNode<StateRun> loadSlice(CubeAggregator cube, Slice slice, ReadContext context, Urgency urgency) {
-        if (nextScan == null) {
-            nextScan = new SharedScan(context, largeScanPermits);
-            nextDueNanos = System.nanoTime() + urgency.delayNanos;
-            Thread.startVirtualThread(this::runNextScan);
+    synchronized SliceNode<StateRun> loadSlice(CubeAggregator cube, Slice slice, ReadContext context) {
+        Version version = context.getScanVersion();
+        if (scanContext == null
+                || (scanContext.getScanVersion().getAgeNanos() > MAX_VERSION_AGE_NANOS / 2
+                        && scanContext.getScanVersion().getNumber() < version.getNumber())) {
+            scanContext = context;
         }
-        return nextScan.addSlice(cube, slice, context);
+        version = scanContext.getScanVersion();
+        CompletableFuture<StateRun> base = new CompletableFuture<>();
+        SliceNode<StateRun> node = new SliceNode<>(slice, cube, version, base);
+        (neededSlices.containsKey(slice) ? neededSlices : readAheadSlices)
+                .computeIfAbsent(slice, _ -> new QueuedSlice(System.nanoTime(), new ArrayList<>()))
+                .requests()
+                .add(new SliceRequest(cube, node, version, base));
+        if (!isDispatching) {
+            isDispatching = true;
+            Thread.startVirtualThread(this::dispatchScans);
+        }
+        return node;
     }
 
-    /** Records that a query waits for {@code node}. */
-    synchronized void expediteNode(SliceNode<StateRun> node) {
-        long dueNanos = System.nanoTime() + Urgency.NEEDED.delayNanos;
-        if (nextScan != null && dueNanos < nextDueNanos && nextScan.containsNode(node)) {
-            nextDueNanos = dueNanos;
+    /** Records that a query waits for a node of {@code slice}. */
+    synchronized void expediteSlice(Slice slice) {
+        QueuedSlice queued = readAheadSlices.remove(slice);
+        if (queued != null) {
+            neededSlices.put(slice, new QueuedSlice(System.nanoTime(), queued.requests()));
             notifyAll();
         }
     }
 
-    private void runNextScan() {
-        SharedScan scan;
-        Long startNanos;
-        synchronized (this) {
-            awaitDueTime();
-            scan = requireNonNull(nextScan);
-            nextScan = null;
-            startNanos = System.nanoTime();
-            runningNanos.add(startNanos);
-        }
-        scan.run();
-        synchronized (this) {
-            runningNanos.remove(startNanos);
-            notifyAll();
-        }
+    synchronized boolean hasBacklog() {
+        return runningCount >= MAX_SCAN_COUNT && !neededSlices.isEmpty();
     }
 
-    private synchronized void awaitDueTime() {
-        try {
-            while (computeWaitNanos() > 0) {
-                TimeUnit.NANOSECONDS.timedWait(this, computeWaitNanos());
+    /** Half of the scans are reserved for slices that queries wait for. */
+    private synchronized void dispatchScans() {
+        while (!neededSlices.isEmpty() || !readAheadSlices.isEmpty()) {
+            boolean isNeeded = !neededSlices.isEmpty();
+            SequencedMap<Slice, QueuedSlice> queue = isNeeded ? neededSlices : readAheadSlices;
+            long waitNanos = runningCount >= (isNeeded ? MAX_SCAN_COUNT : MAX_SCAN_COUNT / 2)
+                    ? READ_AHEAD_DELAY.toNanos()
+                    : queue.firstEntry().getValue().queuedNanos()
+                            + (isNeeded ? NEEDED_DELAY : READ_AHEAD_DELAY).toNanos()
+                            - System.nanoTime();
+            if (waitNanos <= 0) {
+                startScan(takeRequests(queue));
+                continue;
             }
-        } catch (InterruptedException e) {
-            throw Futures.toCancellation(e);
+            try {
+                TimeUnit.NANOSECONDS.timedWait(this, waitNanos);
+            } catch (InterruptedException e) {
+                throw Futures.toCancellation(e);
+            }
         }
+        scanContext = null;
+        isDispatching = false;
     }
 
-    private long computeWaitNanos() {
-        long dueNanos = runningNanos.isEmpty()
-                ? nextDueNanos
-                : Math.max(
-                        nextDueNanos,
-                        runningNanos.getLast()
-                                + MIN_SPACING_NANOS * LongMath.pow(SPACING_FACTOR, runningNanos.size() - 1));
-        return dueNanos - System.nanoTime();
+    /** The slices of one scan are disjoint: they have one length, or there is only one. */
+    private static List<SliceRequest> takeRequests(SequencedMap<Slice, QueuedSlice> queue) {
+        Slice first = queue.firstEntry().getKey();
+        List<SliceRequest> requests = new ArrayList<>();
+        long outputBytes = 0;
+        for (Iterator<Map.Entry<Slice, QueuedSlice>> entries = queue.entrySet().iterator(); entries.hasNext(); ) {
+            Map.Entry<Slice, QueuedSlice> entry = entries.next();
+            if (requests.isEmpty() || (first.isBounded() && entry.getKey().getLength() == first.getLength())) {
+                outputBytes += entry.getValue().requests().stream()
+                        .mapToLong(SliceLoader::estimateOutputBytes)
+                        .sum();
+                if (!requests.isEmpty() && outputBytes > TARGET_OUTPUT_BYTES) {
+                    break;
+                }
+                requests.addAll(entry.getValue().requests());
+                entries.remove();
+            }
+        }
+        return requests;
+    }
+
+    private static long estimateOutputBytes(SliceRequest request) {
+        Long scannedBytes = request.cube().getSizeLimits().findScannedBytes(request.getSlice());
+        return scannedBytes == null ? UNKNOWN_OUTPUT_BYTES : Math.max(MIN_OUTPUT_BYTES, scannedBytes);
+    }
+
+    private void startScan(List<SliceRequest> requests) {
+        ReadContext context = requireNonNull(scanContext);
+        runningCount++;
+        Thread.startVirtualThread(() -> {
+            runScan(context, requests);
+            synchronized (this) {
+                runningCount--;
+                notifyAll();
+            }
+        });
+    }
+
+    private static void runScan(ReadContext context, List<SliceRequest> requests) {
+        Version latest = requests.stream()
+                .map(SliceRequest::version)
+                .max(Comparator.comparingLong(Version::getNumber))
+                .orElseThrow();
+        boolean isRecent = latest.getAgeNanos() < MAX_VERSION_AGE_NANOS && isScannable(context.source(), latest);
+        TableSource renewed = isRecent ? context.source() : context.source().renewSnapshot();
+        Version version = isRecent ? latest : context.feed().getNewestVersion();
+        new SharedScan(isScannable(renewed, version) ? renewed : context.source(), version)
+                .scanRequests(requests.stream()
+                        .map(request -> request.moveTo(version))
+                        .toList());
+    }
+
+    private static boolean isScannable(TableSource source, Version version) {
+        return Version.isAtOrBefore(source.getCoveredPositions(), version.getPositions());
     }
 }

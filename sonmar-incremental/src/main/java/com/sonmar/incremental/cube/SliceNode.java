@@ -1,5 +1,6 @@
 package com.sonmar.incremental.cube;
 
+import com.google.common.collect.Lists;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.incremental.feed.TableFeed;
 import com.sonmar.incremental.feed.Version;
@@ -17,13 +18,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The content of one time slice at a few versions. A reader takes the newest state at or before its version and applies
- * the changes since; a refresh stores that sum as a new state. Changes collect in a small layer, so that a late row does
+ * the changes since; a refresh stores that sum as a new state. Changes collect in small layers, so that a late row does
  * not rewrite a large base, and so that the node stays current while its base is still being computed. Thread-safe.
  */
 final class SliceNode<L> {
-    /** The recent layer is merged into the base once it has this fraction of its size. */
-    private static final int BASE_TO_RECENT_RATIO = 4;
-
     private static final long MAX_CHEAP_REFRESH_BYTES = 128 << 10;
     private static final long OLD_STATE_SPACING_NANOS = Duration.ofSeconds(1).toNanos();
 
@@ -38,14 +36,22 @@ final class SliceNode<L> {
     private volatile long expiryNanos = lastUseNanos;
 
     /**
-     * @param recent empty, or one layer
+     * @param recent oldest first
      * @param maxChangeTime the latest time of the rows that have changed since the node's first state
      */
     record State<L>(Version version, CompletableFuture<L> base, List<L> recent, long maxChangeTime) {
+        /** Returns whether the base was computed. */
+        boolean awaitBase() {
+            return base.state() == Future.State.SUCCESS
+                    || Futures.getResult(base.handle((_, failure) -> failure == null));
+        }
+
         /** Waits for the base. */
         List<L> getLayers() {
-            L baseLayer = Futures.getResult(base);
-            return recent.isEmpty() ? List.of(baseLayer) : List.of(baseLayer, recent.getFirst());
+            List<L> all = new ArrayList<>(recent.size() + 1);
+            all.add(Futures.getResult(base));
+            all.addAll(recent);
+            return all;
         }
     }
 
@@ -63,6 +69,20 @@ final class SliceNode<L> {
         } finally {
             refreshLock.unlock();
         }
+    }
+
+    /** Returns a node with the same states, whose layers are only read within {@code part}. */
+    SliceNode<L> narrowTo(Slice part, Layers<L> partLayers) {
+        List<State<L>> current = states;
+        SliceNode<L> narrowed =
+                new SliceNode<>(part, partLayers, current.getFirst().version(), new CompletableFuture<>());
+        narrowed.states = current;
+        return narrowed;
+    }
+
+    /** Waits for the newest base, and returns whether it was computed. */
+    boolean awaitBase() {
+        return states.getLast().awaitBase();
     }
 
     Slice getSlice() {
@@ -96,6 +116,10 @@ final class SliceNode<L> {
         return RowSelection.countRows(selectChanges(states.getLast(), version));
     }
 
+    Version getOldestVersion() {
+        return states.getFirst().version();
+    }
+
     Version getNewestVersion() {
         return states.getLast().version();
     }
@@ -121,9 +145,13 @@ final class SliceNode<L> {
 
     long getSizeInBytes() {
         State<L> state = states.getLast();
-        return state.base().state() == Future.State.SUCCESS
-                ? state.getLayers().stream().mapToLong(layers::getSizeInBytes).sum()
+        long size = state.base().state() == Future.State.SUCCESS
+                ? layers.getSizeInBytes(state.base().resultNow())
                 : 0;
+        for (L layer : state.recent()) {
+            size += layers.getSizeInBytes(layer);
+        }
+        return size;
     }
 
     /** Adds a state at {@code version}, unless another thread is adding one. A failure fails the node. */
@@ -171,22 +199,24 @@ final class SliceNode<L> {
 
     private State<L> advanceState(State<L> state, Version version) {
         List<RowSelection> changes = selectChanges(state, version);
-        if (changes.isEmpty()) {
-            return new State<>(version, state.base(), state.recent(), state.maxChangeTime());
+        long maxChangeTime = changes.isEmpty()
+                ? state.maxChangeTime()
+                : Math.max(state.maxChangeTime(), state.version().findMaxChangeTime(version, slice));
+        boolean hasBase = state.base().state() == Future.State.SUCCESS;
+        List<L> existing = hasBase ? state.getLayers() : state.recent();
+        int mergedCount = MergePolicy.countMergedLayers(
+                Lists.transform(existing, layers::getSizeInBytes), RowSelection.countRows(changes));
+        if (changes.isEmpty() && mergedCount == 0) {
+            return new State<>(version, state.base(), state.recent(), maxChangeTime);
         }
-        long maxChangeTime = Math.max(state.maxChangeTime(), state.version().findMaxChangeTime(version, slice));
-        L recent = layers.mergeLayers(state.recent(), changes);
-        if (state.base().state() == Future.State.SUCCESS
-                && layers.getSizeInBytes(recent) * BASE_TO_RECENT_RATIO
-                        > layers.getSizeInBytes(state.base().resultNow())) {
-            return new State<>(
-                    version,
-                    CompletableFuture.completedFuture(
-                            layers.mergeLayers(List.of(state.base().resultNow(), recent), List.of())),
-                    List.of(),
-                    maxChangeTime);
+        L merged = layers.mergeLayers(existing.subList(existing.size() - mergedCount, existing.size()), changes);
+        if (mergedCount > state.recent().size()) {
+            return new State<>(version, CompletableFuture.completedFuture(merged), List.of(), maxChangeTime);
         }
-        return new State<>(version, state.base(), List.of(recent), maxChangeTime);
+        List<L> recent =
+                new ArrayList<>(state.recent().subList(0, state.recent().size() - mergedCount));
+        recent.add(merged);
+        return new State<>(version, state.base(), recent, maxChangeTime);
     }
 
     /** Keeps the last two states, and a few older ones for queries that were delayed. */

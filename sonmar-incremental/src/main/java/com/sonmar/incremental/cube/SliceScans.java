@@ -8,6 +8,8 @@ import com.sonmar.common.type.Value;
 import com.sonmar.execution.fragment.Fragment;
 import com.sonmar.execution.fragment.FragmentOutput;
 import com.sonmar.execution.fragment.Stage;
+import com.sonmar.execution.plan.ColumnMapping;
+import com.sonmar.execution.plan.SortKey;
 import com.sonmar.functions.expression.EvaluationContext;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expression.ColumnReference;
@@ -69,6 +71,29 @@ final class SliceScans {
 
     /** Returns a fragment that outputs {@code columns}, which include the time, of the rows in a bounded slice. */
     static Fragment createRowFragment(TableDefinition table, List<Integer> columns, Slice slice) {
+        return createSliceFragment(
+                table,
+                columns,
+                slice,
+                new FragmentOutput.TaggedRows(
+                        columns.indexOf(Slice.findTimeColumn(table).orElseThrow())));
+    }
+
+    /** Returns a fragment that outputs all rows of {@code slice}, or at least {@code limit} of them. */
+    static Fragment createLatestRowsFragment(TableDefinition table, Slice slice, int limit) {
+        return createSliceFragment(
+                table,
+                listIndexes(table.columns().size()),
+                slice,
+                new FragmentOutput.TopN(
+                        ColumnMapping.createReferences(table.getColumnTypes(), 0),
+                        List.of(new SortKey(Slice.findTimeColumn(table).orElseThrow(), true, false)),
+                        limit,
+                        true));
+    }
+
+    private static Fragment createSliceFragment(
+            TableDefinition table, List<Integer> columns, Slice slice, FragmentOutput output) {
         Expression time = addTime(table, new ArrayList<>(columns));
         Expression predicate = isWithin(
                 time,
@@ -80,13 +105,7 @@ final class SliceScans {
                 createBounds(table, List.of(slice)),
                 new EvaluationContext(0, "UTC", ""),
                 List.of(new Stage.Filter(predicate, listIndexes(columns.size()))),
-                createRowOutput(table, columns));
-    }
-
-    static FragmentOutput createRowOutput(TableDefinition table, List<Integer> columns) {
-        return new FragmentOutput.Rows(IntStream.range(0, columns.size())
-                .<Expression>mapToObj(index -> new ColumnReference(index, table.getColumnType(columns.get(index))))
-                .toList());
+                output);
     }
 
     /** Returns a row's time, and adds the time column to {@code columns} if it is missing. */

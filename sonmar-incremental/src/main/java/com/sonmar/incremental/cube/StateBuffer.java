@@ -1,53 +1,55 @@
 package com.sonmar.incremental.cube;
 
 import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.batch.VectorBuilder;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Value;
 import com.sonmar.incremental.rows.RowSelection;
+import com.sonmar.incremental.rows.SelectionReader;
 import com.sonmar.incremental.time.Slice;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 
 /** Puts the segment's time before a cube's states, and gathers small selections, because each batch has a fixed cost downstream. */
 final class StateBuffer {
-    private final List<DataType> stateTypes;
-    private final List<Integer> columns;
+    private final SelectionReader reader;
     private final Consumer<Batch> output;
     private final List<RowSelection> small = new ArrayList<>();
-    private final VectorBuilder smallTimes = new VectorBuilder(DataType.BIGINT, RowSelection.MIN_DIRECT_ROW_COUNT);
+    private final VectorBuilder smallTimes = new VectorBuilder(DataType.BIGINT, SelectionReader.MIN_DIRECT_ROW_COUNT);
 
-    StateBuffer(List<DataType> stateTypes, Consumer<Batch> output) {
-        this.stateTypes = stateTypes;
+    StateBuffer(SelectionReader reader, Consumer<Batch> output) {
+        this.reader = reader;
         this.output = output;
-        columns = IntStream.range(0, stateTypes.size()).boxed().toList();
     }
 
     void addStates(long segmentStart, List<RowSelection> selections) {
         Long time = segmentStart == Slice.NULL_TIME ? null : segmentStart;
+        List<RowSelection> large = new ArrayList<>();
         for (RowSelection selection : selections) {
-            if (selection.getRowCount() < RowSelection.MIN_DIRECT_ROW_COUNT) {
+            if (selection.getRowCount() < SelectionReader.MIN_DIRECT_ROW_COUNT) {
                 small.add(selection);
                 for (int row = 0; row < selection.getRowCount(); row++) {
                     smallTimes.appendObject(time);
                 }
             } else {
-                RowSelection.forEachBatch(
-                        List.of(selection),
-                        columns,
-                        stateTypes,
-                        states -> emitStates(
-                                VectorBuilder.repeat(new Value(DataType.BIGINT, time), states.rowCount()), states));
+                large.add(selection);
             }
+        }
+        if (!large.isEmpty()) {
+            LongVector times = (LongVector) VectorBuilder.repeat(new Value(DataType.BIGINT, time), (int)
+                    Math.min(Batch.TARGET_ROW_COUNT, RowSelection.countRows(large)));
+            reader.readBatches(
+                    large,
+                    states -> emitStates(new LongVector(times.values(), times.nulls(), states.rowCount()), states));
         }
     }
 
     /** Call it once, after the last states. */
     void flush() {
-        RowSelection.forEachBatch(small, columns, stateTypes, states -> emitStates(smallTimes.build(), states));
+        reader.readBatches(small, states -> emitStates(smallTimes.build(), states));
     }
 
     private void emitStates(Vector times, Batch states) {

@@ -1,8 +1,5 @@
 package com.sonmar.incremental.cube;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
-import com.github.benmanes.caffeine.cache.Expiry;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.concurrent.TaskGroup;
@@ -16,23 +13,17 @@ import com.sonmar.incremental.feed.TableFeed;
 import com.sonmar.incremental.feed.Version;
 import com.sonmar.incremental.plan.CubeDefinition;
 import com.sonmar.incremental.plan.CubePlan;
-import com.sonmar.incremental.plan.CubePlanner;
 import com.sonmar.incremental.plan.FlatFragment;
-import com.sonmar.incremental.plan.ShapeHistory;
 import com.sonmar.incremental.time.Slice;
 import com.sonmar.incremental.time.SliceLevels;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Deque;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BooleanSupplier;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -42,97 +33,48 @@ import org.slf4j.LoggerFactory;
 /** The cubes of one table, with their feed and row blocks. It decides which definitions get a cube. Thread-safe. */
 public final class TableCubes {
     private static final Logger LOGGER = LoggerFactory.getLogger(TableCubes.class);
-    private static final int MAX_DEFINITION_COUNT = 100_000;
     /** Other queries may have held the memory that a scan lacked. */
     private static final Duration MEMORY_RETRY_DELAY = Duration.ofSeconds(20);
 
-    private static final int BURST_DEFINITION_COUNT = 4;
-    private static final int BURST_QUERY_COUNT = 200;
-    private static final long BURST_NANOS = Duration.ofMillis(500).toNanos();
-    private static final long BURST_WAIT_NANOS = Duration.ofSeconds(3).toNanos();
-    private static final Duration BURST_POLL_INTERVAL = Duration.ofMillis(20);
-    private static final Duration ADMISSION_PERIOD = Duration.ofMinutes(10);
     /** A node keeps every later version in memory, so none stays at an older one. */
     private static final long MAX_NODE_AGE_NANOS = Duration.ofSeconds(3).toNanos();
     /** The nodes that receive the arriving rows are refreshed sooner, so that a rare query finds little to catch up. */
     private static final long MAX_HEAD_NODE_AGE_NANOS = Duration.ofMillis(400).toNanos();
 
+    private static final long MAX_SHORT_SLICE_LENGTH = 300 * SliceLevels.SECOND;
+
     private final TableDefinition table;
-    private final ShapeHistory shapes = new ShapeHistory();
     private final ConcurrentMap<CubeDefinition, Cube> cubes = new ConcurrentHashMap<>();
-    private final Cache<CubeDefinition, Duration> seenDefinitions = createDefinitionSet();
-    private final Cache<CubeDefinition, Duration> rejectedDefinitions = createDefinitionSet();
-    private final SliceLoader loader = new SliceLoader();
+    private final CubeAdmission admission = new CubeAdmission(cubes);
+    private final SliceLoader shortSliceLoader = new SliceLoader();
+    private final SliceLoader longSliceLoader = new SliceLoader();
     private final RowBlocks blocks;
-    private final AtomicInteger runningQueryCount = new AtomicInteger();
-
-    /** The times of the last few first sightings of a definition, oldest first. */
-    private final Deque<Long> sightingNanos = new ArrayDeque<>();
-
+    private final FutureRows futureRows;
     private volatile @Nullable CompletableFuture<TableFeed> feed;
+    /** The last query's now(), less the monotonic clock. */
+    private volatile long clockOffsetMicros;
 
     public TableCubes(TableDefinition table) {
         this.table = table;
         blocks = new RowBlocks(table);
+        futureRows = new FutureRows(table);
     }
 
     /** An entry of the cache, for eviction. */
     public record Entry(long lastUseNanos, long sizeInBytes, Runnable evict) {}
 
-    /**
-     * Returns the plan of a fragment whose cube is worth keeping: it has not failed, and its definition has been seen before.
-     * When many dashboards start at once, their first refresh is admitted too, because cubes share their scans. It first
-     * waits for the other panels of its shape, whose literals show what to lift.
-     *
-     * @param isBusy tells whether several scans are running
-     */
-    public @Nullable CubePlan admitFragment(FlatFragment flat, BooleanSupplier isBusy) {
-        boolean isCold = runningQueryCount.get() > BURST_QUERY_COUNT;
-        CubePlan plan = planCube(flat, false);
-        if (plan == null || cubes.containsKey(plan.cube())) {
-            return plan;
-        }
-        if (isCold) {
-            return planCube(flat, true);
-        }
-        if (seenDefinitions.asMap().putIfAbsent(plan.cube(), ADMISSION_PERIOD) != null) {
-            return plan;
-        }
-        if (recordSighting()) {
-            long startNanos = System.nanoTime();
-            while (isBusy.getAsBoolean()) {
-                if (System.nanoTime() - startNanos > BURST_WAIT_NANOS) {
-                    return planCube(flat, true);
-                }
-                Futures.sleep(BURST_POLL_INTERVAL);
-            }
-        }
-        return null;
+    /** Returns null if the fragment has to be scanned. */
+    public @Nullable CubePlan admitFragment(FlatFragment flat, TableSource source) {
+        return admission.admitFragment(
+                flat,
+                source,
+                () -> (feed instanceof CompletableFuture<TableFeed> started && !started.isDone())
+                        || shortSliceLoader.hasBacklog()
+                        || longSliceLoader.hasBacklog());
     }
 
-    private @Nullable CubePlan planCube(FlatFragment flat, boolean guessesVariation) {
-        ShapeHistory.Sighting sighting = shapes.recordFragment(flat, guessesVariation);
-        CubePlan plan = CubePlanner.planCube(flat, sighting.liftedOperands());
-        if (plan == null || isRejected(plan)) {
-            plan = CubePlanner.planCube(flat, Map.of());
-        }
-        if (plan == null || isRejected(plan)) {
-            return null;
-        }
-        CubeDefinition previous = sighting.lastDefinition().getAndSet(plan.cube());
-        Cube replaced = previous == null
-                        || previous.dimensions().size()
-                                >= plan.cube().dimensions().size()
-                ? null
-                : cubes.get(previous);
-        if (replaced != null) {
-            replaced.markReplaced();
-        }
-        return plan;
-    }
-
-    /** Returns the fragment's partial states at {@code positions}. */
-    public Batch runPlan(
+    /** Returns null if the source may not wait and the cube is cold, or else the fragment's partial states at {@code positions}. */
+    public @Nullable Batch runPlan(
             CubePlan plan,
             Fragment fragment,
             TableSource source,
@@ -140,34 +82,38 @@ public final class TableCubes {
             Supplier<TableFeed> feedFactory,
             long memoryLimitBytes) {
 
-        TableFeed currentFeed = Futures.getResult(obtainFeed(feedFactory));
+        CompletableFuture<TableFeed> started = obtainFeed(feedFactory);
+        if (!started.isDone() && !source.mayWait()) {
+            return null;
+        }
+        TableFeed currentFeed = Futures.getResult(started);
         Version version = currentFeed.advanceTo(positions);
         if (version == null) {
             throw OutdatedCuts.createError("every retained version is later");
         }
-        Cube cube = cubes.computeIfAbsent(plan.cube(), _ -> new Cube(table, plan, loader));
+        Cube cube = cubes.computeIfAbsent(plan.cube(), _ -> new Cube(table, plan, this::getLoader));
         cube.recordUse();
-        runningQueryCount.incrementAndGet();
+        clockOffsetMicros = fragment.context().nowMicros() - TimeUnit.NANOSECONDS.toMicros(System.nanoTime());
+
         try {
             ReadContext context = ReadContext.create(
                     source, currentFeed, version, fragment.context().nowMicros());
-            List<NodeContent> contents = new SegmentReader(cube, blocks, context, plan.getRowLookup())
+            List<NodeContent> contents = new SegmentReader(cube, blocks, futureRows, context, plan.getRowLookup())
                     .readSegments(plan.segments(), positions);
-            return new CubeQuery(cube, plan).run(fragment, contents, memoryLimitBytes);
+
+            return contents == null ? null : new CubeQuery(cube, plan).run(fragment, contents, memoryLimitBytes);
         } catch (SonmarException e) {
             if (Cube.isCausedByDefinition(e)) {
                 rejectCube(
                         plan.cube(),
                         e.getMessage(),
-                        e.getState() == SqlState.OUT_OF_MEMORY ? MEMORY_RETRY_DELAY : ADMISSION_PERIOD);
+                        e.getState() == SqlState.OUT_OF_MEMORY ? MEMORY_RETRY_DELAY : CubeAdmission.ADMISSION_PERIOD);
             } else if (e.getState() == SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE) {
                 // The extreme values that the cube kept have been removed from the table. A new cube finds the next
                 // ones.
                 cubes.remove(plan.cube(), cube);
             }
             throw e;
-        } finally {
-            runningQueryCount.decrementAndGet();
         }
     }
 
@@ -180,7 +126,13 @@ public final class TableCubes {
         TableFeed currentFeed = Futures.getResult(started);
         Version version = currentFeed.followLog();
 
-        Slice arrivals = new Slice(currentFeed.getHeadTime(), currentFeed.getHeadTime() + SliceLevels.SECOND);
+        Slice arrivals = new Slice(currentFeed.getArrivalTime(), currentFeed.getArrivalTime() + SliceLevels.SECOND);
+        long headTime = currentFeed.getHeadTime(clockOffsetMicros + TimeUnit.NANOSECONDS.toMicros(System.nanoTime()));
+        futureRows.advanceTo(
+                Slice.enclose(headTime, SliceLevels.HEAD_LENGTH),
+                version,
+                (future, range) ->
+                        cubes.values().forEach(cube -> cube.extendHead(future, range, future.getOldestVersion())));
         try (TaskGroup tasks = new TaskGroup(Runtime.getRuntime().availableProcessors() / 4 + 1)) {
             tasks.submit(() -> maintainNodes(blocks.listNodes(), blocks::removeNode, version, Slice.NULLS));
             cubes.forEach((definition, cube) -> tasks.submit(() -> {
@@ -189,7 +141,7 @@ public final class TableCubes {
                     rejectCube(
                             definition,
                             "its " + sizeInBytes + " bytes exceed the limit of " + maxCubeBytes,
-                            ADMISSION_PERIOD);
+                            CubeAdmission.ADMISSION_PERIOD);
                 } else if (cube.isUnused()) {
                     cubes.remove(definition, cube);
                 }
@@ -232,12 +184,13 @@ public final class TableCubes {
         return sizeInBytes;
     }
 
-    private boolean isRejected(CubePlan plan) {
-        return rejectedDefinitions.getIfPresent(plan.cube()) != null;
+    /** A scan of years of history must not delay the slices at a window's edge. */
+    private SliceLoader getLoader(Slice slice) {
+        return slice.getLength() > MAX_SHORT_SLICE_LENGTH ? longSliceLoader : shortSliceLoader;
     }
 
     private void rejectCube(CubeDefinition definition, String reason, Duration period) {
-        rejectedDefinitions.put(definition, period);
+        admission.rejectDefinition(definition, period);
         if (cubes.remove(definition) != null) {
             LOGGER.info(
                     "Dropped a shared aggregate of table {} with dimensions {}: {}",
@@ -260,19 +213,5 @@ public final class TableCubes {
             }
             return current;
         }
-    }
-
-    /** Records a first sighting, and returns whether there have been many just before it. */
-    private synchronized boolean recordSighting() {
-        long nowNanos = System.nanoTime();
-        sightingNanos.addLast(nowNanos);
-        return sightingNanos.size() > BURST_DEFINITION_COUNT && nowNanos - sightingNanos.removeFirst() < BURST_NANOS;
-    }
-
-    private static Cache<CubeDefinition, Duration> createDefinitionSet() {
-        return Caffeine.newBuilder()
-                .maximumSize(MAX_DEFINITION_COUNT)
-                .expireAfter(Expiry.<CubeDefinition, Duration>writing((_, lifetime) -> lifetime))
-                .build();
     }
 }

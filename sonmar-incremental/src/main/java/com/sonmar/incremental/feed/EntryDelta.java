@@ -8,9 +8,11 @@ import org.jspecify.annotations.Nullable;
 final class EntryDelta {
     private final long position;
     private final List<TimeRows> rows;
+    private final @Nullable DecodedEntry decoded;
     private volatile @Nullable EntryDelta next;
 
-    EntryDelta(long position, List<TimeRows> rows) {
+    EntryDelta(long position, List<TimeRows> rows, @Nullable DecodedEntry decoded) {
+        this.decoded = decoded;
         this.position = position;
         this.rows = rows;
     }
@@ -27,5 +29,15 @@ final class EntryDelta {
             last = entry;
         }
         return last;
+    }
+
+    /** Frees what the following entries up to {@code last} can decode again. */
+    void releaseFollowingRows(EntryDelta last) {
+        for (EntryDelta entry = next; entry != null && entry.position <= last.position; entry = entry.next) {
+            entry.rows.forEach(TimeRows::releaseColumns);
+            if (entry.decoded != null) {
+                entry.decoded.releaseRows();
+            }
+        }
     }
 }

@@ -2,6 +2,7 @@ package com.sonmar.incremental.feed;
 
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BinaryVector;
+import com.sonmar.common.batch.DictionaryBuilder;
 import com.sonmar.common.batch.DoubleVector;
 import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.batch.ObjectVector;
@@ -9,12 +10,12 @@ import com.sonmar.common.batch.Vector;
 import com.sonmar.common.batch.VectorBuilder;
 import com.sonmar.common.memory.SpillableMemory;
 import com.sonmar.common.type.DataType;
-import com.sonmar.common.type.Representation;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -27,25 +28,32 @@ final class RowStore {
     /** Blocks come in multiples of this, so that a freed one fits most later rows. */
     private static final int BLOCK_UNIT = 16;
 
+    private static final int MAX_ENTRY_BYTES = 64;
+
     private final List<DataType> types;
+    /** The first short texts of each column take one byte in a row. */
+    private final List<DictionaryBuilder> dictionaries;
+
     private final SpillableMemory memory;
     private final List<MemorySegment> pages = new ArrayList<>();
     /** By block size, the first free block, whose first 8 bytes after the size hold the next one. */
     private final Map<Integer, Long> freeBlocks = new HashMap<>();
 
-    private ByteBuffer scratch = ByteBuffer.allocate(1024);
+    private ByteBuffer scratch = ByteBuffer.allocate(1024).order(ByteOrder.LITTLE_ENDIAN);
     private int usedPageBytes;
 
     RowStore(List<DataType> types, SpillableMemory memory) {
         this.types = types;
+        dictionaries =
+                types.stream().map(_ -> new DictionaryBuilder(-Byte.MIN_VALUE)).toList();
         this.memory = memory;
     }
 
     /** Stores a row, and returns its handle. */
     long addRow(Batch batch, int row) {
         scratch.clear();
-        for (Vector column : batch.columns()) {
-            writeValue(column, row);
+        for (int column = 0; column < types.size(); column++) {
+            writeValue(batch.getColumn(column), row, dictionaries.get(column));
         }
         int blockSize = Math.ceilDiv(Integer.BYTES + scratch.position(), BLOCK_UNIT) * BLOCK_UNIT;
         long handle = allocateBlock(blockSize);
@@ -68,7 +76,7 @@ final class RowStore {
                 0,
                 blockSize - Integer.BYTES);
         for (int column = 0; column < builders.size(); column++) {
-            readValue(types.get(column), builders.get(column));
+            readValue(types.get(column), dictionaries.get(column), builders.get(column));
         }
         Long next = freeBlocks.put(blockSize, handle);
         page.set(ValueLayout.JAVA_LONG, (int) handle + Long.BYTES, next == null ? -1 : next);
@@ -99,53 +107,81 @@ final class RowStore {
         return (long) (pages.size() - 1) << Integer.SIZE | (usedPageBytes - blockSize);
     }
 
-    private void writeValue(Vector column, int row) {
-        reserve(0).put((byte) (column.isNull(row) ? 0 : 1));
-        if (!column.isNull(row)) {
-            switch (column) {
-                case LongVector longs -> scratch.putLong(longs.values()[row]);
-                case DoubleVector doubles -> scratch.putDouble(doubles.values()[row]);
-                case BinaryVector binary ->
-                    writeBytes(binary.data(), binary.getStart(row), binary.getEnd(row) - binary.getStart(row));
-                case ObjectVector objects -> {
-                    // The only boxed column type is wide numeric, whose values all have the column's scale.
-                    byte[] digits =
-                            ((BigDecimal) objects.values()[row]).unscaledValue().toByteArray();
-                    writeBytes(digits, 0, digits.length);
+    /** A value starts with a byte that is 0 for NULL, and otherwise tells how the rest is stored. */
+    private void writeValue(Vector column, int row, DictionaryBuilder dictionary) {
+        reserve(0);
+        if (column.isNull(row)) {
+            scratch.put((byte) 0);
+            return;
+        }
+        switch (column) {
+            case LongVector longs -> writeLong(longs.values()[row]);
+            case DoubleVector doubles -> writeLong(Double.doubleToRawLongBits(doubles.values()[row]));
+            case BinaryVector binary -> {
+                int start = binary.getStart(row);
+                int end = binary.getEnd(row);
+                int entry = end - start > MAX_ENTRY_BYTES
+                        ? DictionaryBuilder.FULL
+                        : dictionary.findOrAddEntry(binary.data(), start, end);
+                if (entry == DictionaryBuilder.FULL) {
+                    writeBytes(binary.data(), start, end - start);
+                } else {
+                    scratch.put((byte) ~entry);
                 }
+            }
+            case ObjectVector objects -> {
+                // The only boxed column type is wide numeric, whose values all have the column's scale.
+                byte[] digits =
+                        ((BigDecimal) objects.values()[row]).unscaledValue().toByteArray();
+                writeBytes(digits, 0, digits.length);
             }
         }
     }
 
+    private void writeLong(long value) {
+        int byteCount = Long.BYTES - Long.numberOfLeadingZeros(value | 1) / Byte.SIZE;
+        scratch.put((byte) byteCount).putLong(scratch.position(), value).position(scratch.position() + byteCount);
+    }
+
     private void writeBytes(byte[] data, int start, int length) {
-        reserve(length).putInt(length).put(data, start, length);
+        writeLong(length);
+        reserve(length).put(data, start, length);
     }
 
     /** Leaves room for {@code byteCount} bytes, one fixed-size value and a block's padding. */
     private ByteBuffer reserve(int byteCount) {
         if (scratch.remaining() < byteCount + 2 * BLOCK_UNIT) {
-            scratch = ByteBuffer.allocate(2 * (scratch.capacity() + byteCount)).put(scratch.flip());
+            scratch = ByteBuffer.allocate(2 * (scratch.capacity() + byteCount))
+                    .order(ByteOrder.LITTLE_ENDIAN)
+                    .put(scratch.flip());
         }
         return scratch;
     }
 
-    private void readValue(DataType type, VectorBuilder builder) {
-        if (scratch.get() == 0) {
+    private void readValue(DataType type, DictionaryBuilder dictionary, VectorBuilder builder) {
+        int header = scratch.get();
+        if (header == 0) {
             builder.appendNull();
             return;
         }
+        if (header < 0) {
+            builder.appendRow(dictionary.build(), ~header);
+            return;
+        }
+        long value = scratch.getLong(scratch.position()) & -1L >>> -header * Byte.SIZE;
+        int start = scratch.position() + header;
+        scratch.position(start);
         switch (type.getRepresentation()) {
-            case LONG -> builder.appendLong(scratch.getLong());
-            case DOUBLE -> builder.appendDouble(scratch.getDouble());
-            case BYTES, OBJECT -> {
-                int length = scratch.getInt();
-                int start = scratch.position();
-                scratch.position(start + length);
-                if (type.getRepresentation() == Representation.BYTES) {
-                    builder.appendBytes(scratch.array(), start, start + length);
-                } else {
-                    builder.appendObject(new BigDecimal(new BigInteger(scratch.array(), start, length), type.scale()));
-                }
+            case LONG -> builder.appendLong(value);
+            case DOUBLE -> builder.appendDouble(Double.longBitsToDouble(value));
+            case BYTES ->
+                builder.appendBytes(
+                        scratch.array(),
+                        start,
+                        scratch.position(start + (int) value).position());
+            case OBJECT -> {
+                scratch.position(start + (int) value);
+                builder.appendObject(new BigDecimal(new BigInteger(scratch.array(), start, (int) value), type.scale()));
             }
         }
     }

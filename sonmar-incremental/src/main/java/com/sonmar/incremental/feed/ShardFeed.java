@@ -11,11 +11,14 @@ import com.sonmar.union.LogRange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns one shard's entries of one table into added and removed rows. Thread-safe. */
 final class ShardFeed {
+    private static final long HEAP_TO_PAYLOAD_RATIO = 2;
+
     private final TableDefinition table;
     private final int shard;
     private final RecentLog log;
@@ -44,7 +47,7 @@ final class ShardFeed {
         this.position = position;
         this.log = log;
         this.mirror = mirror;
-        lastEntry = new EntryDelta(position - 1, List.of());
+        lastEntry = new EntryDelta(position - 1, List.of(), null);
     }
 
     EntryDelta getLastEntry() {
@@ -71,26 +74,34 @@ final class ShardFeed {
     }
 
     private void applyEntry(DataEntry entry) {
-        RowChanges changes = RowChanges.decode(table, entry);
+        memoryAccount.accept(HEAP_TO_PAYLOAD_RATIO * entry.payload().length);
         List<TimeRows> rows = new ArrayList<>();
-        Batch added = changes.rows();
-        if (mirror != null) {
-            addRows(mirror.applyChanges(added, changes::isDelete), TimeRows.Sign.REMOVED, rows);
-            int[] writes = IntStream.range(0, added.rowCount())
+        DecodedEntry decoded = null;
+        if (mirror == null) {
+            decoded = new DecodedEntry(table, entry);
+            addRows(decoded::getRows, TimeRows.Sign.ADDED, rows);
+        } else {
+            RowChanges changes = RowChanges.decode(table, entry);
+            memoryAccount.accept(changes.rows().getSizeInBytes());
+            Batch removed = mirror.applyChanges(changes.rows(), changes::isDelete);
+            addRows(() -> removed, TimeRows.Sign.REMOVED, rows);
+            int[] writes = IntStream.range(0, changes.getRowCount())
                     .filter(row -> !changes.isDelete(row))
                     .toArray();
-            added = writes.length == added.rowCount() ? added : added.select(writes, writes.length);
+            Batch added = writes.length == changes.getRowCount()
+                    ? changes.rows()
+                    : changes.rows().select(writes, writes.length);
+            addRows(() -> added, TimeRows.Sign.ADDED, rows);
         }
-        addRows(added, TimeRows.Sign.ADDED, rows);
-        EntryDelta delta = new EntryDelta(entry.position(), rows);
+        EntryDelta delta = new EntryDelta(entry.position(), rows, decoded);
         lastEntry.setNext(delta);
         lastEntry = delta;
     }
 
-    private void addRows(Batch batch, TimeRows.Sign sign, List<TimeRows> rows) {
-        if (batch.rowCount() > 0) {
-            memoryAccount.accept(batch.getSizeInBytes());
-            rows.add(TimeRows.sortRows(table, batch.rowCount(), batch::getColumn, sign));
+    private void addRows(Supplier<Batch> batch, TimeRows.Sign sign, List<TimeRows> rows) {
+        if (batch.get().rowCount() > 0) {
+            rows.add(TimeRows.sortRows(
+                    table, batch.get().rowCount(), column -> batch.get().getColumn(column), sign));
         }
     }
 }

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.IntConsumer;
@@ -37,6 +38,10 @@ public final class TableFeed {
     /** The heap that a feed needs, relative to its entries of the last {@link #HISTORY_NANOS}: older ones, and sorted copies. */
     private static final int HEAP_TO_HISTORY_RATIO = 4;
 
+    private static final long MAX_CLOCK_LEAD_MICROS = TimeUnit.MINUTES.toMicros(1);
+    /** By this age, every cube has read its columns of a version. */
+    private static final long DECODED_NANOS = Duration.ofMillis(600).toNanos();
+
     private final TableDefinition table;
     private final long budgetBytes;
     private final AtomicLong totalBytes = new AtomicLong();
@@ -50,6 +55,7 @@ public final class TableFeed {
     private volatile List<Version> versions;
 
     private List<Long> lastFollowedPositions;
+    private long lastReleasedNumber;
     private volatile long headTime = Slice.NULL_TIME;
 
     private record RetiredVersion(WeakReference<Version> version, long retiredNanos) {}
@@ -94,6 +100,7 @@ public final class TableFeed {
             addVersion(positions, 0);
         }
         lastFollowedPositions = positions;
+        releaseDecodedEntries();
         newest.getDelta().stream()
                 .filter(rows -> rows.getSign() == TimeRows.Sign.ADDED)
                 .forEach(rows -> headTime = rows.getMedianTime());
@@ -115,8 +122,24 @@ public final class TableFeed {
     }
 
     /** Returns the typical time of the rows that arrived last. */
-    public long getHeadTime() {
+    public long getArrivalTime() {
         return headTime;
+    }
+
+    /** Returns {@code nowMicros}, or the time of the arriving rows if the writers' clocks are slightly ahead. */
+    public long getHeadTime(long nowMicros) {
+        long time = headTime;
+        return time > nowMicros && time < nowMicros + MAX_CLOCK_LEAD_MICROS ? time : nowMicros;
+    }
+
+    private void releaseDecodedEntries() {
+        List<Version> retained = versions;
+        for (int index = 1; index < retained.size() && retained.get(index).getAgeNanos() > DECODED_NANOS; index++) {
+            if (retained.get(index).getNumber() > lastReleasedNumber) {
+                retained.get(index - 1).releaseEntriesUpTo(retained.get(index));
+                lastReleasedNumber = retained.get(index).getNumber();
+            }
+        }
     }
 
     private boolean isVersionDue(List<Long> positions, long minAgeNanos) {

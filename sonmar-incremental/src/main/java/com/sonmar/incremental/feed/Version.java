@@ -125,6 +125,16 @@ public final class Version {
         return getLinks().delta().get();
     }
 
+    /** Frees the decoded entries up to {@code later}. Queries read them one by one only until their version exists. */
+    void releaseEntriesUpTo(Version later) {
+        List<EntryDelta> lastEntries = getLinks().lastEntries();
+        for (int shard = 0; shard < lastEntries.size(); shard++) {
+            lastEntries
+                    .get(shard)
+                    .releaseFollowingRows(later.getLinks().lastEntries().get(shard));
+        }
+    }
+
     /** Returns the size of all entries that the feed had read when this version was created. */
     long getTotalBytes() {
         return totalBytes;

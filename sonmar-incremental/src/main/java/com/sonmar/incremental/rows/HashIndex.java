@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** The rows of a column grouped by the hash of their value, each group in row order. */
 public final class HashIndex {
     private static final int MAX_BUCKET_COUNT = 1 << 14;
+    private static final int BUCKETS_PER_RUN = 32;
 
     private final int[] bucketStarts;
 
@@ -18,7 +19,12 @@ public final class HashIndex {
 
     public HashIndex(Vector column) {
         long[] hashes = VectorHashes.hashRows(List.of(column), column.size());
-        int bucketCount = Math.min(MAX_BUCKET_COUNT, Integer.highestOneBit(column.size() + 1));
+        int runCount = 1;
+        for (int row = 1; row < hashes.length; row++) {
+            runCount += hashes[row] == hashes[row - 1] ? 0 : 1;
+        }
+        int bucketCount = (int) Long.highestOneBit(
+                Math.min(Math.min(MAX_BUCKET_COUNT, column.size() + 1), (long) BUCKETS_PER_RUN * runCount));
         // The counts are two elements ahead, so that placing the rows leaves each bucket's start at its index.
         bucketStarts = new int[bucketCount + 2];
         for (long hash : hashes) {
@@ -43,8 +49,9 @@ public final class HashIndex {
         return order == null ? batch : batch.select(order, order.length);
     }
 
-    public static long estimateClusteredBytes(int rowCount) {
-        return (long) Integer.BYTES * Math.min(rowCount, MAX_BUCKET_COUNT);
+    /** Returns one of {@code partitionCount} partitions, independently of the bucket. */
+    public static int getPartition(long hash, int partitionCount) {
+        return (int) Math.unsignedMultiplyHigh(hash, partitionCount);
     }
 
     /** Adds the rows of {@code range} that may have one of {@code hashes}, each once. */
@@ -75,8 +82,9 @@ public final class HashIndex {
         return index >= 0 ? index : -index - 1;
     }
 
+    /** Rows in the order of many buckets are also in the order of fewer. */
     private int getBucket(long hash) {
-        return (int) hash & (bucketStarts.length - 3);
+        return (int) (Integer.toUnsignedLong((int) hash) * (bucketStarts.length - 2) >>> Integer.SIZE);
     }
 
     long getSizeInBytes() {

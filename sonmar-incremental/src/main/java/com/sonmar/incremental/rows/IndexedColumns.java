@@ -1,5 +1,6 @@
 package com.sonmar.incremental.rows;
 
+import com.sonmar.common.batch.Batch;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.IntFunction;
@@ -18,6 +19,16 @@ public final class IndexedColumns {
         this.loader = loader;
         columns = new AtomicReferenceArray<>(columnCount);
         indexes = new AtomicReferenceArray<>(columnCount);
+    }
+
+    public static IndexedColumns packColumns(Batch batch) {
+        PackedColumn[] packed = new PackedColumn[batch.columns().size()];
+        IndexedColumns result = new IndexedColumns(packed.length, column -> packed[column]);
+        for (int column = 0; column < packed.length; column++) {
+            packed[column] = new PackedColumn(batch.getColumn(column));
+            result.columns.setRelease(column, packed[column]);
+        }
+        return result;
     }
 
     public PackedColumn getColumn(int column) {
@@ -45,6 +56,13 @@ public final class IndexedColumns {
             size += (values == null ? 0 : values.getSizeInBytes()) + (index == null ? 0 : index.getSizeInBytes());
         }
         return size;
+    }
+
+    void releaseColumns() {
+        for (int column = 0; column < columns.length(); column++) {
+            columns.setRelease(column, null);
+            indexes.setRelease(column, null);
+        }
     }
 
     HashIndex getIndex(int column) {

@@ -2,6 +2,7 @@ package com.sonmar.incremental.rows;
 
 import static java.util.Objects.requireNonNull;
 
+import com.sonmar.common.batch.ArrayPool;
 import com.sonmar.common.batch.BytesVector;
 import com.sonmar.common.batch.DictionaryVector;
 import com.sonmar.common.batch.LongVector;
@@ -13,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /** An immutable column with random access, whose integers and dictionary indexes take about a third of a vector's memory. */
 public final class PackedColumn {
+    private static final int MIN_BULK_ROW_COUNT = 16;
+
     private final int size;
     private final boolean @Nullable [] nulls;
 
@@ -41,11 +44,11 @@ public final class PackedColumn {
     }
 
     public Vector readAll() {
-        return readRows(null, 0, size);
+        return readRows(null, 0, size, ArrayPool.createAllocating());
     }
 
     /** Returns the rows from {@code start} to {@code end}, exclusive, or those at that range of {@code rows}. */
-    public Vector readRows(int @Nullable [] rows, int start, int end) {
+    public Vector readRows(int @Nullable [] rows, int start, int end, ArrayPool pool) {
         int count = end - start;
         PackedIntegers packed = integers;
         if (packed == null) {
@@ -54,21 +57,30 @@ public final class PackedColumn {
         }
         boolean[] selectedNulls = readNulls(rows, start, end);
         if (entries instanceof BytesVector dictionary) {
-            int[] indexes = new int[count];
-            for (int i = 0; i < count; i++) {
-                indexes[i] = (int) packed.getValue(rows == null ? start + i : rows[start + i]);
-            }
+            int[] indexes = pool.takeInts(count);
+            packed.copyInts(rows, start, count, indexes);
             return new DictionaryVector(dictionary, indexes, selectedNulls, count);
         }
-        long[] values = new long[count];
-        for (int i = 0; i < count; i++) {
-            values[i] = packed.getValue(rows == null ? start + i : rows[start + i]);
-        }
+        long[] values = pool.takeLongs(count);
+        copyLongs(rows, start, end, values, 0);
         return new LongVector(values, selectedNulls, count);
+    }
+
+    boolean hasNulls() {
+        return nulls != null;
+    }
+
+    /** Copies the rows that {@link #readRows} returns from a column of integers. */
+    void copyLongs(int @Nullable [] rows, int start, int end, long[] target, int offset) {
+        requireNonNull(integers).copyLongs(rows, start, end - start, target, offset);
     }
 
     /** Appends the rows that {@link #readRows} returns. */
     public void appendRows(int @Nullable [] rows, int start, int end, VectorBuilder builder) {
+        if (end - start >= MIN_BULK_ROW_COUNT) {
+            builder.appendAll(readRows(rows, start, end, ArrayPool.createAllocating()));
+            return;
+        }
         for (int i = start; i < end; i++) {
             int row = rows == null ? i : rows[i];
             if (nulls != null && nulls[row]) {

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.OptionalInt;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Immutable rows of a table in order of time, which a change either adds or removes. Columns have the table's indexes. */
@@ -49,6 +50,14 @@ public final class TimeRows {
                 times[row] = column.isNull(row) ? Slice.NULL_TIME : column.values()[row];
             }
         }
+
+        if (IntStream.range(1, rowCount).allMatch(row -> times[row - 1] <= times[row])) {
+            return new TimeRows(
+                    rowCount,
+                    new PackedIntegers(times, rowCount),
+                    new IndexedColumns(table.columns().size(), column -> new PackedColumn(loader.apply(column))),
+                    sign);
+        }
         LongVector unsorted = LongVector.of(times);
         int[] order = RowSorter.sortRows(Batch.of(unsorted), RowSorter.createAscendingKeys(1));
         return new TimeRows(
@@ -72,11 +81,7 @@ public final class TimeRows {
                 combined.add(sortRows(
                         table,
                         rowCount,
-                        column -> Vectors.concatenate(
-                                table.getColumnType(column),
-                                parts.stream()
-                                        .map(part -> part.readColumn(column))
-                                        .toList()),
+                        column -> RowSelection.gatherColumn(parts, column, table.getColumnType(column), rowCount),
                         sign));
             }
         }
@@ -91,6 +96,11 @@ public final class TimeRows {
                 new IndexedColumns(table.columns().size(), column -> requireNonNull(packed.get(column)));
         retainedColumns.forEach(detached::getColumn);
         return new TimeRows(rowCount, times, detached, sign);
+    }
+
+    /** Frees the columns and indexes, which are computed again if they are used. */
+    public void releaseColumns() {
+        columns.releaseColumns();
     }
 
     /** Builds the index that a lookup on {@code column} would build. */

@@ -7,6 +7,7 @@ import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.DataType;
 import com.sonmar.execution.fragment.FragmentExecutor;
+import com.sonmar.execution.fragment.TaggedBatch;
 import com.sonmar.execution.plan.AggregateCall;
 import com.sonmar.functions.expression.Expressions;
 import com.sonmar.incremental.plan.CubeDefinition;
@@ -45,7 +46,8 @@ class SliceScansTest {
         executor.createSink().accept(Batch.of(LongVector.of(new long[] {1, 2, 3, 10})));
 
         assertThat(executor.finish())
-                .extracting(states -> states.getColumn(0).getObject(0))
+                .extracting(row ->
+                        TaggedBatch.fromRow(row).decodeRows().getColumn(0).getObject(0))
                 .containsExactly(3L);
     }
 }
