@@ -48,6 +48,7 @@ public final class ClusterLoad implements AutoCloseable {
     private static final String HISTORY = "history";
     private static final String STREAM_START = "stream start";
     private static final int SAMPLES_PER_CLASS = 30;
+    private static final long OPENING_MICROS = 3 * DashboardLoad.REFRESH_MICROS;
     private static final Duration REPORT_TIMEOUT = Duration.ofMinutes(10);
 
     private final LoadBalancer cluster;
@@ -166,10 +167,11 @@ public final class ClusterLoad implements AutoCloseable {
                 Micros.sleepUntil(interval.endMicros());
                 measuredRowCount.set(ingest.getAcknowledgedRowCount() - earlierRowCount);
             });
+            long refreshStart = openDashboards(dashboards, start, interval);
             AnalystLoad analysts =
                     new AnalystLoad(client, dataset, querySeed, part.getShare(options.analystCount), interval);
             try (analysts) {
-                dashboards.refreshDashboards(start, interval, DashboardRun.computeHourShiftSeconds(interval));
+                dashboards.refreshDashboards(refreshStart, interval, DashboardRun.computeHourShiftSeconds(interval));
             }
             ingest.waitUntilAcknowledged(
                     interval.endMicros(), interval.endMicros() + Micros.fromDuration(options.timeout));
@@ -201,6 +203,17 @@ public final class ClusterLoad implements AutoCloseable {
                 measuredRowCount.get(),
                 samples.size(),
                 Workloads.countWrongAnswers(dataset, samples, console));
+    }
+
+    /** Begins a long warm-up by opening the dashboards as browsers do, and returns when the open loop starts. */
+    private long openDashboards(DashboardLoad dashboards, long start, MeasuredInterval interval) {
+        long deadline = interval.startMicros() - OPENING_MICROS;
+        if (deadline < start + OPENING_MICROS) {
+            return start;
+        }
+        dashboards.openDashboards(DashboardRun.computeHourShiftSeconds(interval), deadline);
+        console.printProgress("Cold start: %.0f s", Micros.toSeconds(Micros.readClock() - start));
+        return Math.min(Micros.readClock(), interval.startMicros());
     }
 
     private Map<Table, long[]> readEndOffsets(Duration timeout) {

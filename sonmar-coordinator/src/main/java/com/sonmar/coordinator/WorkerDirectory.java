@@ -10,6 +10,7 @@ import com.sonmar.metadata.Membership;
 import com.sonmar.metadata.Role;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The workers as one gateway sees them: the membership, less those that recently failed to reply. */
 final class WorkerDirectory {
@@ -19,6 +20,7 @@ final class WorkerDirectory {
 
     private final Membership membership;
     private final Duration timeout;
+    private volatile @Nullable WorkerAssignment assignment;
     private final Cache<Member, Boolean> suspects =
             Caffeine.newBuilder().expireAfterWrite(SUSPICION_PERIOD).build();
 
@@ -43,7 +45,12 @@ final class WorkerDirectory {
             Futures.sleep(MEMBERSHIP_POLL_INTERVAL);
             workers = membership.getMembers(Role.WORKER);
         }
-        return new WorkerAssignment(workers);
+        WorkerAssignment current = assignment;
+        if (current == null || !current.hasWorkers(workers)) {
+            current = new WorkerAssignment(workers);
+            assignment = current;
+        }
+        return current;
     }
 
     List<Member> getScanners() {

@@ -6,7 +6,7 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** A latency distribution for each period of intended send times. Thread-safe. */
 public final class Timeline {
-    public static final long PERIOD_MICROS = 5 * Micros.SECOND;
+    public static final long PERIOD_MICROS = 10 * Micros.SECOND;
 
     private final Map<Long, Latencies> periods = new ConcurrentHashMap<>();
 

@@ -7,11 +7,14 @@ import com.sonmar.metadata.Member;
 import com.sonmar.union.LogRange;
 import com.sonmar.union.Split;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /**
  * Says which worker scans what. The first 16 workers by name form the serving group, which divides the shards, with
@@ -25,16 +28,42 @@ public final class WorkerAssignment {
 
     private final List<Member> servingGroup;
     private final List<Member> workers;
+    private final List<Member> shardOwners;
 
     /** @param workers in order of name; at least one */
     public WorkerAssignment(List<Member> workers) {
         this.workers = workers;
         servingGroup = workers.subList(0, Math.min(MAX_SERVING_GROUP_SIZE, workers.size()));
+        shardOwners = assignShards(servingGroup);
+    }
+
+    /** Divides the shards evenly, by rendezvous hashing as far as that allows, so that few tails move when a worker joins or leaves. */
+    private static List<Member> assignShards(List<Member> group) {
+        record Choice(int shard, Member worker) {}
+        List<Choice> choices = IntStream.range(0, MAX_SERVING_GROUP_SIZE)
+                .boxed()
+                .flatMap(shard -> group.stream().map(worker -> new Choice(shard, worker)))
+                .sorted(Comparator.comparingLong(
+                        choice -> -(computeWeight(choice.shard, choice.worker) & Long.MAX_VALUE)))
+                .toList();
+        Map<Integer, Member> owners = new TreeMap<>();
+        for (int maxCount = MAX_SERVING_GROUP_SIZE / group.size(); owners.size() < MAX_SERVING_GROUP_SIZE; maxCount++) {
+            for (Choice choice : choices) {
+                if (Collections.frequency(owners.values(), choice.worker) < maxCount) {
+                    owners.putIfAbsent(choice.shard, choice.worker);
+                }
+            }
+        }
+        return List.copyOf(owners.values());
+    }
+
+    public boolean hasWorkers(List<Member> members) {
+        return workers.equals(members);
     }
 
     /** Returns the owner of a shard or, if that is not available, a substitute. Returns the owner if no worker is available. */
     public Member findShardOwner(int shard, Predicate<Member> isAvailable) {
-        Member owner = servingGroup.get(shard % servingGroup.size());
+        Member owner = shardOwners.get(shard % MAX_SERVING_GROUP_SIZE);
         return isAvailable.test(owner) ? owner : findByHash(shard, servingGroup, isAvailable);
     }
 

@@ -168,8 +168,7 @@ final class Cube {
         long childrenBytes = 0;
         for (Slice child : SliceLevels.listChildren(slice)) {
             SliceNode<StateRun> node = findNode(child);
-            StateRun base = node == null ? null : node.findBase();
-            if (base == null) {
+            if (node == null || node.findBase() == null) {
                 return;
             }
             children.add(node);
