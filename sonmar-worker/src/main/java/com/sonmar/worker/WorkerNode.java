@@ -57,7 +57,7 @@ public final class WorkerNode implements RoleService {
     private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(500);
     private static final Duration BLOCK_READ_TIMEOUT = Duration.ofSeconds(10);
     private static final int MAX_LONG_FILL_COUNT =
-            Math.clamp(Runtime.getRuntime().maxMemory() >> 31, 2, 8);
+            Math.clamp(Runtime.getRuntime().maxMemory() >> 31, 2, 4);
     private static final Duration FILL_QUEUE_TIMEOUT = Duration.ofMinutes(10);
     private static final Duration IDLE_TAIL_TIMEOUT = Duration.ofSeconds(30);
 

@@ -26,7 +26,7 @@ final class CubeAdmission {
     private static final int BURST_QUERY_COUNT = 24;
     private static final long BURST_NANOS = Duration.ofMillis(500).toNanos();
     private static final Duration BURST_WAIT = Duration.ofMillis(500);
-    private static final long RECENT_MICROS = 60 * SliceLevels.SECOND;
+    private static final long RECENT_MICROS = 600 * SliceLevels.SECOND;
 
     private final Map<CubeDefinition, Cube> cubes;
     private final ShapeHistory shapes = new ShapeHistory();

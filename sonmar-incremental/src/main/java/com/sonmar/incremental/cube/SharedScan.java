@@ -1,4 +1,6 @@
 package com.sonmar.incremental.cube;
+import com.sonmar.common.concurrent.Futures;
+import java.time.Duration;
 
 import com.google.common.collect.Lists;
 import com.sonmar.common.error.SonmarException;
@@ -21,9 +23,14 @@ import org.slf4j.LoggerFactory;
 /** Computes disjoint slices of several cubes in one scan at one version. */
 record SharedScan(TableSource source, Version version) {
     private static final Logger LOGGER = LoggerFactory.getLogger(SharedScan.class);
+/** Other scans may hold the memory that one lacks. */
+private static final int MEMORY_RETRY_COUNT = 2;
+private static final Duration MEMORY_RETRY_DELAY = Duration.ofMillis(500);
 
     /** Completes every base, normally or not. A failure that some requests may have caused is narrowed down to them. */
-    void scanRequests(List<SliceRequest> requests) {
+    void scanRequests(List<SliceRequest> requests) { scanRequests(requests, MEMORY_RETRY_COUNT); }
+
+private void scanRequests(List<SliceRequest> requests, int retryCount) {
         try {
             completeRequests(requests);
         } catch (RuntimeException | Error e) {
@@ -33,12 +40,15 @@ record SharedScan(TableSource source, Version version) {
             List<List<SliceRequest>> groups = failure.getState() == SqlState.OUT_OF_MEMORY && bySlice.size() > 1
                     ? bySlice
                     : groupRequests(requests, SliceRequest::cube);
-            if (!Cube.isCausedByDefinition(failure) || groups.size() == 1) {
+            if (failure.getState() == SqlState.OUT_OF_MEMORY && retryCount > 0) {
+Futures.sleep(MEMORY_RETRY_DELAY);
+scanRequests(requests, retryCount - 1);
+} else if (!Cube.isCausedByDefinition(failure) || groups.size() == 1) {
                 requests.forEach(request -> request.base().completeExceptionally(failure));
             } else {
                 Lists.partition(groups, Math.ceilDiv(groups.size(), 2))
                         .forEach(half ->
-                                scanRequests(half.stream().flatMap(List::stream).toList()));
+                                scanRequests(half.stream().flatMap(List::stream).toList(), half.size() == 1 ? 1 : 0));
             }
         }
     }

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SliceLoader {
     private static final long HEAP_BYTES_PER_SCAN = 3L << 30;
-    private static final int MAX_SCAN_COUNT = Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_SCAN, 2, 6);
+    private static final int MAX_SCAN_COUNT = Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_SCAN, 2, 4);
     private static final long TARGET_OUTPUT_BYTES =
             Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 64);
     /** The assumed output for a slice of a length that its cube has not scanned yet. */
