@@ -42,7 +42,7 @@ public final class FragmentCache implements AutoCloseable {
     private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(10);
     private static final Duration FAILURE_TIMEOUT = Duration.ofSeconds(5);
     /** One cube may take this part of the budget. */
-    private static final int BUDGET_TO_CUBE_RATIO = 3;
+    private static final int BUDGET_TO_CUBE_RATIO = 2;
 
     private final RecentLog log;
     private final SpillableMemory memory;

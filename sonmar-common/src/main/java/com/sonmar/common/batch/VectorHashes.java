@@ -5,6 +5,7 @@ import com.google.common.hash.Hashing;
 import com.sonmar.common.type.ByteString;
 import com.sonmar.common.type.Interval;
 import java.math.BigDecimal;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,14 @@ public final class VectorHashes {
                 long[] values = longs.values();
                 for (int row = 0; row < rowCount; row++) {
                     hashes[row] = combine(hashes[row], values[row]);
+                }
+            } else if (column instanceof DictionaryVector encoded
+                    && encoded.nulls() == null
+                    && encoded.dictionary().size() < rowCount) {
+                long[] entryBits = new long[encoded.dictionary().size()];
+                Arrays.setAll(entryBits, entry -> getBits(encoded.dictionary(), entry));
+                for (int row = 0; row < rowCount; row++) {
+                    hashes[row] = combine(hashes[row], entryBits[encoded.indexes()[row]]);
                 }
             } else {
                 for (int row = 0; row < rowCount; row++) {

@@ -250,9 +250,7 @@ final class SlicedAggregateCollector implements OutputCollector {
         }
 
         private void addToTable(List<Batch> input) {
-            Table table = Objects.requireNonNullElseGet(
-                    idleTables.pollFirst(),
-                    () -> new Table(member.aggregator().createTable(), budget.createReservation(), new AtomicLong()));
+            Table table = Objects.requireNonNullElseGet(idleTables.pollFirst(), this::createTable);
             for (Batch batch : input) {
                 table.rowCount().addAndGet(batch.rowCount());
                 member.aggregator()
@@ -263,7 +261,7 @@ final class SlicedAggregateCollector implements OutputCollector {
             long sizeInBytes = table.groups().getSizeInBytes();
             table.memory().resize(sizeInBytes);
             int groupCount = table.groups().getGroupCount();
-            if (groupCount > MAX_CACHED_GROUP_COUNT
+            if (groupCount > (emittedBytes.get() == 0 ? MAX_CACHED_GROUP_COUNT : MAX_MERGED_GROUP_COUNT)
                     && (long) groupCount * MIN_ROWS_PER_GROUP > table.rowCount().get()) {
                 emitTable(table);
             } else {
@@ -291,6 +289,14 @@ final class SlicedAggregateCollector implements OutputCollector {
                     emitTable(table);
                 }
             }
+        }
+
+        private Table createTable() {
+            GroupTable groups = member.aggregator().createTable();
+            if (emittedBytes.get() > 0) {
+                groups.setExpectedGroupCount(MAX_MERGED_GROUP_COUNT);
+            }
+            return new Table(groups, budget.createReservation(), new AtomicLong());
         }
 
         private void emitTable(Table table) {

@@ -13,6 +13,8 @@ public final class GroupIndex {
     /** The ID of a key that is not in the index. */
     public static final int ABSENT = KeyIndex.ABSENT;
 
+    private static final int MAX_EXPECTED_COLUMN_SIZE = 30_000;
+
     private final KeyIndex[] columnIndexes;
     private final PairIndex[] pairIndexes;
     private int[] columnIds = {};
@@ -67,6 +69,9 @@ public final class GroupIndex {
             columnIndexes[0].setExpectedSize(keyCount);
         } else {
             pairIndexes[pairIndexes.length - 1].setExpectedSize(keyCount);
+            for (KeyIndex index : columnIndexes) {
+                index.setExpectedSize(Math.min(keyCount, MAX_EXPECTED_COLUMN_SIZE));
+            }
         }
     }
 

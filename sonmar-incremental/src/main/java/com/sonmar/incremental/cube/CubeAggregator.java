@@ -22,14 +22,15 @@ import com.sonmar.incremental.rows.TimeRows;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Computes a cube's states from rows, and merges them. Thread-safe. */
 final class CubeAggregator implements Layers<StateRun> {
     private static final int MIN_ARRANGED_GROUP_COUNT = 512;
-    private static final int PARTITION_ROW_COUNT = 16_384;
-    private static final int MIN_PARTITION_COUNT = 8;
+    private static final int PARTITION_ROW_COUNT = 24_576;
+    private static final int MIN_PARTITION_COUNT = 2;
     private static final int MAX_PARTITION_COUNT = 256;
 
     private final TableDefinition table;
@@ -79,23 +80,35 @@ final class CubeAggregator implements Layers<StateRun> {
         return stateReader;
     }
 
-    StateRun mergeBatches(List<TaggedBatch> batches) {
+    /** Runs a step for each index below a count, and waits for all. */
+    @FunctionalInterface
+    interface StepRunner {
+        StepRunner SEQUENTIAL = (count, step) -> {
+            for (int index = 0; index < count; index++) {
+                step.accept(index);
+            }
+        };
+
+        void runSteps(int count, IntConsumer step);
+    }
+
+    StateRun mergeBatches(List<TaggedBatch> batches, StepRunner runner) {
         if (batches.size() == 1) {
             return new StateRun(
                     List.of(StateRun.packStates(arrangeStates(batches.getFirst().decodeRows()))), -1);
         }
-        return mergeRows(
-                batches.stream()
-                        .map(batch -> StateRun.packStates(batch.decodeRows()))
-                        .toList(),
-                List.of());
+        RowSelection[] states = new RowSelection[batches.size()];
+        runner.runSteps(
+                states.length,
+                index -> states[index] = StateRun.packStates(batches.get(index).decodeRows()));
+        return mergeRows(List.of(states), List.of(), runner);
     }
 
     @Override
     public StateRun mergeLayers(List<StateRun> runs, List<RowSelection> changes) {
         List<RowSelection> states = new ArrayList<>();
         runs.forEach(run -> run.selectStates(null, states));
-        return mergeRows(states, changes);
+        return mergeRows(states, changes, StepRunner.SEQUENTIAL);
     }
 
     @Override
@@ -109,35 +122,45 @@ final class CubeAggregator implements Layers<StateRun> {
     }
 
     /** Many groups are merged one partition at a time, in tables that fit the processor's cache. */
-    private StateRun mergeRows(List<RowSelection> states, List<RowSelection> changes) {
+    private StateRun mergeRows(List<RowSelection> states, List<RowSelection> changes, StepRunner runner) {
         long expectedCount =
                 RowSelection.countRows(states) + Math.min(maxGroupCount.get(), RowSelection.countRows(changes));
         int partitionCount =
                 (int) Math.min(MAX_PARTITION_COUNT, Long.highestOneBit(expectedCount / PARTITION_ROW_COUNT));
         StateRun run;
         if (lookup == null || rowLookup == null || partitionCount < MIN_PARTITION_COUNT) {
-            run = new StateRun(List.of(mergePartition(states, changes)), -1);
+            RowSelection[] whole = new RowSelection[1];
+            runner.runSteps(1, _ -> whole[0] = mergePartition(aggregator.createTable(), states, changes));
+            run = new StateRun(List.of(whole), -1);
         } else {
             List<List<RowSelection>> stateParts = RowSelection.partitionRows(states, lookup.column(), partitionCount);
             List<List<RowSelection>> changeParts =
                     RowSelection.partitionRows(changes, rowLookup.column(), partitionCount);
-            run = new StateRun(
-                    IntStream.range(0, partitionCount)
-                            .mapToObj(index -> mergePartition(stateParts.get(index), changeParts.get(index)))
-                            .toList(),
-                    lookup.column());
+            RowSelection[] partitions = new RowSelection[partitionCount];
+            runner.runSteps(partitionCount, index -> {
+                GroupTable groups = aggregator.createTable();
+                groups.setExpectedGroupCount((int) Math.min(
+                        2 * PARTITION_ROW_COUNT,
+                        RowSelection.countRows(stateParts.get(index))
+                                + RowSelection.countRows(changeParts.get(index))));
+                partitions[index] = mergePartition(groups, stateParts.get(index), changeParts.get(index));
+            });
+            run = new StateRun(List.of(partitions), lookup.column());
         }
         maxGroupCount.accumulateAndGet(run.getRowCount(), Math::max);
         return run;
     }
 
-    private RowSelection mergePartition(List<RowSelection> states, List<RowSelection> changes) {
-        return StateRun.packStates(arrangeStates(computeStates(states, changes)));
+    private RowSelection mergePartition(GroupTable groups, List<RowSelection> states, List<RowSelection> changes) {
+        return StateRun.packStates(arrangeStates(computeStates(groups, states, changes)));
     }
 
     /** Returns the sum of {@code states} and {@code changes}, with one row for each group. */
     Batch computeStates(List<RowSelection> states, List<RowSelection> changes) {
-        GroupTable groups = aggregator.createTable();
+        return computeStates(aggregator.createTable(), states, changes);
+    }
+
+    private Batch computeStates(GroupTable groups, List<RowSelection> states, List<RowSelection> changes) {
         stateReader.readBatches(states, batch -> {
             groups.mergeStates(batch);
             NodeSizeLimits.checkTable(groups);

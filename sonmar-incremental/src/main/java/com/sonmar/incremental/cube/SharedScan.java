@@ -1,14 +1,15 @@
 package com.sonmar.incremental.cube;
-import com.sonmar.common.concurrent.Futures;
-import java.time.Duration;
 
 import com.google.common.collect.Lists;
+import com.sonmar.common.concurrent.Futures;
+import com.sonmar.common.concurrent.TaskGroup;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.execution.fragment.TaggedBatch;
 import com.sonmar.incremental.TableSource;
 import com.sonmar.incremental.feed.Version;
 import com.sonmar.incremental.time.Slice;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,14 +24,18 @@ import org.slf4j.LoggerFactory;
 /** Computes disjoint slices of several cubes in one scan at one version. */
 record SharedScan(TableSource source, Version version) {
     private static final Logger LOGGER = LoggerFactory.getLogger(SharedScan.class);
-/** Other scans may hold the memory that one lacks. */
-private static final int MEMORY_RETRY_COUNT = 2;
-private static final Duration MEMORY_RETRY_DELAY = Duration.ofMillis(500);
+    private static final long MAX_SEQUENTIAL_BYTES = 1 << 20;
+    /** Other scans may hold the memory that one lacks. */
+    private static final int MEMORY_RETRY_COUNT = 2;
+
+    private static final Duration MEMORY_RETRY_DELAY = Duration.ofMillis(500);
 
     /** Completes every base, normally or not. A failure that some requests may have caused is narrowed down to them. */
-    void scanRequests(List<SliceRequest> requests) { scanRequests(requests, MEMORY_RETRY_COUNT); }
+    void scanRequests(List<SliceRequest> requests) {
+        scanRequests(requests, MEMORY_RETRY_COUNT);
+    }
 
-private void scanRequests(List<SliceRequest> requests, int retryCount) {
+    private void scanRequests(List<SliceRequest> requests, int retryCount) {
         try {
             completeRequests(requests);
         } catch (RuntimeException | Error e) {
@@ -41,9 +46,9 @@ private void scanRequests(List<SliceRequest> requests, int retryCount) {
                     ? bySlice
                     : groupRequests(requests, SliceRequest::cube);
             if (failure.getState() == SqlState.OUT_OF_MEMORY && retryCount > 0) {
-Futures.sleep(MEMORY_RETRY_DELAY);
-scanRequests(requests, retryCount - 1);
-} else if (!Cube.isCausedByDefinition(failure) || groups.size() == 1) {
+                Futures.sleep(MEMORY_RETRY_DELAY);
+                scanRequests(requests, retryCount - 1);
+            } else if (!Cube.isCausedByDefinition(failure) || groups.size() == 1) {
                 requests.forEach(request -> request.base().completeExceptionally(failure));
             } else {
                 Lists.partition(groups, Math.ceilDiv(groups.size(), 2))
@@ -77,11 +82,14 @@ scanRequests(requests, retryCount - 1);
                 .map(TaggedBatch::fromRow)
                 .collect(Collectors.groupingBy(TaggedBatch::tag));
         long scanNanos = System.nanoTime() - startNanos;
-        BackgroundSteps.runSteps(source, requests.size(), index -> {
-            SliceRequest request = requests.get(index);
-            long tag = (long) cubes.indexOf(request.cube()) * slices.size() + slices.indexOf(request.getSlice());
-            completeRequest(request, batchesByTag.containsKey(~tag) ? null : batchesByTag.getOrDefault(tag, List.of()));
-        });
+        try (TaskGroup tasks = new TaskGroup(BackgroundSteps.MAX_THREAD_COUNT)) {
+            for (SliceRequest request : requests) {
+                long tag = (long) cubes.indexOf(request.cube()) * slices.size() + slices.indexOf(request.getSlice());
+                tasks.submit(() -> completeRequest(
+                        request, batchesByTag.containsKey(~tag) ? null : batchesByTag.getOrDefault(tag, List.of())));
+            }
+            tasks.awaitCompletion();
+        }
         LOGGER.debug(
                 "Scanned {} slices for {} cubes of table {} in {} ms, and merged them by {} ms",
                 slices.size(),
@@ -92,7 +100,7 @@ scanRequests(requests, retryCount - 1);
     }
 
     /** @param batches null if a worker found the slice too large */
-    private static void completeRequest(SliceRequest request, @Nullable List<TaggedBatch> batches) {
+    private void completeRequest(SliceRequest request, @Nullable List<TaggedBatch> batches) {
         NodeSizeLimits limits = request.cube().getSizeLimits();
         long maxBytes = limits.getMaxTableBytes(request.getSlice());
         long outputBytes = batches == null
@@ -101,8 +109,18 @@ scanRequests(requests, retryCount - 1);
         limits.recordScan(request.getSlice(), outputBytes);
         if (batches == null || outputBytes > maxBytes) {
             request.base().completeExceptionally(limits.markOversized(request.getSlice()));
+        } else if (batches.size() > 1 && outputBytes > MAX_SEQUENTIAL_BYTES) {
+            request.base()
+                    .completeAsync(
+                            () -> request.cube()
+                                    .mergeBatches(
+                                            batches, (count, step) -> BackgroundSteps.runSteps(source, count, step)),
+                            Runnable::run);
         } else {
-            request.base().completeAsync(() -> request.cube().mergeBatches(batches), Runnable::run);
+            request.base()
+                    .completeAsync(
+                            () -> request.cube().mergeBatches(batches, CubeAggregator.StepRunner.SEQUENTIAL),
+                            source::runBackgroundStep);
         }
     }
 
