@@ -2,7 +2,7 @@ package com.sonmar.incremental.cube;
 
 import static java.util.Objects.requireNonNull;
 
-import com.sonmar.common.concurrent.Futures;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.sonmar.incremental.TableSource;
 import com.sonmar.incremental.feed.TableFeed;
 import com.sonmar.incremental.feed.Version;
@@ -16,7 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +41,7 @@ final class SliceLoader {
 
     private final SequencedMap<Slice, QueuedSlice> neededSlices = new LinkedHashMap<>();
     private final SequencedMap<Slice, QueuedSlice> readAheadSlices = new LinkedHashMap<>();
+    private final Semaphore changes = new Semaphore(0);
     private @Nullable ReadContext scanContext;
     private int runningCount;
     private boolean isDispatching;
@@ -79,7 +80,7 @@ final class SliceLoader {
         QueuedSlice queued = readAheadSlices.remove(slice);
         if (queued != null) {
             neededSlices.put(slice, new QueuedSlice(System.nanoTime(), queued.requests()));
-            notifyAll();
+            changes.release();
         }
     }
 
@@ -87,28 +88,33 @@ final class SliceLoader {
         return runningCount >= MAX_SCAN_COUNT && !neededSlices.isEmpty();
     }
 
-    /** Half of the scans are reserved for slices that queries wait for. */
-    private synchronized void dispatchScans() {
+    private void dispatchScans() {
+        for (Duration delay = startDueScans(); delay != null; delay = startDueScans()) {
+            if (Uninterruptibles.tryAcquireUninterruptibly(changes, delay)) {
+                changes.drainPermits();
+            }
+        }
+    }
+
+    /** Returns the time until another scan may be due, or null if no slice remains. Half of the scans are reserved for slices that queries wait for. */
+    private synchronized @Nullable Duration startDueScans() {
         while (!neededSlices.isEmpty() || !readAheadSlices.isEmpty()) {
             boolean isNeeded = !neededSlices.isEmpty();
+            if (runningCount >= (isNeeded ? MAX_SCAN_COUNT : MAX_SCAN_COUNT / 2)) {
+                return READ_AHEAD_DELAY;
+            }
             SequencedMap<Slice, QueuedSlice> queue = isNeeded ? neededSlices : readAheadSlices;
-            long waitNanos = runningCount >= (isNeeded ? MAX_SCAN_COUNT : MAX_SCAN_COUNT / 2)
-                    ? READ_AHEAD_DELAY.toNanos()
-                    : queue.firstEntry().getValue().queuedNanos()
-                            + (isNeeded ? NEEDED_DELAY : READ_AHEAD_DELAY).toNanos()
-                            - System.nanoTime();
-            if (waitNanos <= 0) {
-                startScan(takeRequests(queue));
-                continue;
+            Duration delay = (isNeeded ? NEEDED_DELAY : READ_AHEAD_DELAY)
+                    .minusNanos(
+                            System.nanoTime() - queue.firstEntry().getValue().queuedNanos());
+            if (delay.isPositive()) {
+                return delay;
             }
-            try {
-                TimeUnit.NANOSECONDS.timedWait(this, waitNanos);
-            } catch (InterruptedException e) {
-                throw Futures.toCancellation(e);
-            }
+            startScan(takeRequests(queue));
         }
         scanContext = null;
         isDispatching = false;
+        return null;
     }
 
     /** The slices of one scan are disjoint: they have one length, or there is only one. */
@@ -144,7 +150,7 @@ final class SliceLoader {
             runScan(context, requests);
             synchronized (this) {
                 runningCount--;
-                notifyAll();
+                changes.release();
             }
         });
     }
