@@ -1,5 +1,6 @@
 package com.sonmar.gateway;
 
+import com.google.common.base.Ticker;
 import com.sonmar.archive.Archive;
 import com.sonmar.archive.ArchiveSettings;
 import com.sonmar.archive.ObjectStore;
@@ -16,6 +17,7 @@ import com.sonmar.gateway.security.AccountTables;
 import com.sonmar.gateway.security.Authenticator;
 import com.sonmar.gateway.session.ClusterSessions;
 import com.sonmar.gateway.session.GatewaySession;
+import com.sonmar.gateway.session.QueryAdmission;
 import com.sonmar.gateway.session.QueryTable;
 import com.sonmar.gateway.session.SessionServices;
 import com.sonmar.gateway.session.StatementMetrics;
@@ -80,8 +82,12 @@ public final class GatewayNode implements RoleService {
         postgresCatalog.registerTables();
         Authenticator authenticator =
                 new Authenticator(metadata.getCatalogStore(), coordinator.getCutResolver(), settings);
+        QueryAdmission admission = new QueryAdmission(
+                context.settings().get(GatewaySettings.MIN_CONCURRENT_QUERIES), Ticker.systemTicker());
+        context.meterRegistry().gauge("sonmar.query.queued", admission, QueryAdmission::getQueuedCount);
         SessionServices services = new SessionServices(
                 new Planner(),
+                admission,
                 coordinator.getCutResolver(),
                 coordinator.getQueryRunner(),
                 writeService,

@@ -18,8 +18,15 @@ public final class GatewaySettings {
     public static final Setting<Duration> DRAIN_TIMEOUT = Setting.ofDuration(
             "gateway.drain-timeout", "15s", "How long a draining gateway waits for its SQL sessions to end.");
 
+    public static final Setting<Integer> MIN_CONCURRENT_QUERIES = Setting.ofInteger(
+            "gateway.min-concurrent-queries",
+            32,
+            1,
+            1_000_000,
+            "A gateway runs this many slow queries at once, plus one for each query that ended in the last second. Others wait for up to a minute.");
+
     public static final List<Setting<?>> ALL =
-            List.of(MAX_CONNECTIONS, MAX_MESSAGE_SIZE, MAX_HTTP_RESULT_SIZE, DRAIN_TIMEOUT);
+            List.of(MAX_CONNECTIONS, MIN_CONCURRENT_QUERIES, MAX_MESSAGE_SIZE, MAX_HTTP_RESULT_SIZE, DRAIN_TIMEOUT);
 
     private GatewaySettings() {}
 }

@@ -36,6 +36,7 @@ final class PlannedStatement implements SessionStatement {
     private final GatewaySession session;
     private final DataStatement statement;
     private final String sql;
+    private final long shapeHash;
     private List<DataType> parameterTypes = List.of();
     private @Nullable CachedPlan cachedPlan;
 
@@ -45,6 +46,7 @@ final class PlannedStatement implements SessionStatement {
         this.session = session;
         this.statement = statement;
         this.sql = sql;
+        shapeHash = isRead() ? QueryAdmission.hashShape(sql) : 0;
     }
 
     /** Returns the table of each scan in {@code plan}. */
@@ -126,11 +128,22 @@ final class PlannedStatement implements SessionStatement {
         return statement.kind() == Kind.QUERY || statement.kind() == Kind.COPY_TO;
     }
 
-    /** Any cut after a statement's arrival is fresh, so one that has waited for the cache may take a later cut. */
     private StatementResult executeRead(List<Value> parameters) {
         long startNanos = System.nanoTime();
         boolean hasFreshCut =
                 findCutToken() == null && !session.getTransaction().isRepeatableRead();
+        try (QueryAdmission.Permit permit = session.getServices().admission().requestPermit(shapeHash, hasFreshCut)) {
+            if (!permit.isGranted()) {
+                // The cut of an earlier Describe would age in the queue.
+                session.getCuts().releaseSharedCut();
+                permit.waitUntilGranted();
+            }
+            return readWithRestarts(parameters, startNanos, hasFreshCut);
+        }
+    }
+
+    /** Any cut after a statement's arrival is fresh, so one that has waited for the cache may take a later cut. */
+    private StatementResult readWithRestarts(List<Value> parameters, long startNanos, boolean hasFreshCut) {
         for (int restartCount = 0;
                 hasFreshCut && statement.kind() == Kind.QUERY && restartCount < MAX_RESTART_COUNT;
                 restartCount++) {

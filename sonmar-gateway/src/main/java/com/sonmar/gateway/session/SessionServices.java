@@ -22,6 +22,7 @@ import java.util.Map;
  */
 public record SessionServices(
         Planner planner,
+        QueryAdmission admission,
         CutResolver cutResolver,
         QueryRunner queryRunner,
         WriteService writeService,

@@ -3,6 +3,7 @@ package com.sonmar.gateway.session;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Ticker;
 import com.sonmar.common.batch.BatchStream;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.coordinator.CutResolver;
@@ -28,6 +29,7 @@ class GatewaySessionTest {
     private final GatewaySession session = new GatewaySession(
             new SessionServices(
                     new Planner(),
+                    new QueryAdmission(1, Ticker.systemTicker()),
                     resolver,
                     this::runQuery,
                     null,

@@ -1,6 +1,7 @@
 package com.sonmar.simulation.system;
 
 import com.google.common.base.Defaults;
+import com.google.common.base.Ticker;
 import com.google.common.reflect.Reflection;
 import com.sonmar.archive.Archive;
 import com.sonmar.archive.ObjectStore;
@@ -14,6 +15,7 @@ import com.sonmar.gateway.security.Authenticator;
 import com.sonmar.gateway.security.User;
 import com.sonmar.gateway.session.ClusterSessions;
 import com.sonmar.gateway.session.GatewaySession;
+import com.sonmar.gateway.session.QueryAdmission;
 import com.sonmar.gateway.session.SessionServices;
 import com.sonmar.gateway.session.StatementMetrics;
 import com.sonmar.gateway.system.SystemTables;
@@ -67,6 +69,7 @@ final class SimulatedGateway implements AutoCloseable {
                 context.settings());
         services = new SessionServices(
                 new Planner(),
+                new QueryAdmission(2, Ticker.systemTicker()),
                 coordinator.getCutResolver(),
                 coordinator.getQueryRunner(),
                 new LogWriteService(

@@ -1,0 +1,157 @@
+package com.sonmar.gateway.session;
+
+import com.google.common.base.Ticker;
+import com.sonmar.common.concurrent.Futures;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Queues queries while the cluster is overloaded, so that a backlog holds no cuts and puts no load on the workers. Thread-safe.
+ *
+ * <p>The limit on running queries is a minimum plus the number that ended within {@link #TARGET_LATENCY_NANOS}. By Little's
+ * law it binds only if their mean latency exceeds that. Dashboards do not wait for analysts: a long query stops counting, and a
+ * statement that was fast the last time starts at once.
+ */
+public final class QueryAdmission {
+    private static final long TARGET_LATENCY_NANOS = Duration.ofSeconds(1).toNanos();
+    private static final long FAST_QUERY_NANOS = Duration.ofMillis(100).toNanos();
+    private static final long LONG_QUERY_NANOS = Duration.ofSeconds(10).toNanos();
+
+    /** Once a query has waited this long, the newest start first, since the oldest ones' clients are about to give up. */
+    private static final long MAX_FIFO_WAIT_NANOS = Duration.ofSeconds(10).toNanos();
+
+    /** A query that has waited this long starts regardless of the limit. */
+    private static final long MAX_WAIT_NANOS = Duration.ofMinutes(1).toNanos();
+
+    private static final long CHECK_INTERVAL_MILLIS = 500;
+    private static final int SHAPE_TABLE_SIZE = 1 << 14;
+
+    /** Each statement of a script hashes the script's text. */
+    private static final int MAX_HASHED_LENGTH = 2000;
+
+    private final int minLimit;
+    private final Ticker clock;
+    private final SequencedSet<Permit> runningPermits = new LinkedHashSet<>();
+    private final SequencedSet<Permit> freshCutQueue = new LinkedHashSet<>();
+
+    /** These start first, because their cuts expire while they wait. */
+    private final SequencedSet<Permit> fixedCutQueue = new LinkedHashSet<>();
+
+    private final Deque<Long> recentEndNanos = new ArrayDeque<>();
+
+    /** A direct-mapped set of the shapes whose last query was fast. */
+    private final long[] fastShapeHashes = new long[SHAPE_TABLE_SIZE];
+
+    public QueryAdmission(int minLimit, Ticker clock) {
+        this.minLimit = minLimit;
+        this.clock = clock;
+    }
+
+    /** Returns a hash that ignores digits, and so most differences between literals. */
+    static long hashShape(String sql) {
+        long hash = 1;
+        for (int index = 0; index < Math.min(sql.length(), MAX_HASHED_LENGTH); index++) {
+            char character = sql.charAt(index);
+            hash = character >= '0' && character <= '9' ? hash : 31 * hash + character;
+        }
+        return hash;
+    }
+
+    public synchronized int getQueuedCount() {
+        return freshCutQueue.size() + fixedCutQueue.size();
+    }
+
+    /** Returns a permit that may not be granted yet. The caller closes it when the query has run or failed. */
+    synchronized Permit requestPermit(long shapeHash, boolean hasFreshCut) {
+        Permit permit = new Permit(shapeHash, hasFreshCut ? freshCutQueue : fixedCutQueue);
+        if (fastShapeHashes[permit.getShapeIndex()] == shapeHash) {
+            permit.grant();
+        } else {
+            permit.queue.add(permit);
+            grantPermits();
+        }
+        return permit;
+    }
+
+    private synchronized void grantPermits() {
+        long nowNanos = clock.read();
+        while (!recentEndNanos.isEmpty() && nowNanos - recentEndNanos.getFirst() > TARGET_LATENCY_NANOS) {
+            recentEndNanos.removeFirst();
+        }
+        while (isFirstOlder(runningPermits, nowNanos - LONG_QUERY_NANOS)) {
+            runningPermits.removeFirst();
+        }
+        for (SequencedSet<Permit> queue : List.of(fixedCutQueue, freshCutQueue)) {
+            while (isFirstOlder(queue, nowNanos - MAX_WAIT_NANOS)) {
+                queue.removeFirst().grant();
+            }
+            while (!queue.isEmpty() && runningPermits.size() - recentEndNanos.size() < minLimit) {
+                Permit next =
+                        isFirstOlder(queue, nowNanos - MAX_FIFO_WAIT_NANOS) ? queue.removeLast() : queue.removeFirst();
+                next.grant();
+            }
+        }
+    }
+
+    private static boolean isFirstOlder(SequencedSet<Permit> permits, long nanos) {
+        return !permits.isEmpty() && permits.getFirst().sinceNanos - nanos < 0;
+    }
+
+    /** One query's right to run. */
+    final class Permit implements AutoCloseable {
+        private final long shapeHash;
+        private final SequencedSet<Permit> queue;
+        private final CountDownLatch granted = new CountDownLatch(1);
+
+        /** When it was requested, and then when it was granted. */
+        private long sinceNanos = clock.read();
+
+        private Permit(long shapeHash, SequencedSet<Permit> queue) {
+            this.shapeHash = shapeHash;
+            this.queue = queue;
+        }
+
+        boolean isGranted() {
+            return granted.getCount() == 0;
+        }
+
+        void waitUntilGranted() {
+            try {
+                while (!granted.await(CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS)) {
+                    grantPermits();
+                }
+            } catch (InterruptedException e) {
+                throw Futures.toCancellation(e);
+            }
+        }
+
+        @Override
+        public void close() {
+            synchronized (QueryAdmission.this) {
+                if (!queue.remove(this)) {
+                    long nowNanos = clock.read();
+                    fastShapeHashes[getShapeIndex()] = nowNanos - sinceNanos < FAST_QUERY_NANOS ? shapeHash : 0;
+                    runningPermits.remove(this);
+                    recentEndNanos.add(nowNanos);
+                    grantPermits();
+                }
+            }
+        }
+
+        private void grant() {
+            sinceNanos = clock.read();
+            runningPermits.add(this);
+            granted.countDown();
+        }
+
+        private int getShapeIndex() {
+            return Math.floorMod(Long.hashCode(shapeHash), SHAPE_TABLE_SIZE);
+        }
+    }
+}

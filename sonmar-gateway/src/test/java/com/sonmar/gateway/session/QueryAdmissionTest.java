@@ -1,0 +1,90 @@
+package com.sonmar.gateway.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Ticker;
+import com.sonmar.gateway.session.QueryAdmission.Permit;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class QueryAdmissionTest {
+    private static final String SCAN = "SELECT * FROM events";
+
+    private long nowNanos;
+    private final QueryAdmission admission = new QueryAdmission(1, new Ticker() {
+        @Override
+        public long read() {
+            return nowNanos;
+        }
+    });
+
+    @Test
+    void eachEndRaisesTheLimitForOneSecond() {
+        Permit first = requestPermit(SCAN);
+        List<Permit> queued = requestScans(3);
+        assertThat(queued).noneMatch(Permit::isGranted);
+
+        advanceSeconds(1);
+        first.close();
+        assertThat(queued).extracting(Permit::isGranted).containsExactly(true, true, false);
+
+        advanceSeconds(2);
+        Permit last = requestPermit(SCAN);
+        queued.getFirst().close();
+        assertThat(List.of(queued.getLast(), last))
+                .extracting(Permit::isGranted)
+                .containsExactly(true, false);
+    }
+
+    @Test
+    void fixedCutsAndTheNewestQueriesOvertakeAnOldBacklog() {
+        Permit first = requestPermit(SCAN);
+        Permit oldest = requestPermit(SCAN);
+        advanceSeconds(9);
+        Permit rerun = admission.requestPermit(QueryAdmission.hashShape(SCAN), false);
+        Permit newest = requestPermit(SCAN);
+
+        advanceSeconds(2);
+        first.close();
+
+        assertThat(List.of(oldest, rerun, newest)).extracting(Permit::isGranted).containsExactly(false, true, true);
+    }
+
+    @Test
+    void fastStatementBypassesTheQueueUntilItIsSlow() {
+        requestPermit("SELECT 1").close();
+        requestScans(5);
+
+        Permit bypassing = requestPermit("SELECT 23");
+        assertThat(bypassing.isGranted()).isTrue();
+        advanceSeconds(1);
+        bypassing.close();
+        assertThat(requestPermit("SELECT 4").isGranted()).isFalse();
+    }
+
+    @Test
+    void canceledQueryLeavesTheQueueAndNoneWaitsBeyondAMinute() {
+        List<Permit> permits = requestScans(5);
+        requestPermit(SCAN).close();
+        assertThat(admission.getQueuedCount()).isEqualTo(4);
+
+        advanceSeconds(61);
+        permits.get(1).waitUntilGranted();
+
+        assertThat(permits).allMatch(Permit::isGranted);
+    }
+
+    private Permit requestPermit(String sql) {
+        return admission.requestPermit(QueryAdmission.hashShape(sql), true);
+    }
+
+    private List<Permit> requestScans(int count) {
+        return Stream.generate(() -> requestPermit(SCAN)).limit(count).toList();
+    }
+
+    private void advanceSeconds(int seconds) {
+        nowNanos += Duration.ofSeconds(seconds).toNanos();
+    }
+}
