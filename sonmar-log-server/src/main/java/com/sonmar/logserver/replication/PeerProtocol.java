@@ -16,7 +16,10 @@ public final class PeerProtocol {
     public static final RpcMethod<Fetch, FetchReply> FETCH =
             new RpcMethod<>("log.fetch", Fetch.class, FetchReply.class);
 
-    private PeerProtocol() {}
+    /** Shows a replica its new epoch, which it would learn of later through a watch or a heartbeat. */
+public static final RpcMethod<ShardRecord, Boolean> ANNOUNCE = new RpcMethod<>("log.announce", ShardRecord.class, Boolean.class);
+
+private PeerProtocol() {}
 
     public record Heartbeat() {}
 

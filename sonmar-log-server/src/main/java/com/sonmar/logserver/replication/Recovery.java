@@ -113,11 +113,21 @@ final class Recovery {
             context.directory()
                     .propose(
                             record.withNextEpoch(targetEnd, holders, chooseReplicas()),
-                            () -> context.loop().schedule(ReplicationOptions.TICK_INTERVAL, () -> isProposing = false));
+                            this::finishProposal);
         }
     }
 
-    private List<Replica> chooseReplicas() {
+    private void finishProposal() {
+context.loop().schedule(ReplicationOptions.TICK_INTERVAL, () -> isProposing = false);
+ShardRecord stored = context.directory().findRecord(record.shard());
+if (stored != null && stored.version() > record.version()) {
+for (Replica replica : stored.epoch().replicas()) {
+var _ = context.rpc().call(replica.address(), PeerProtocol.ANNOUNCE, stored, context.options().failureTimeout());
+}
+}
+}
+
+private List<Replica> chooseReplicas() {
         PeerMonitor peers = context.peers();
         String leaderName = record.epoch().getLeader().name();
         List<Placement.Candidate> candidates = replies.values().stream()

@@ -1,4 +1,5 @@
 package com.sonmar.log.client;
+import com.google.common.collect.Iterables;
 
 import com.google.common.collect.Comparators;
 import com.sonmar.common.error.SonmarException;
@@ -27,6 +28,9 @@ abstract class ShardCall<R, T> {
     private static final Duration REFRESH_INTERVAL = Duration.ofMillis(100);
     private static final long MIN_BACKOFF_MILLIS = 2;
     private static final long MAX_BACKOFF_MILLIS = 100;
+
+/** An unreachable leader is replaced by a new epoch, which ends the backoff. */
+private static final long MAX_UNREACHABLE_BACKOFF_MILLIS = 500;
 
     final ClientContext context;
     final int shard;
@@ -96,17 +100,19 @@ abstract class ShardCall<R, T> {
 
     private void scheduleCheck(Duration delay, long startNanos, Duration timeout) {
         EventLoop loop = context.loop();
-        timer = loop.schedule(Comparators.min(delay, timeout), () -> {
-            if (loop.hasElapsed(startNanos, timeout)) {
-                giveUp("timed out after " + timeout.toMillis() + " ms");
-            } else {
-                context.directory().refresh(shard);
-                scheduleCheck(REFRESH_INTERVAL, startNanos, timeout);
-            }
-        });
-    }
+        Duration remainingTime = timeout.minusNanos(loop.getNanos() - startNanos);
+timer = loop.schedule(Comparators.min(delay, remainingTime), () -> {
+if (loop.hasElapsed(startNanos, timeout)) {
+giveUp("timed out after " + timeout.toMillis() + " ms");
+} else {
+context.directory().refresh(shard);
+boolean isOldestCall = equals(Iterables.getFirst(context.callsByShard().get(shard), null));
+scheduleCheck(isOldestCall ? REFRESH_INTERVAL : ATTEMPT_TIMEOUT, startNanos, timeout);
+}
+});
+}
 
-    private void abandonAttempt() {
+private void abandonAttempt() {
         attemptCount++;
         if (isInFlight) {
             isInFlight = false;
@@ -157,6 +163,6 @@ abstract class ShardCall<R, T> {
                 startAttempt();
             }
         });
-        backoffMillis = Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS);
+        backoffMillis = Math.min(2 * backoffMillis, failure instanceof RpcException ? MAX_UNREACHABLE_BACKOFF_MILLIS : MAX_BACKOFF_MILLIS);
     }
 }

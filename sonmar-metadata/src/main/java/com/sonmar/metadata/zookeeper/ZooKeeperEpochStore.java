@@ -20,12 +20,15 @@ import java.util.function.Consumer;
  * needs seconds to leave a silent server, and that server often shares its host or zone with the log node to be replaced.
  */
 final class ZooKeeperEpochStore implements EpochStore {
-    private static final Duration HEDGE_DELAY = Duration.ofMillis(50);
+    private static final Duration HEDGE_DELAY = Duration.ofMillis(250);
 
     private final Session session;
     private final EpochNodes nodes;
     private final List<NodeAddress> servers;
     private final RpcClient rpcClient;
+
+/** Whether a request has outlasted the delay since the last reply through the session. Later ones skip the delay. */
+private volatile boolean isSessionSilent;
 
     ZooKeeperEpochStore(Session session, List<NodeAddress> servers, RpcClient rpcClient) {
         this.session = session;
@@ -65,9 +68,11 @@ final class ZooKeeperEpochStore implements EpochStore {
     private <Q, R> CompletableFuture<R> hedgeRequest(
             CompletableFuture<R> sessionReply, RpcMethod<Q, R> method, Q request) {
         CompletableFuture<R> result = sessionReply.copy();
-        Thread.startVirtualThread(() -> {
-            Futures.sleep(HEDGE_DELAY);
-            while (!result.isDone()) {
+        sessionReply.thenRun(() -> isSessionSilent = false);
+Thread.startVirtualThread(() -> {
+Futures.sleep(isSessionSilent ? Duration.ZERO : HEDGE_DELAY);
+while (!result.isDone()) {
+isSessionSilent = true;
                 servers.forEach(server -> rpcClient
                         .call(server, method, request, EpochService.REQUEST_TIMEOUT)
                         .thenAccept(result::complete));
