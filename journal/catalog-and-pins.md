@@ -41,6 +41,22 @@ been deposed. The cost is one quorum fsync, and no query or append does such a r
   finished. That is the specified behavior: each pin restarts the version's retention. What bounds it in the product is
   that `LogCutResolver` refuses a token older than `cut.retention` before pinning it.
 
+## A gateway that outlives its lease
+
+A gateway without a session kept issuing cuts on its last version. Expiry ended its pin, and those cuts then expired before
+`cut.retention`. The first response, to allow that in the simulation's checker and the documents, was wrong: it broke P4.
+
+| Option | Assessment |
+| --- | --- |
+| Issue no cut without a session | Not built. Every query would stop 8 s into an outage of the metadata nodes, when nothing can expire at all. |
+| Keep an abandoned pin for a grace period, and serve for that long | Not built. It needs renewals, limits that outage too, and delays the expiry after each real death. |
+| Write a barrier before ending an abandoned pin | Chosen. Each cut round already checks barriers, so the log tells the gateway what ZooKeeper cannot. It costs one barrier for each death and no clock. |
+
+A version that a process learns of in a later session may be past that barrier, so pinning it first restores the stored pin.
+The same review found that a delayed write could replace a later end of a pin with an earlier one; it is now a compare-and-set.
+
+A statement at an old cut ran no cut round, so on such a gateway it missed a `REVOKE`. It now runs one, except for the built-in user.
+
 ## Leases
 
 A `check` in a multi sees only a node's data version, which is 0 again for the next holder's node of the same name.

@@ -44,8 +44,7 @@ was not reproduced; the hook there now links nothing.
   count, or `40003` if there is none. Evaluating the first plan again was rejected: it would have to be stored for an hour.
 - A sliced aggregate forked a prefix sum of a few integers to the common pool for each batch, which a simulation cannot schedule.
 - A gateway that had had no session for longer than the retention took a cut on an expired version, 10 ms before it restored its
-  pin, and the query failed with `72000` (seed 144). That is the price of serving without the metadata, and is now documented. The
-  checker meant to allow it, but looked for the pin only at the query's end.
+  pin, and the query failed with `72000` (seed 144). [catalog-and-pins.md](catalog-and-pins.md) has the fix.
 - A request that reached a worker during its shutdown failed the query with an internal error (seed 164). A closed executor now
   gives `57P01` on every role, and the gateway moves the scan.
 - One false alarm: `CALL` waited for its one-hour timeout after a lost message. TCP loses a message only with its connection, so the
