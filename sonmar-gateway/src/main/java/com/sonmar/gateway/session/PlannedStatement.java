@@ -138,7 +138,9 @@ final class PlannedStatement implements SessionStatement {
                 session.getCuts().releaseSharedCut();
                 permit.waitUntilGranted();
             }
-            return readWithRestarts(parameters, startNanos, hasFreshCut);
+            StatementResult result = readWithRestarts(parameters, startNanos, hasFreshCut);
+            permit.recordSuccess();
+            return result;
         }
     }
 

@@ -4,6 +4,7 @@ import com.google.common.base.Ticker;
 import com.sonmar.common.concurrent.Futures;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -38,15 +39,17 @@ public final class QueryAdmission {
     private final int minLimit;
     private final Ticker clock;
     private final SequencedSet<Permit> runningPermits = new LinkedHashSet<>();
-    private final SequencedSet<Permit> freshCutQueue = new LinkedHashSet<>();
+    private final SequencedSet<Permit> normalQueue = new LinkedHashSet<>();
 
-    /** These start first, because their cuts expire while they wait. */
-    private final SequencedSet<Permit> fixedCutQueue = new LinkedHashSet<>();
+    /** Queries whose cuts expire while they wait, and new statements, which are no part of a repeating load. */
+    private final SequencedSet<Permit> priorityQueue = new LinkedHashSet<>();
 
     private final Deque<Long> recentEndNanos = new ArrayDeque<>();
 
-    /** A direct-mapped set of the shapes whose last query was fast. */
-    private final long[] fastShapeHashes = new long[SHAPE_TABLE_SIZE];
+    /** A direct-mapped table of recent shapes, and of whether the last query of each was fast. */
+    private final long[] shapeHashes = new long[SHAPE_TABLE_SIZE];
+
+    private final BitSet fastShapes = new BitSet(SHAPE_TABLE_SIZE);
 
     public QueryAdmission(int minLimit, Ticker clock) {
         this.minLimit = minLimit;
@@ -64,13 +67,19 @@ public final class QueryAdmission {
     }
 
     public synchronized int getQueuedCount() {
-        return freshCutQueue.size() + fixedCutQueue.size();
+        return normalQueue.size() + priorityQueue.size();
     }
 
     /** Returns a permit that may not be granted yet. The caller closes it when the query has run or failed. */
     synchronized Permit requestPermit(long shapeHash, boolean hasFreshCut) {
-        Permit permit = new Permit(shapeHash, hasFreshCut ? freshCutQueue : fixedCutQueue);
-        if (fastShapeHashes[permit.getShapeIndex()] == shapeHash) {
+        int shapeIndex = getShapeIndex(shapeHash);
+        boolean isRepeated = shapeHashes[shapeIndex] == shapeHash;
+        if (!isRepeated) {
+            shapeHashes[shapeIndex] = shapeHash;
+            fastShapes.clear(shapeIndex);
+        }
+        Permit permit = new Permit(shapeHash, isRepeated && hasFreshCut ? normalQueue : priorityQueue);
+        if (fastShapes.get(shapeIndex)) {
             permit.grant();
         } else {
             permit.queue.add(permit);
@@ -87,7 +96,7 @@ public final class QueryAdmission {
         while (isFirstOlder(runningPermits, nowNanos - LONG_QUERY_NANOS)) {
             runningPermits.removeFirst();
         }
-        for (SequencedSet<Permit> queue : List.of(fixedCutQueue, freshCutQueue)) {
+        for (SequencedSet<Permit> queue : List.of(priorityQueue, normalQueue)) {
             while (isFirstOlder(queue, nowNanos - MAX_WAIT_NANOS)) {
                 queue.removeFirst().grant();
             }
@@ -97,6 +106,10 @@ public final class QueryAdmission {
                 next.grant();
             }
         }
+    }
+
+    private static int getShapeIndex(long shapeHash) {
+        return Math.floorMod(Long.hashCode(shapeHash), SHAPE_TABLE_SIZE);
     }
 
     private static boolean isFirstOlder(SequencedSet<Permit> permits, long nanos) {
@@ -131,16 +144,22 @@ public final class QueryAdmission {
             }
         }
 
+        /** A query that fails, often at once, says nothing about the cluster's throughput. */
+        void recordSuccess() {
+            synchronized (QueryAdmission.this) {
+                long nowNanos = clock.read();
+                shapeHashes[getShapeIndex(shapeHash)] = shapeHash;
+                fastShapes.set(getShapeIndex(shapeHash), nowNanos - sinceNanos < FAST_QUERY_NANOS);
+                recentEndNanos.add(nowNanos);
+            }
+        }
+
         @Override
         public void close() {
             synchronized (QueryAdmission.this) {
-                if (!queue.remove(this)) {
-                    long nowNanos = clock.read();
-                    fastShapeHashes[getShapeIndex()] = nowNanos - sinceNanos < FAST_QUERY_NANOS ? shapeHash : 0;
-                    runningPermits.remove(this);
-                    recentEndNanos.add(nowNanos);
-                    grantPermits();
-                }
+                queue.remove(this);
+                runningPermits.remove(this);
+                grantPermits();
             }
         }
 
@@ -148,10 +167,6 @@ public final class QueryAdmission {
             sinceNanos = clock.read();
             runningPermits.add(this);
             granted.countDown();
-        }
-
-        private int getShapeIndex() {
-            return Math.floorMod(Long.hashCode(shapeHash), SHAPE_TABLE_SIZE);
         }
     }
 }

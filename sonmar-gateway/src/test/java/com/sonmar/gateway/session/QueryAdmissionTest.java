@@ -27,12 +27,12 @@ class QueryAdmissionTest {
         assertThat(queued).noneMatch(Permit::isGranted);
 
         advanceSeconds(1);
-        first.close();
+        finishQuery(first);
         assertThat(queued).extracting(Permit::isGranted).containsExactly(true, true, false);
 
         advanceSeconds(2);
         Permit last = requestPermit(SCAN);
-        queued.getFirst().close();
+        finishQuery(queued.getFirst());
         assertThat(List.of(queued.getLast(), last))
                 .extracting(Permit::isGranted)
                 .containsExactly(true, false);
@@ -47,20 +47,32 @@ class QueryAdmissionTest {
         Permit newest = requestPermit(SCAN);
 
         advanceSeconds(2);
-        first.close();
+        finishQuery(first);
 
         assertThat(List.of(oldest, rerun, newest)).extracting(Permit::isGranted).containsExactly(false, true, true);
     }
 
     @Test
+    void failedQueryFreesOnlyItsOwnPermitForANewStatement() {
+        List<Permit> scans = requestScans(2);
+        Permit newStatement = requestPermit("SELECT * FROM orders");
+
+        scans.getFirst().close();
+
+        assertThat(List.of(scans.getLast(), newStatement))
+                .extracting(Permit::isGranted)
+                .containsExactly(false, true);
+    }
+
+    @Test
     void fastStatementBypassesTheQueueUntilItIsSlow() {
-        requestPermit("SELECT 1").close();
+        finishQuery(requestPermit("SELECT 1"));
         requestScans(5);
 
         Permit bypassing = requestPermit("SELECT 23");
         assertThat(bypassing.isGranted()).isTrue();
         advanceSeconds(1);
-        bypassing.close();
+        finishQuery(bypassing);
         assertThat(requestPermit("SELECT 4").isGranted()).isFalse();
     }
 
@@ -78,6 +90,11 @@ class QueryAdmissionTest {
 
     private Permit requestPermit(String sql) {
         return admission.requestPermit(QueryAdmission.hashShape(sql), true);
+    }
+
+    private static void finishQuery(Permit permit) {
+        permit.recordSuccess();
+        permit.close();
     }
 
     private List<Permit> requestScans(int count) {
