@@ -181,8 +181,7 @@ record CutFragmentRunner(
                     table.definition(),
                     archive.loadCoverage(table),
                     cut.getCut().positions());
-            return workers.callShardOwners(WorkerProtocol.ESTIMATE_ROWS, table, ranges).stream()
-                    .reduce(0L, Long::sum);
+            return workers.estimateChanges(table, ranges);
         });
     }
 

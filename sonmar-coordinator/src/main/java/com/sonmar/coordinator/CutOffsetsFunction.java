@@ -9,15 +9,15 @@ import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.batch.VectorBuilder;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Value;
-import com.sonmar.coordinator.protocol.WorkerProtocol;
+import com.sonmar.coordinator.protocol.WorkerProtocol.CountRequest;
 import com.sonmar.execution.TableFunctionResolver;
 import com.sonmar.metadata.ArchivePointer;
 import com.sonmar.metadata.TableEntry;
-import com.sonmar.union.Cut;
-import com.sonmar.union.LogRange;
 import com.sonmar.union.SplitPlanner;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.stream.LongStream;
 
 /** {@code sonmar.cut_offsets(token)}: for each table and bucket, the snapshot's offset and the cut's end offset. */
@@ -43,19 +43,28 @@ final class CutOffsetsFunction implements TableFunctionResolver {
         }
         try (PinnedCut cut = cuts.resolveReference(token.toString())) {
             cut.checkExactCatalog();
-            return cut.getCatalog().getTables().stream()
-                    .map(table -> listOffsets(table, cut.getCut()))
+            List<TableEntry> tables = cut.getCatalog().getTables();
+            Map<Long, long[]> countsByTable = workers.countBucketChanges(tables.stream()
+                    .map(table -> new CountRequest(
+                            table,
+                            SplitPlanner.getTailRanges(
+                                    table.definition(),
+                                    archive.loadCoverage(table),
+                                    cut.getCut().positions())))
+                    .toList());
+            return tables.stream()
+                    .map(table -> listOffsets(
+                            table,
+                            Objects.requireNonNull(
+                                    countsByTable.get(table.definition().id()))))
                     .toList();
         }
     }
 
-    private Batch listOffsets(TableEntry table, Cut cut) {
+    private Batch listOffsets(TableEntry table, long[] tailCounts) {
         LogCoverage coverage = archive.loadCoverage(table);
-        long[] endOffsets = coverage.offsets().clone();
-        List<LogRange> ranges = SplitPlanner.getTailRanges(table.definition(), coverage, cut.positions());
-        for (long[] counts : workers.callShardOwners(WorkerProtocol.COUNT_CHANGES, table, ranges)) {
-            Arrays.setAll(endOffsets, bucket -> endOffsets[bucket] + counts[bucket]);
-        }
+        long[] endOffsets = new long[tailCounts.length];
+        Arrays.setAll(endOffsets, bucket -> coverage.offsets()[bucket] + tailCounts[bucket]);
         ArchivePointer pointer = table.archive();
         return Batch.of(
                 VectorBuilder.repeat(Value.ofText(table.definition().name()), endOffsets.length),

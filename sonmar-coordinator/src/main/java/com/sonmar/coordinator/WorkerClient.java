@@ -6,6 +6,7 @@ import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.concurrent.TaskGroup;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.settings.Settings;
 import com.sonmar.coordinator.protocol.WorkerAssignment;
 import com.sonmar.coordinator.protocol.WorkerProtocol;
@@ -34,8 +35,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -207,15 +210,63 @@ final class WorkerClient {
         }
     }
 
-    /** Sends one request to each owner of the nonempty {@code ranges}, and returns their replies. */
-    <R> List<R> callShardOwners(RpcMethod<CountRequest, R> method, TableEntry table, List<LogRange> ranges) {
+    /** Returns about how many changes of {@code table} are in {@code ranges}. */
+    long estimateChanges(TableEntry table, List<LogRange> ranges) {
+        return callShardOwners(
+                        List.of(new CountRequest(table, ranges)),
+                        (worker, part, _, attempt) ->
+                                call(worker, WorkerProtocol.ESTIMATE_ROWS, part.getFirst(), attempt))
+                .stream()
+                .reduce(0L, Long::sum);
+    }
+
+    long countChanges(TableEntry table, List<LogRange> ranges) {
+        return countBucketChanges(List.of(new CountRequest(table, ranges))).values().stream()
+                .flatMapToLong(Arrays::stream)
+                .sum();
+    }
+
+    /** Returns the number of changes of each bucket, by table ID. */
+    Map<Long, long[]> countBucketChanges(List<CountRequest> requests) {
+        Map<Long, long[]> countsByTable = requests.stream()
+                .map(request -> request.table().definition())
+                .collect(Collectors.toMap(TableDefinition::id, table -> new long[table.bucketCount()]));
+        for (Map.Entry<List<CountRequest>, long[][]> reply : callShardOwners(
+                requests,
+                (worker, part, _, attempt) -> Map.entry(
+                        part,
+                        call(worker, WorkerProtocol.COUNT_CHANGES, part.toArray(CountRequest[]::new), attempt)))) {
+            for (int index = 0; index < reply.getKey().size(); index++) {
+                long[] totals = Objects.requireNonNull(countsByTable.get(
+                        reply.getKey().get(index).table().definition().id()));
+                long[] counts = reply.getValue()[index];
+                Arrays.setAll(totals, bucket -> totals[bucket] + counts[bucket]);
+            }
+        }
+        return countsByTable;
+    }
+
+    /** Runs {@code runner} once for each owner of a nonempty range, with its share of {@code requests}. */
+    private <R> List<R> callShardOwners(List<CountRequest> requests, PartRunner<CountRequest, R> runner) {
         return runParts(
-                ranges.stream().filter(range -> !range.isEmpty()).toList(),
-                (assignment, remaining) -> remaining.stream()
-                        .collect(Collectors.groupingBy(
-                                range -> assignment.findShardOwner(range.shard(), directory::isAvailable))),
-                (worker, part, _, attempt) ->
-                        callWithHeartbeats(worker, () -> call(worker, method, new CountRequest(table, part), attempt)));
+                requests,
+                this::assignRanges,
+                (worker, part, partCount, attempt) ->
+                        callWithHeartbeats(worker, () -> runner.runPart(worker, part, partCount, attempt)));
+    }
+
+    private Map<Member, List<CountRequest>> assignRanges(WorkerAssignment assignment, List<CountRequest> requests) {
+        Map<Member, List<CountRequest>> requestsByOwner = new HashMap<>();
+        for (CountRequest request : requests) {
+            request.ranges().stream()
+                    .filter(range -> !range.isEmpty())
+                    .collect(Collectors.groupingBy(
+                            range -> assignment.findShardOwner(range.shard(), directory::isAvailable)))
+                    .forEach((owner, ranges) -> requestsByOwner
+                            .computeIfAbsent(owner, _ -> new ArrayList<>())
+                            .add(new CountRequest(request.table(), ranges)));
+        }
+        return requestsByOwner;
     }
 
     /** A worker that is still reading a long tail must not seem dead, or a substitute would read the same tail too. */
@@ -229,12 +280,6 @@ final class WorkerClient {
             });
             return call.get();
         }
-    }
-
-    long countChanges(TableEntry table, List<LogRange> ranges) {
-        return callShardOwners(WorkerProtocol.COUNT_CHANGES, table, ranges).stream()
-                .flatMapToLong(Arrays::stream)
-                .sum();
     }
 
     /** Returns the available replicas in random order, so that each stays warm; or one replica, if none is available. */

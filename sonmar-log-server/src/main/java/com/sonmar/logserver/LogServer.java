@@ -109,10 +109,10 @@ public final class LogServer {
         register(PeerProtocol.HEARTBEAT, _ -> CompletableFuture.completedFuture(getStatus()));
         register(PeerProtocol.REPLICATE, request -> getShard(request.shard()).replicate(request));
         register(PeerProtocol.FETCH, reader::fetch);
-register(PeerProtocol.ANNOUNCE, record -> {
-context.directory().adopt(record);
-return CompletableFuture.completedFuture(true);
-});
+        register(PeerProtocol.ANNOUNCE, record -> {
+            context.directory().adopt(record);
+            return CompletableFuture.completedFuture(true);
+        });
         register(PeerProtocol.FENCE, request -> {
             context.directory().adopt(request.record());
             return CompletableFuture.completedFuture(

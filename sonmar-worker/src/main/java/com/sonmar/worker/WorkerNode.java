@@ -36,6 +36,7 @@ import com.sonmar.union.tail.TailStore;
 import com.sonmar.union.tail.TailView;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -156,13 +157,7 @@ public final class WorkerNode implements RoleService {
         server.register(WorkerProtocol.RENEW, scanId -> CompletableFuture.completedFuture(node.scans.renew(scanId)));
         server.register(WorkerProtocol.POLL, node.scans::poll);
         server.register(WorkerProtocol.CANCEL, scanId -> CompletableFuture.completedFuture(node.scans.cancel(scanId)));
-        server.register(
-                WorkerProtocol.COUNT_CHANGES,
-                request -> node.readTails(request, views -> {
-                    long[] counts = new long[request.table().definition().bucketCount()];
-                    views.forEach(view -> view.advanceOffsets(counts));
-                    return counts;
-                }));
+        server.register(WorkerProtocol.COUNT_CHANGES, node::countChanges);
         server.register(
                 WorkerProtocol.ESTIMATE_ROWS,
                 request -> node.readTails(
@@ -204,6 +199,18 @@ public final class WorkerNode implements RoleService {
                 request.purpose() == WorkerProtocol.ScanPurpose.QUERY
                         ? resources
                         : resources.adaptForCache(fillAdmission));
+    }
+
+    private CompletableFuture<long[][]> countChanges(CountRequest[] requests) {
+        List<CompletableFuture<long[]>> replies = Arrays.stream(requests)
+                .map(request -> readTails(request, views -> {
+                    long[] counts = new long[request.table().definition().bucketCount()];
+                    views.forEach(view -> view.advanceOffsets(counts));
+                    return counts;
+                }))
+                .toList();
+        return CompletableFuture.supplyAsync(
+                () -> replies.stream().map(Futures::getResult).toArray(long[][]::new), threads);
     }
 
     private <T> CompletableFuture<T> readTails(CountRequest request, Function<List<TailView>, T> reader) {

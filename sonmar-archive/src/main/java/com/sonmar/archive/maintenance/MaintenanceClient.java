@@ -9,6 +9,7 @@ import com.sonmar.metadata.TableEntry;
 import com.sonmar.rpc.RpcClient;
 import com.sonmar.rpc.RpcException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -23,7 +24,8 @@ import java.util.concurrent.TimeoutException;
 public final class MaintenanceClient {
     private static final Duration PROCEDURE_TIMEOUT = Duration.ofHours(1);
     private static final Duration FAILOVER_TIMEOUT = Duration.ofMinutes(1);
-    private static final Duration RETRY_DELAY = Duration.ofMillis(50);
+    private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(50);
+    private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(1);
     private static final long HOLDER_CHECK_SECONDS = 2;
 
     private final RpcClient rpcClient;
@@ -66,8 +68,9 @@ public final class MaintenanceClient {
                         "no tiering node ran the task of table \"%s\" within %d seconds",
                         table.definition().name(), FAILOVER_TIMEOUT.toSeconds());
             }
-            Futures.sleep(RETRY_DELAY);
-            waitedTime = waitedTime.plus(RETRY_DELAY);
+            Duration delay = Collections.min(List.of(MIN_RETRY_DELAY.plus(waitedTime.dividedBy(4)), MAX_RETRY_DELAY));
+            Futures.sleep(delay);
+            waitedTime = waitedTime.plus(delay);
         }
     }
 

@@ -39,9 +39,9 @@ public final class WorkerProtocol {
 
     public static final RpcMethod<Long, ScanPage> POLL = new RpcMethod<>("worker.poll", Long.class, ScanPage.class);
     public static final RpcMethod<Long, Boolean> CANCEL = new RpcMethod<>("worker.cancel", Long.class, Boolean.class);
-    /** Returns the number of changes of each bucket in some log ranges. */
-    public static final RpcMethod<CountRequest, long[]> COUNT_CHANGES =
-            new RpcMethod<>("worker.count-changes", CountRequest.class, long[].class);
+    /** Returns, for each request, the number of changes of each bucket in its log ranges. */
+    public static final RpcMethod<CountRequest[], long[][]> COUNT_CHANGES =
+            new RpcMethod<>("worker.count-changes", CountRequest[].class, long[][].class);
 
     /** Returns about how many changes some log ranges have, without reading them. */
     public static final RpcMethod<CountRequest, Long> ESTIMATE_ROWS =

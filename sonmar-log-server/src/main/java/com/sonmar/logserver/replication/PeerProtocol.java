@@ -17,9 +17,10 @@ public final class PeerProtocol {
             new RpcMethod<>("log.fetch", Fetch.class, FetchReply.class);
 
     /** Shows a replica its new epoch, which it would learn of later through a watch or a heartbeat. */
-public static final RpcMethod<ShardRecord, Boolean> ANNOUNCE = new RpcMethod<>("log.announce", ShardRecord.class, Boolean.class);
+    public static final RpcMethod<ShardRecord, Boolean> ANNOUNCE =
+            new RpcMethod<>("log.announce", ShardRecord.class, Boolean.class);
 
-private PeerProtocol() {}
+    private PeerProtocol() {}
 
     public record Heartbeat() {}
 

@@ -111,23 +111,26 @@ final class Recovery {
         if (holders.size() >= 2 && contactedNodes.containsAll(participantNames)) {
             isProposing = true;
             context.directory()
-                    .propose(
-                            record.withNextEpoch(targetEnd, holders, chooseReplicas()),
-                            this::finishProposal);
+                    .propose(record.withNextEpoch(targetEnd, holders, chooseReplicas()), this::finishProposal);
         }
     }
 
     private void finishProposal() {
-context.loop().schedule(ReplicationOptions.TICK_INTERVAL, () -> isProposing = false);
-ShardRecord stored = context.directory().findRecord(record.shard());
-if (stored != null && stored.version() > record.version()) {
-for (Replica replica : stored.epoch().replicas()) {
-var _ = context.rpc().call(replica.address(), PeerProtocol.ANNOUNCE, stored, context.options().failureTimeout());
-}
-}
-}
+        context.loop().schedule(ReplicationOptions.TICK_INTERVAL, () -> isProposing = false);
+        ShardRecord stored = context.directory().findRecord(record.shard());
+        if (stored != null && stored.version() > record.version()) {
+            for (Replica replica : stored.epoch().replicas()) {
+                var _ = context.rpc()
+                        .call(
+                                replica.address(),
+                                PeerProtocol.ANNOUNCE,
+                                stored,
+                                context.options().failureTimeout());
+            }
+        }
+    }
 
-private List<Replica> chooseReplicas() {
+    private List<Replica> chooseReplicas() {
         PeerMonitor peers = context.peers();
         String leaderName = record.epoch().getLeader().name();
         List<Placement.Candidate> candidates = replies.values().stream()

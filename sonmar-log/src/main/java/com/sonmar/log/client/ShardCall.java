@@ -1,7 +1,7 @@
 package com.sonmar.log.client;
-import com.google.common.collect.Iterables;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Iterables;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.log.protocol.ShardRecord;
@@ -29,8 +29,8 @@ abstract class ShardCall<R, T> {
     private static final long MIN_BACKOFF_MILLIS = 2;
     private static final long MAX_BACKOFF_MILLIS = 100;
 
-/** An unreachable leader is replaced by a new epoch, which ends the backoff. */
-private static final long MAX_UNREACHABLE_BACKOFF_MILLIS = 500;
+    /** An unreachable leader is replaced by a new epoch, which ends the backoff. */
+    private static final long MAX_UNREACHABLE_BACKOFF_MILLIS = 500;
 
     final ClientContext context;
     final int shard;
@@ -101,18 +101,19 @@ private static final long MAX_UNREACHABLE_BACKOFF_MILLIS = 500;
     private void scheduleCheck(Duration delay, long startNanos, Duration timeout) {
         EventLoop loop = context.loop();
         Duration remainingTime = timeout.minusNanos(loop.getNanos() - startNanos);
-timer = loop.schedule(Comparators.min(delay, remainingTime), () -> {
-if (loop.hasElapsed(startNanos, timeout)) {
-giveUp("timed out after " + timeout.toMillis() + " ms");
-} else {
-context.directory().refresh(shard);
-boolean isOldestCall = equals(Iterables.getFirst(context.callsByShard().get(shard), null));
-scheduleCheck(isOldestCall ? REFRESH_INTERVAL : ATTEMPT_TIMEOUT, startNanos, timeout);
-}
-});
-}
+        timer = loop.schedule(Comparators.min(delay, remainingTime), () -> {
+            if (loop.hasElapsed(startNanos, timeout)) {
+                giveUp("timed out after " + timeout.toMillis() + " ms");
+            } else {
+                context.directory().refresh(shard);
+                boolean isOldestCall =
+                        equals(Iterables.getFirst(context.callsByShard().get(shard), null));
+                scheduleCheck(isOldestCall ? REFRESH_INTERVAL : ATTEMPT_TIMEOUT, startNanos, timeout);
+            }
+        });
+    }
 
-private void abandonAttempt() {
+    private void abandonAttempt() {
         attemptCount++;
         if (isInFlight) {
             isInFlight = false;
@@ -163,6 +164,8 @@ private void abandonAttempt() {
                 startAttempt();
             }
         });
-        backoffMillis = Math.min(2 * backoffMillis, failure instanceof RpcException ? MAX_UNREACHABLE_BACKOFF_MILLIS : MAX_BACKOFF_MILLIS);
+        backoffMillis = Math.min(
+                2 * backoffMillis,
+                failure instanceof RpcException ? MAX_UNREACHABLE_BACKOFF_MILLIS : MAX_BACKOFF_MILLIS);
     }
 }

@@ -27,8 +27,8 @@ final class ZooKeeperEpochStore implements EpochStore {
     private final List<NodeAddress> servers;
     private final RpcClient rpcClient;
 
-/** Whether a request has outlasted the delay since the last reply through the session. Later ones skip the delay. */
-private volatile boolean isSessionSilent;
+    /** Whether a request has outlasted the delay since the last reply through the session. Later ones skip the delay. */
+    private volatile boolean isSessionSilent;
 
     ZooKeeperEpochStore(Session session, List<NodeAddress> servers, RpcClient rpcClient) {
         this.session = session;
@@ -69,10 +69,10 @@ private volatile boolean isSessionSilent;
             CompletableFuture<R> sessionReply, RpcMethod<Q, R> method, Q request) {
         CompletableFuture<R> result = sessionReply.copy();
         sessionReply.thenRun(() -> isSessionSilent = false);
-Thread.startVirtualThread(() -> {
-Futures.sleep(isSessionSilent ? Duration.ZERO : HEDGE_DELAY);
-while (!result.isDone()) {
-isSessionSilent = true;
+        Thread.startVirtualThread(() -> {
+            Futures.sleep(isSessionSilent ? Duration.ZERO : HEDGE_DELAY);
+            while (!result.isDone()) {
+                isSessionSilent = true;
                 servers.forEach(server -> rpcClient
                         .call(server, method, request, EpochService.REQUEST_TIMEOUT)
                         .thenAccept(result::complete));
