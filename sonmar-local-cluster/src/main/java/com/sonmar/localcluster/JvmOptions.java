@@ -40,6 +40,14 @@ final class JvmOptions {
         List<String> options = new ArrayList<>(COMMON);
         options.add("-Xmx" + computeHeapMib(cluster, role) + "m");
         options.addAll(getProfile(role).options());
+        int coreCount = Runtime.getRuntime().availableProcessors();
+        if (cluster.nodes().size() > coreCount) {
+            // Full-size thread pools in every JVM would spend the cores on switching threads. Each role can still use
+            // them all.
+            long roleNodeCount =
+                    cluster.nodes().stream().filter(node -> node.role() == role).count();
+            options.add("-XX:ActiveProcessorCount=" + Math.max(2, coreCount / Math.max(1, roleNodeCount)));
+        }
         // The last value of an option wins, but the JVM refuses two collectors.
         if (overrides.stream().anyMatch(COLLECTOR_OPTION.asMatchPredicate())) {
             options.removeIf(COLLECTOR_OPTION.asMatchPredicate());
