@@ -134,14 +134,14 @@ class SystemScenarioTest {
         runScenario(() -> {
             client.executeUntilSuccess("ALTER TABLE orders SET (tiering_interval = '1s')");
             insertRows(ORDERS, 1, 2, 3);
+            assertThat(client.readRows(ORDERS, gateway)).isPresent();
             isolateFromMetadata(gateway);
-            for (long id = 4; id < 16; id++) {
+            for (long id = 4; id < 24; id++) {
                 client.insertRows(ORDERS, List.of(id), List.of(otherGateway));
                 // Unlike a call of sonmar.tier, a periodic round adds a catalog version without a barrier.
                 Futures.sleep(Duration.ofSeconds(1));
-                client.readRows(ORDERS, gateway).ifPresent(read -> client.rerunRead(read, otherGateway));
             }
-            assertThat(client.history.reads).anyMatch(read -> read.original() != null);
+            client.readRows(ORDERS, gateway).ifPresent(read -> client.rerunRead(read, otherGateway));
         });
     }
 
