@@ -47,6 +47,8 @@ final class JvmOptions {
             long roleNodeCount =
                     cluster.nodes().stream().filter(node -> node.role() == role).count();
             options.add("-XX:ActiveProcessorCount=" + Math.max(2, coreCount / Math.max(1, roleNodeCount)));
+            // After a restart, the other JVMs' compilers would starve scans of a much lower priority.
+            options.add("-XX:JavaPriority1_To_OSPriority=2");
         }
         // The last value of an option wins, but the JVM refuses two collectors.
         if (overrides.stream().anyMatch(COLLECTOR_OPTION.asMatchPredicate())) {
@@ -109,7 +111,11 @@ final class JvmOptions {
                 new Profile(
                         10,
                         16_384,
-                        List.of("-XX:+UseG1GC", "-XX:ThreadPriorityPolicy=1", "-XX:JavaPriority5_To_OSPriority=5"));
+                        List.of(
+                                "-XX:+UseG1GC",
+                                "-XX:ThreadPriorityPolicy=1",
+                                "-XX:JavaPriority5_To_OSPriority=5",
+                                "-XX:CompilerThreadPriority=5"));
             case OBJECT_STORE -> new Profile(2, 2048, shortPauses);
         };
     }
