@@ -18,11 +18,14 @@ import com.sonmar.execution.memory.SpillBuffer;
 import com.sonmar.execution.plan.AggregateCall;
 import com.sonmar.execution.plan.ColumnMapping;
 import com.sonmar.execution.plan.Plans;
+import com.sonmar.execution.sort.RowSorter;
+import com.sonmar.execution.sort.SortedGroups;
 import com.sonmar.execution.sort.TopNBuffer;
 import com.sonmar.functions.expression.EvaluationContext;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +39,9 @@ import org.jspecify.annotations.Nullable;
 final class AggregateExecutor {
     static final AggregateCall COUNT_ROWS =
             new AggregateCall(AggregateFunction.COUNT.getId(), List.of(), false, null, DataType.BIGINT);
+
+    /** With more groups than this, the results of several passes are merged in bounded memory instead of sorted. */
+    private static final long MAX_SORTED_GROUP_COUNT = 50_000;
 
     private final PipelineRunner runner;
     private final EvaluationContext context;
@@ -67,17 +73,77 @@ final class AggregateExecutor {
             return passResults.getFirst();
         }
 
-        // All passes find the same groups, so sorting aligns their rows.
-        List<Batch> results = passResults.stream().map(this::collectGroups).toList();
-        List<Vector> columns = new ArrayList<>(results.getFirst().columns().subList(0, keys.size()));
+        List<AggregateCall> callsInPassOrder =
+                passes.values().stream().flatMap(List::stream).toList();
+        return combinePasses(
+                passResults,
+                keys.size(),
+                calls.stream().map(callsInPassOrder::indexOf).toList());
+    }
 
-        List<List<AggregateCall>> callsByPass = List.copyOf(passes.values());
-        for (AggregateCall call : calls) {
-            int pass = callsByPass.indexOf(passes.get(findGroupedArgument(call)));
-            columns.add(results.get(pass)
-                    .getColumn(keys.size() + callsByPass.get(pass).indexOf(call)));
+    /**
+     * Joins relations of keys and results by their keys. The first has every group, and a result that another lacks is NULL.
+     *
+     * @param resultIndexes the results to return, which are numbered across all {@code passes}
+     */
+    Relation mergePasses(List<Relation> passes, int keyCount, List<Integer> resultIndexes) {
+        List<Relation> padded = new ArrayList<>();
+        for (Relation pass : passes) {
+            int passIndex = padded.size();
+            padded.add(pass.withoutOrder()
+                    .mapBranches(branch -> branch.withOutputs(concatenatePasses(
+                            IntStream.range(0, passes.size())
+                                    .mapToObj(index -> index == passIndex
+                                            ? branch.outputs()
+                                            : createNulls(passes.get(index), branch, keyCount))
+                                    .toList(),
+                            keyCount,
+                            resultIndexes))));
         }
-        return Relation.of(new Batch(columns, results.getFirst().rowCount()), getResultTypes(keys, calls));
+        List<Expression> columns =
+                ColumnMapping.createReferences(padded.getFirst().getTypes(), 0);
+        return mergePartials(
+                Relation.concatenate(padded),
+                columns.subList(0, keyCount),
+                columns.stream()
+                        .skip(keyCount)
+                        .map(result -> new AggregateCall(
+                                AggregateFunction.MAX.getId(), List.of(result), false, null, result.type()))
+                        .toList(),
+                null);
+    }
+
+    /** Returns the columns of {@code pass} as the keys of {@code branch} and NULL results. */
+    private static List<Expression> createNulls(Relation pass, Pipeline branch, int keyCount) {
+        return Lists.concatenate(
+                branch.outputs().subList(0, keyCount),
+                pass.getTypes().stream()
+                        .skip(keyCount)
+                        .<Expression>map(type -> new Expression.Constant(Value.ofNull(type)))
+                        .toList());
+    }
+
+    /** Like {@link #mergePasses}, for passes that all have the same groups, so that sorting aligns their rows. */
+    private Relation combinePasses(List<Relation> passes, int keyCount, List<Integer> resultIndexes) {
+        if (runner.estimateSourceRowCount(passes.getFirst()) > MAX_SORTED_GROUP_COUNT) {
+            return mergePasses(passes, keyCount, resultIndexes);
+        }
+        List<Batch> results = passes.stream().map(this::collectGroups).toList();
+        return Relation.of(
+                new Batch(
+                        concatenatePasses(results.stream().map(Batch::columns).toList(), keyCount, resultIndexes),
+                        results.getFirst().rowCount()),
+                concatenatePasses(passes.stream().map(Relation::getTypes).toList(), keyCount, resultIndexes));
+    }
+
+    private static <T> List<T> concatenatePasses(
+            List<List<T>> columnsByPass, int keyCount, List<Integer> resultIndexes) {
+        List<T> results = columnsByPass.stream()
+                .flatMap(columns -> columns.stream().skip(keyCount))
+                .toList();
+        return Lists.concatenate(
+                columnsByPass.getFirst().subList(0, keyCount),
+                resultIndexes.stream().map(results::get).toList());
     }
 
     /** Like {@link #executeAggregate}, but may omit the groups beyond {@code limit}. */
@@ -195,6 +261,17 @@ final class AggregateExecutor {
         if (distinctCalls.size() == calls.size()) {
             return groups;
         }
+        if (!keys.isEmpty() && runner.estimateSourceRowCount(valueCounts) > MAX_SORTED_GROUP_COUNT) {
+            List<AggregateCall> callsInPassOrder = calls.stream()
+                    .sorted(Comparator.comparing(AggregateExecutor::isOrderedSet))
+                    .toList();
+            Relation percentiles =
+                    streamPercentiles(valueCounts, keys, callsInPassOrder.subList(distinctCalls.size(), calls.size()));
+            return mergePasses(
+                    List.of(groups, percentiles),
+                    keys.size(),
+                    calls.stream().map(callsInPassOrder::indexOf).toList());
+        }
         Batch sortedCounts = collectGroups(valueCounts);
         Batch sortedGroups = collectGroups(groups);
         List<Vector> columns = new ArrayList<>(sortedGroups.columns());
@@ -204,6 +281,22 @@ final class AggregateExecutor {
             }
         }
         return Relation.of(new Batch(columns, sortedGroups.rowCount()), getResultTypes(keys, calls));
+    }
+
+    private Relation streamPercentiles(Relation valueCounts, List<Expression> keys, List<AggregateCall> calls) {
+        SortedGroups groups =
+                new SortedGroups(valueCounts.getTypes(), RowSorter.createAscendingKeys(keys.size()), budget);
+        SpillBuffer results = new SpillBuffer(budget);
+        groups.readGroups(runner.streamRows(valueCounts), rows -> {
+            int[] starts = groups.findStarts(rows);
+            List<Vector> percentiles = calls.stream()
+                    .map(call -> Percentiles.computeResults(call, rows))
+                    .toList();
+            results.addRows(Batches.appendColumns(
+                    Batches.sliceColumns(rows, 0, keys.size()).select(starts, starts.length),
+                    new Batch(percentiles, starts.length)));
+        });
+        return Relation.of(results, getResultTypes(keys, calls));
     }
 
     /** Returns the expression by which {@code call} must group, if any. It is NULL where the filter rejects a row. */

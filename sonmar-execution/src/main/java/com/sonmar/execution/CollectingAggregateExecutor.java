@@ -1,16 +1,18 @@
 package com.sonmar.execution;
 
 import com.sonmar.common.batch.Batch;
-import com.sonmar.common.batch.Vector;
 import com.sonmar.common.batch.VectorBuilder;
 import com.sonmar.common.type.DataType;
 import com.sonmar.execution.aggregate.CollectingAggregate;
 import com.sonmar.execution.batch.Batches;
+import com.sonmar.execution.memory.SpillBuffer;
 import com.sonmar.execution.plan.AggregateCall;
+import com.sonmar.execution.plan.ColumnMapping;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.execution.plan.SortKey;
 import com.sonmar.execution.sort.RowComparator;
 import com.sonmar.execution.sort.RowSorter;
+import com.sonmar.execution.sort.SortedGroups;
 import com.sonmar.functions.expression.Expression;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,11 +21,13 @@ import java.util.stream.IntStream;
 /** Runs an aggregation that has a {@link CollectingAggregate}: each such call sorts its arguments in a pass of its own. */
 final class CollectingAggregateExecutor {
     private final SubplanRunner plans;
+    private final PipelineRunner runner;
     private final PlanNode.Aggregate node;
     private final PlanNode input;
     private final int keyCount;
 
-    CollectingAggregateExecutor(SubplanRunner plans, PlanNode.Aggregate node) {
+    CollectingAggregateExecutor(SubplanRunner plans, PipelineRunner runner, PlanNode.Aggregate node) {
+        this.runner = runner;
         this.plans = plans;
         this.node = node;
         input = new PlanNode.Evaluated(plans.executeNode(node.input()));
@@ -34,23 +38,26 @@ final class CollectingAggregateExecutor {
         return CollectingAggregate.find(call.function()) != null;
     }
 
-    Relation execute() {
+    Relation execute(AggregateExecutor aggregates) {
         List<AggregateCall> mergeableCalls =
                 node.aggregates().stream().filter(call -> !isCollecting(call)).toList();
-        Batch groups = plans.collectRows(new PlanNode.Aggregate(input, node.groupKeys(), mergeableCalls));
-        List<Vector> columns = new ArrayList<>(groups.columns());
-        for (int index = 0; index < node.aggregates().size(); index++) {
-            AggregateCall call = node.aggregates().get(index);
-            CollectingAggregate aggregate = CollectingAggregate.find(call.function());
-            if (aggregate != null) {
-                columns.add(keyCount + index, computeResults(aggregate, call, groups));
+        List<AggregateCall> callsInPassOrder = new ArrayList<>(mergeableCalls);
+        List<Relation> passes = new ArrayList<>(
+                List.of(plans.executeNode(new PlanNode.Aggregate(input, node.groupKeys(), mergeableCalls))));
+        for (AggregateCall call : node.aggregates()) {
+            if (CollectingAggregate.find(call.function()) instanceof CollectingAggregate aggregate) {
+                callsInPassOrder.add(call);
+                passes.add(runPass(aggregate, call));
             }
         }
-        return Relation.of(new Batch(columns, groups.rowCount()), node.getOutputTypes());
+        return aggregates.mergePasses(
+                passes,
+                keyCount,
+                node.aggregates().stream().map(callsInPassOrder::indexOf).toList());
     }
 
-    /** {@code groups} are sorted by their keys. */
-    private Vector computeResults(CollectingAggregate aggregate, AggregateCall call, Batch groups) {
+    /** Returns the keys and the result of each group that has a row for {@code call}. */
+    private Relation runPass(CollectingAggregate aggregate, AggregateCall call) {
         PlanNode selected = call.filter() == null ? input : new PlanNode.Filter(input, call.filter());
         List<Expression> expressions = Lists.concatenate(node.groupKeys(), call.arguments());
         PlanNode unsorted = call.distinct() || aggregate == CollectingAggregate.MODE
@@ -63,22 +70,28 @@ final class CollectingAggregateExecutor {
         List<SortKey> order = call.order().stream()
                 .map(key -> key.withColumn(keyCount + key.column()))
                 .toList();
-        Batch rows = plans.collectRows(new PlanNode.Sort(unsorted, Lists.concatenate(groupKeys, order)));
+        SpillBuffer results = new SpillBuffer(runner.getBudget());
+        SortedGroups groups = new SortedGroups(unsorted.getOutputTypes(), groupKeys, runner.getBudget());
+        groups.readGroups(
+                runner.streamRows(plans.executeNode(new PlanNode.Sort(unsorted, Lists.concatenate(groupKeys, order)))),
+                rows -> results.addRows(computeResults(aggregate, call, rows, groups.findStarts(rows), order)));
+        List<DataType> types = Lists.concatenate(ColumnMapping.getTypes(node.groupKeys()), List.of(call.type()));
+        return Relation.of(results, types);
+    }
+
+    private Batch computeResults(
+            CollectingAggregate aggregate, AggregateCall call, Batch rows, int[] starts, List<SortKey> order) {
         Batch arguments = Batches.sliceColumns(rows, keyCount, rows.columns().size());
-        RowComparator groupComparator = RowComparator.create(rows, groups, groupKeys);
         RowComparator valueComparator = RowComparator.create(rows, rows, order);
-        VectorBuilder results = new VectorBuilder(call.type(), groups.rowCount());
-        int end = 0;
-        for (int group = 0; group < groups.rowCount(); group++) {
-            int start = end;
-            while (end < rows.rowCount() && groupComparator.compareRows(end, group) == 0) {
-                end++;
-            }
-            int[] groupRows = IntStream.range(start, end)
+        VectorBuilder results = new VectorBuilder(call.type(), starts.length);
+        for (int group = 0; group < starts.length; group++) {
+            int start = starts[group];
+            int[] groupRows = IntStream.range(start, group + 1 < starts.length ? starts[group + 1] : rows.rowCount())
                     .filter(row -> !call.distinct() || row == start || valueComparator.compareRows(row - 1, row) != 0)
                     .toArray();
             results.appendObject(aggregate.computeResult(arguments, groupRows));
         }
-        return results.build();
+        return Batches.appendColumns(
+                Batches.sliceColumns(rows, 0, keyCount).select(starts, starts.length), Batch.of(results.build()));
     }
 }

@@ -79,8 +79,8 @@ final class ExpansionStream implements BatchStream {
         if (ordinals.size() == 0) {
             return null;
         }
-        List<Vector> vectors =
-                new ArrayList<>(input.select(inputRows, ordinals.size()).columns());
+        List<Vector> vectors = new ArrayList<>();
+        input.columns().forEach(column -> vectors.add(column.selectShared(inputRows, ordinals.size())));
         builders.forEach(builder -> vectors.add(builder.build()));
         vectors.add(ordinals.build());
         return new Batch(vectors, ordinals.size());

@@ -281,8 +281,7 @@ final class PartitionedJoin {
         }
 
         Relation toRelation() {
-            return Relation.of(
-                    Pipeline.createLocal(new Source.Local(rows::readRows, types.size(), rows.getRowCount()), types));
+            return Relation.of(rows, types);
         }
     }
 }

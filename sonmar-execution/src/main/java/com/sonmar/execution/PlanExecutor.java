@@ -106,7 +106,7 @@ public final class PlanExecutor {
             case PlanNode.Sort sort -> executeNode(sort.input()).mapBranches(branch -> sortBranch(branch, sort.keys()));
             case PlanNode.Aggregate aggregate
             when aggregate.aggregates().stream().anyMatch(CollectingAggregateExecutor::isCollecting) ->
-                new CollectingAggregateExecutor(subplans, aggregate).execute();
+                numberGroups(new CollectingAggregateExecutor(subplans, runner, aggregate).execute(aggregateExecutor));
             case PlanNode.Aggregate aggregate ->
                 sharedResults.getOrEvaluate(aggregate, () -> executeAggregate(aggregate));
             case PlanNode.Apply apply -> new ApplyExecutor(new Subplans(order), context, apply).execute();
@@ -183,9 +183,7 @@ public final class PlanExecutor {
             buffered.rows().close();
             SpillBuffer results = new SpillBuffer(budget);
             WindowEvaluator.evaluateStream(window, sortedRows, context, budget, results::addRows);
-            List<DataType> types = window.getOutputTypes();
-            return Relation.of(Pipeline.createLocal(
-                    new Source.Local(results::readRows, types.size(), results.getRowCount()), types));
+            return Relation.of(results, window.getOutputTypes());
         }
         PlanNode.Window overLayout = new PlanNode.Window(
                 new PlanNode.Values(rows.types(), List.of()),
@@ -206,7 +204,11 @@ public final class PlanExecutor {
                         executeNode(node.input(), randomCalls.hasCalls() ? RowOrder.REQUIRED : RowOrder.IRRELEVANT)),
                 node.groupKeys(),
                 node.aggregates());
-        // Only a row number identifies a group for random().
+        return numberGroups(groups);
+    }
+
+    /** Only a row number identifies a group for random(). */
+    private Relation numberGroups(Relation groups) {
         return randomCalls.hasCalls()
                 ? Relation.of(runner.collectRows(groups, TopNBuffer.UNLIMITED), groups.getTypes())
                 : groups;

@@ -3,6 +3,7 @@ package com.sonmar.execution;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Value;
+import com.sonmar.execution.memory.SpillBuffer;
 import com.sonmar.execution.plan.ColumnMapping;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.functions.expression.Expression;
@@ -19,6 +20,10 @@ record Relation(List<Pipeline> branches) implements PlanNode.Evaluated.Rows {
     /** Returns the rows of {@code batch}, in its order. */
     static Relation of(Batch batch, List<DataType> types) {
         return of(Pipeline.createLocal(Source.Local.of(batch), types));
+    }
+
+    static Relation of(SpillBuffer rows, List<DataType> types) {
+        return of(Pipeline.createLocal(new Source.Local(rows::readRows, types.size(), rows.getRowCount()), types));
     }
 
     /** Returns the inputs one after another: ordered by the input's index, and then by that input's own keys. */

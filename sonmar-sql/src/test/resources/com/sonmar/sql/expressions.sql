@@ -60,3 +60,4 @@ SELECT select FROM events
 SELECT 1 day
 SELEC 1
 SELECT -(2147483648), - - 2, 1 AND, ratio IN (0.1, amount), ratio IN (0.1, 7, amount) FROM events * ORDER BY - - 4, 5
+SELECT store_id IN (1, 2)::text, amount IS NULL::integer, name(true), to_char(event_time, 'FM99 FMDD') FROM events

@@ -1,5 +1,7 @@
 package com.sonmar.testsupport;
 
+import java.util.List;
+
 /** How the result of a generated query compares with PostgreSQL's. */
 enum Verdict {
     EQUAL_ROWS,
@@ -19,12 +21,19 @@ enum Verdict {
         if (!expected.isSuccess()) {
             return !actual.isSuccess() ? REJECTED : expected.isDataError() ? EVALUATION_ORDER : ACCEPTED_BY_SONMAR_ONLY;
         }
-        if (actual.state().equals("0A000")) {
+        if (actual.state().equals("0A000") || (actual.state().equals("53200") && hasLongValue(expected))) {
             return UNSUPPORTED;
         }
         if (actual.isDataError()) {
             return EVALUATION_ORDER;
         }
         return actual.findDifference(expected).isEmpty() ? EQUAL_ROWS : WRONG;
+    }
+
+    /** Returns whether a value exceeds the least limit that docs/sql.md states for computed values. */
+    private static boolean hasLongValue(QueryResult result) {
+        return result.rows().stream()
+                .flatMap(List::stream)
+                .anyMatch(value -> value != null && value.length() > 4 << 20);
     }
 }

@@ -1,5 +1,6 @@
 package com.sonmar.common.batch;
 
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Variable-length values stored one after another; {@code offsets} has {@code size + 1} elements. */
@@ -26,6 +27,15 @@ public record BytesVector(byte[] data, int[] offsets, boolean @Nullable [] nulls
                     data, offsets[rows[i]], selected, selectedOffsets[i], selectedOffsets[i + 1] - selectedOffsets[i]);
         }
         return new BytesVector(selected, selectedOffsets, selectNulls(rows, count), count);
+    }
+
+    @Override
+    public DictionaryVector selectShared(int[] rows, int count) {
+        return new DictionaryVector(
+                nulls == null ? this : new BytesVector(data, offsets, null, size),
+                Arrays.copyOf(rows, count),
+                selectNulls(rows, count),
+                count);
     }
 
     @Override

@@ -2,9 +2,11 @@ package com.sonmar.common.batch;
 
 import static java.util.Objects.requireNonNull;
 
+import com.sonmar.common.type.ByteString;
 import com.sonmar.common.type.DataType;
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -99,7 +101,43 @@ public final class ObjectVector implements Vector {
 
     @Override
     public long getSizeInBytes() {
-        return (decimals == null ? ESTIMATED_VALUE_BYTES : Long.BYTES) * size;
+        return estimateTotalSize(_ -> ESTIMATED_VALUE_BYTES);
+    }
+
+    /** Returns the size once every row has its own copy of a repeated value. */
+    public long getFlatSizeInBytes() {
+        return estimateTotalSize(LongUnaryOperator.identity());
+    }
+
+    private long estimateTotalSize(LongUnaryOperator toRepetitionSize) {
+        if (decimals != null) {
+            return (long) Long.BYTES * size;
+        }
+        Object[] boxed = values();
+        long sizeInBytes = 0;
+        long valueBytes = 0;
+        for (int row = 0; row < size; row++) {
+            valueBytes = row > 0 && boxed[row] == boxed[row - 1]
+                    ? toRepetitionSize.applyAsLong(valueBytes)
+                    : estimateSize(boxed[row]);
+            sizeInBytes += valueBytes;
+        }
+        return sizeInBytes;
+    }
+
+    public static long estimateSize(@Nullable Object value) {
+        return switch (value) {
+            case List<?> elements ->
+                ESTIMATED_VALUE_BYTES
+                        + elements.stream()
+                                .mapToLong(ObjectVector::estimateSize)
+                                .sum();
+            case BigDecimal number ->
+                ESTIMATED_VALUE_BYTES + number.unscaledValue().bitLength() / Long.SIZE * Long.BYTES;
+            case ByteString string -> ESTIMATED_VALUE_BYTES / 2 + string.bytes().length;
+            case Number _ -> ESTIMATED_VALUE_BYTES / 4;
+            case null, default -> ESTIMATED_VALUE_BYTES;
+        };
     }
 
     /** A run of equal values, such as a constant or a time bucket, shares one object. */

@@ -38,4 +38,9 @@ public sealed interface Vector permits LongVector, DoubleVector, BinaryVector, O
         }
         return selected;
     }
+
+    /** Like {@link #select}, for rows that repeat: strings become dictionary references rather than copies. */
+    default Vector selectShared(int[] rows, int count) {
+        return select(rows, count);
+    }
 }

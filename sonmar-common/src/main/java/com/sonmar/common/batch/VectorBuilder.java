@@ -6,6 +6,8 @@ import com.sonmar.common.type.Representation;
 import com.sonmar.common.type.Value;
 import java.math.BigDecimal;
 import java.util.Arrays;
+import java.util.List;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Appends values of one representation. {@link #build} returns the rows so far, without copying them. */
@@ -28,6 +30,10 @@ public final class VectorBuilder {
     private int capacity;
     private int size;
 
+    private @Nullable LongConsumer sizeCheck;
+    private long objectBytes;
+    private long checkedObjectBytes;
+
     public VectorBuilder(DataType type, int expectedSize) {
         representation = type.getRepresentation();
         reserve(expectedSize);
@@ -40,6 +46,18 @@ public final class VectorBuilder {
             builder.dictionary = new DictionaryBuilder(MAX_DICTIONARY_SIZE);
         }
         builder.reserve(expectedSize);
+        return builder;
+    }
+
+    /** Returns a builder of values that are computed from {@code inputs}, which may throw {@link VectorTooLargeException}. */
+    public static VectorBuilder createBounded(DataType type, int expectedSize, List<Vector> inputs) {
+        return createChecked(type, expectedSize, new GrowthLimit(expectedSize, inputs)::checkSize);
+    }
+
+    /** Returns a builder that passes the size of its strings or boxed values to {@code sizeCheck} before it grows. */
+    public static VectorBuilder createChecked(DataType type, int expectedSize, LongConsumer sizeCheck) {
+        VectorBuilder builder = new VectorBuilder(type, expectedSize);
+        builder.sizeCheck = sizeCheck;
         return builder;
     }
 
@@ -87,6 +105,9 @@ public final class VectorBuilder {
         }
         int dataEnd = Math.addExact(offsets[size], end - start);
         if (dataEnd > data.length) {
+            if (sizeCheck != null) {
+                sizeCheck.accept(dataEnd);
+            }
             data = Arrays.copyOf(data, Math.max(dataEnd, data.length * 2));
         }
         System.arraycopy(source, start, data, offsets[size], end - start);
@@ -114,6 +135,13 @@ public final class VectorBuilder {
             default -> {
                 reserve(1);
                 objects[size++] = value;
+                if (sizeCheck != null) {
+                    objectBytes += ObjectVector.estimateSize(value);
+                    if (objectBytes > checkedObjectBytes) {
+                        sizeCheck.accept(objectBytes);
+                        checkedObjectBytes = objectBytes + objectBytes / 2;
+                    }
+                }
             }
         }
     }

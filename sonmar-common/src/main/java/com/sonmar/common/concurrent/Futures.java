@@ -33,4 +33,11 @@ public final class Futures {
         Thread.currentThread().interrupt();
         return new SonmarException(SqlState.QUERY_CANCELED, "the operation was canceled", cause);
     }
+
+    /** Throws SQLSTATE 57014 if the thread has been interrupted. */
+    public static void checkInterrupted() {
+        if (Thread.currentThread().isInterrupted()) {
+            throw toCancellation(new InterruptedException());
+        }
+    }
 }

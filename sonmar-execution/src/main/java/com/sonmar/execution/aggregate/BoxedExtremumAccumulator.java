@@ -2,6 +2,7 @@ package com.sonmar.execution.aggregate;
 
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BinaryVector;
+import com.sonmar.common.batch.GrowthLimit;
 import com.sonmar.common.batch.ObjectVector;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.batch.VectorBuilder;
@@ -28,7 +29,7 @@ final class BoxedExtremumAccumulator implements Accumulator {
     private final int sign;
     private @Nullable Object[] extrema = {};
     private int groupCount;
-    private long stringBytes;
+    private long variableBytes;
 
     BoxedExtremumAccumulator(DataType type, AggregateFunction function) {
         this.type = type;
@@ -45,11 +46,14 @@ final class BoxedExtremumAccumulator implements Accumulator {
 
     @Override
     public void addValues(int[] groups, Vector values) {
+        GrowthLimit limit = new GrowthLimit(values.size(), List.of(values));
+        long initialBytes = variableBytes;
         for (int row = 0; row < values.size(); row++) {
             Object current = extrema[groups[row]];
             if (!values.isNull(row) && (current == null || sign * compareRow(values, row, current) < 0)) {
                 Object value = values.getObject(row);
-                stringBytes += getStringLength(value) - getStringLength(current);
+                variableBytes += getVariableSize(value) - getVariableSize(current);
+                limit.checkSize(variableBytes - initialBytes);
                 extrema[groups[row]] = value;
             }
         }
@@ -81,11 +85,13 @@ final class BoxedExtremumAccumulator implements Accumulator {
 
     @Override
     public long getSizeInBytes() {
-        return ESTIMATED_OBJECT_BYTES * groupCount + stringBytes;
+        return ESTIMATED_OBJECT_BYTES * groupCount + variableBytes;
     }
 
-    private static int getStringLength(@Nullable Object value) {
-        return value instanceof ByteString string ? string.bytes().length : 0;
+    private static long getVariableSize(@Nullable Object value) {
+        return value instanceof ByteString string
+                ? string.bytes().length
+                : value instanceof List<?> ? ObjectVector.estimateSize(value) : 0;
     }
 
     private static int compareRow(Vector values, int row, Object current) {

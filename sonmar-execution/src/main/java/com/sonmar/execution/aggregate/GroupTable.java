@@ -8,6 +8,7 @@ import com.sonmar.execution.key.GroupIndex;
 import com.sonmar.execution.plan.AggregateCall;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * The aggregate states of a set of groups: the merge and final steps of an aggregation. A batch of partial states has
@@ -15,12 +16,19 @@ import java.util.List;
  * Creating a table compiles nothing and allocates little. Used by one thread at a time.
  */
 public final class GroupTable {
+    /** A smaller first batch suggests a table in which hashing costs little. */
+    private static final int MIN_DEPENDENCY_ROW_COUNT = 256;
+
     private final List<DataType> keyTypes;
-    private final GroupIndex index;
     private final List<KeyColumn> keyColumns = new ArrayList<>();
     private final List<Accumulator> accumulators = new ArrayList<>();
     private int[] groups = {};
     private int groupCount;
+    private int expectedGroupCount;
+    private GroupIndex index;
+
+    /** True while the first key has determined the others, as an ID does a name. They are then compared instead of hashed. */
+    private boolean indexesFirstKeyOnly;
 
     /** The aggregates are neither DISTINCT nor ordered-set. Without keys, the table always has exactly one group. */
     public GroupTable(List<DataType> keyTypes, List<AggregateCall> aggregates) {
@@ -33,6 +41,7 @@ public final class GroupTable {
 
     /** Saves rehashing in a table that has keys. */
     public void setExpectedGroupCount(int expectedCount) {
+        expectedGroupCount = expectedCount;
         index.setExpectedSize(expectedCount);
     }
 
@@ -121,6 +130,26 @@ public final class GroupTable {
     }
 
     private void lookUpGroups(Batch keys, int[] rowGroups) {
+        if (groupCount == 0 && keyTypes.size() > 1 && keys.rowCount() >= MIN_DEPENDENCY_ROW_COUNT) {
+            replaceIndex(1);
+        }
+        addGroups(keys, rowGroups);
+        if (indexesFirstKeyOnly
+                && !IntStream.range(1, keyTypes.size())
+                        .allMatch(column -> keyColumns.get(column).matchesKeys(rowGroups, keys.getColumn(column)))) {
+            replaceIndex(keyTypes.size());
+            index.addAll(new Batch(buildKeys(), groupCount), new int[groupCount]);
+            addGroups(keys, rowGroups);
+        }
+    }
+
+    private void replaceIndex(int keyCount) {
+        indexesFirstKeyOnly = keyCount == 1;
+        index = new GroupIndex(keyTypes.subList(0, keyCount));
+        index.setExpectedSize(expectedGroupCount);
+    }
+
+    private void addGroups(Batch keys, int[] rowGroups) {
         index.addAll(keys, rowGroups);
         if (index.size() > groupCount) {
             updateGroupCount();

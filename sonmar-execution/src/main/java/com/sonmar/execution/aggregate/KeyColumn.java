@@ -1,9 +1,14 @@
 package com.sonmar.execution.aggregate;
 
 import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.DictionaryVector;
+import com.sonmar.common.batch.GrowthLimit;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.batch.VectorBuilder;
 import com.sonmar.common.type.DataType;
+import com.sonmar.execution.sort.RowComparator;
+import com.sonmar.execution.sort.RowSorter;
+import java.util.List;
 
 /** The value of one key column for each group. */
 interface KeyColumn {
@@ -16,6 +21,11 @@ interface KeyColumn {
 
     /** Records the keys of rows, among which new groups first appear in ascending order. */
     void addKeys(int[] groups, Vector keys, int groupCount);
+
+    /** Returns true only if each row's key is that of its group. */
+    default boolean matchesKeys(int[] groups, Vector keys) {
+        return false;
+    }
 
     Vector buildKeys();
 
@@ -31,8 +41,14 @@ interface KeyColumn {
 
         @Override
         public void addKeys(int[] groups, Vector keys, int groupCount) {
+            GrowthLimit limit = new GrowthLimit(keys.size(), List.of(keys));
+            long addedBytes = 0;
             for (int row = 0; values.size() < groupCount; row++) {
                 row = findRow(groups, row, values.size());
+                if (keys instanceof DictionaryVector strings) {
+                    addedBytes += strings.getEnd(row) - strings.getStart(row);
+                    limit.checkSize(addedBytes);
+                }
                 values.appendRow(keys, row);
             }
         }
@@ -45,6 +61,18 @@ interface KeyColumn {
         @Override
         public long getSizeInBytes() {
             return values.build().getSizeInBytes();
+        }
+
+        @Override
+        public boolean matchesKeys(int[] groups, Vector keys) {
+            RowComparator comparator =
+                    RowComparator.create(Batch.of(keys), Batch.of(values.build()), RowSorter.createAscendingKeys(1));
+            for (int row = 0; row < keys.size(); row++) {
+                if (comparator.compareRows(row, groups[row]) != 0) {
+                    return false;
+                }
+            }
+            return true;
         }
 
         private static int findRow(int[] groups, int firstRow, int group) {

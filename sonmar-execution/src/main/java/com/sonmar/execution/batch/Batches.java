@@ -2,8 +2,11 @@ package com.sonmar.execution.batch;
 
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BatchStream;
+import com.sonmar.common.batch.BytesVector;
 import com.sonmar.common.batch.DictionaryVector;
+import com.sonmar.common.batch.GrowthLimit;
 import com.sonmar.common.batch.LongVector;
+import com.sonmar.common.batch.ObjectVector;
 import com.sonmar.common.batch.Vector;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -95,9 +98,20 @@ public final class Batches {
                     size += Integer.BYTES + encoded.getEnd(row) - encoded.getStart(row);
                 }
             } else {
-                size += column.getSizeInBytes();
+                size += column instanceof ObjectVector objects ? objects.getFlatSizeInBytes() : column.getSizeInBytes();
             }
         }
         return size;
+    }
+
+    /** Returns whether some dictionary has long entries, so that copying the rows may take far more than the batch does. */
+    public static boolean hasWideDictionary(Batch batch) {
+        for (Vector column : batch.columns()) {
+            if (column instanceof DictionaryVector(BytesVector entries, var _, var _, int _)
+                    && entries.getSizeInBytes() > GrowthLimit.MAX_ROW_GROWTH_BYTES * entries.size()) {
+                return true;
+            }
+        }
+        return false;
     }
 }

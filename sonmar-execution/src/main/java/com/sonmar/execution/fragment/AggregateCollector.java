@@ -2,6 +2,7 @@ package com.sonmar.execution.fragment;
 
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BatchStream;
+import com.sonmar.common.batch.GrowthLimit;
 import com.sonmar.execution.aggregate.GroupTable;
 import com.sonmar.execution.aggregate.PartialAggregator;
 import com.sonmar.execution.aggregate.SpillingGroupTable;
@@ -30,6 +31,9 @@ final class AggregateCollector implements OutputCollector {
 
     /** Merging this many groups takes about as long as handing the work to another thread. */
     private static final int MIN_PARALLEL_GROUP_COUNT = 1 << 15;
+
+    /** If a merge leaves more than this fraction of the groups, the sinks share too few for further merges to pay. */
+    private static final double MAX_MERGED_FRACTION = 0.95;
 
     /** A larger table misses the CPU cache on most rows, so partitioning its states is cheaper than growing it. */
     private static final int MAX_UNSHUFFLED_GROUP_COUNT = 1 << 17;
@@ -61,8 +65,11 @@ final class AggregateCollector implements OutputCollector {
         Sink sink = new Sink();
         sinks.add(sink);
         return batch -> {
-            aggregator.addRows(sink.table, batch);
-            sink.updateReservation();
+            if (Batches.hasWideDictionary(batch)) {
+                Batches.splitBySize(batch, GrowthLimit.MAX_GROWTH_BYTES).forEach(sink::addRows);
+            } else {
+                sink.addRows(batch);
+            }
         };
     }
 
@@ -119,9 +126,20 @@ final class AggregateCollector implements OutputCollector {
         private final MemoryBudget.Reservation memory = budget.createReservation();
         private GroupTable table = aggregator.createTable();
 
+        void addRows(Batch rows) {
+            aggregator.addRows(table, rows);
+            updateReservation();
+        }
+
         void mergeSink(Sink other) {
             Cancellation.checkInterrupted();
+            int separateCount = table.getGroupCount() + other.table.getGroupCount();
             table.mergeStates(other.takeStates());
+            if (earlyOutput != null
+                    && separateCount >= MIN_PARALLEL_GROUP_COUNT
+                    && table.getGroupCount() > MAX_MERGED_FRACTION * separateCount) {
+                flushTable();
+            }
             updateReservation();
         }
 

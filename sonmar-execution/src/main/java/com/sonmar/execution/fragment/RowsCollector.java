@@ -27,7 +27,7 @@ final class RowsCollector implements OutputCollector {
 
     @Override
     public Consumer<Batch> createSink() {
-        return batch -> destination.accept(projection.evaluate(batch));
+        return batch -> projection.evaluate(batch, destination);
     }
 
     @Override

@@ -32,7 +32,7 @@ final class TopNCollector implements OutputCollector {
         TopNBuffer buffer = createBuffer();
         buffers.add(buffer);
         return batch -> {
-            buffer.addRows(projection.evaluate(batch));
+            projection.evaluate(batch, buffer::addRows);
             Batch lastRow = buffer.getLastKeptRow();
             if (lastRow == null) {
                 return;

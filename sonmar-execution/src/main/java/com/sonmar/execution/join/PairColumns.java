@@ -3,7 +3,6 @@ package com.sonmar.execution.join;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BinaryVector;
 import com.sonmar.common.batch.BytesVector;
-import com.sonmar.common.batch.DictionaryVector;
 import com.sonmar.common.batch.DoubleVector;
 import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.batch.ObjectVector;
@@ -33,10 +32,10 @@ final class PairColumns {
         for (int column : columns) {
             if (column < probeColumnCount) {
                 Vector vector = probe.getColumn(column);
-                vectors.add(isWholeProbe ? vector : selectRows(vector, probeRows, count));
+                vectors.add(isWholeProbe ? vector : vector.selectShared(probeRows, count));
             } else {
                 Vector vector = build.getColumn(column - probeColumnCount);
-                vectors.add(buildRows == null ? createNulls(vector, count) : selectRows(vector, buildRows, count));
+                vectors.add(buildRows == null ? createNulls(vector, count) : vector.selectShared(buildRows, count));
             }
         }
         return new Batch(vectors, count);
@@ -49,14 +48,6 @@ final class PairColumns {
             }
         }
         return true;
-    }
-
-    /** Strings become dictionary references, so a repeated row is neither copied nor hashed again. */
-    private static Vector selectRows(Vector vector, int[] rows, int count) {
-        if (vector instanceof BytesVector strings && strings.nulls() == null) {
-            return new DictionaryVector(strings, Arrays.copyOf(rows, count), null, count);
-        }
-        return vector.select(rows, count);
     }
 
     private static Vector createNulls(Vector template, int count) {

@@ -8,18 +8,25 @@ public final class Cancellation {
     /** Loops check about once a batch, so this gives time slices of a few milliseconds. */
     private static final int MEAN_CHECKS_PER_YIELD = 64;
 
+    private static final ScopedValue<Runnable> CHECK_LISTENER = ScopedValue.newInstance();
+
     private Cancellation() {}
+
+    /** Runs {@code step}, and calls {@code listener}, which may pause it, at each of this thread's checks. */
+    public static void runWithListener(Runnable step, Runnable listener) {
+        ScopedValue.where(CHECK_LISTENER, listener).run(step);
+    }
 
     /**
      * Throws SQLSTATE 57014 if the current thread is interrupted. A virtual thread also yields now and then, since
      * nothing else stops long queries from occupying every carrier thread.
      */
     public static void checkInterrupted() {
-        Thread thread = Thread.currentThread();
-        if (thread.isInterrupted()) {
-            throw Futures.toCancellation(new InterruptedException());
-        }
-        if (thread.isVirtual() && ThreadLocalRandom.current().nextInt(MEAN_CHECKS_PER_YIELD) == 0) {
+        Futures.checkInterrupted();
+        if (CHECK_LISTENER.isBound()) {
+            CHECK_LISTENER.get().run();
+        } else if (Thread.currentThread().isVirtual()
+                && ThreadLocalRandom.current().nextInt(MEAN_CHECKS_PER_YIELD) == 0) {
             Thread.yield();
         }
     }

@@ -50,6 +50,7 @@ final class FrameAggregator {
         GroupTable level = aggregator.createTable();
         for (Batch batch : Batches.splitRows(Batches.appendRowNumbers(rows, 0)).readAll()) {
             aggregator.addRows(level, batch);
+            memory.resize(level.getSizeInBytes());
         }
         GroupTable results = aggregator.createTable();
         boolean hasRemainingRows = true;
@@ -118,7 +119,7 @@ final class FrameAggregator {
         Vector emptyResult =
                 new GroupTable(List.of(), List.of(call)).getResults().getColumn(0);
         int[] resultRows = indexByKey(results, rows.rowCount());
-        VectorBuilder output = new VectorBuilder(call.type(), rows.rowCount());
+        VectorBuilder output = VectorBuilder.createChecked(call.type(), rows.rowCount(), memory::resize);
         for (int frame = 0; frame < firstRows.length; frame++) {
             int resultRow = resultRows[firstRows[frame]];
             int end = frame + 1 < firstRows.length ? firstRows[frame + 1] : rows.rowCount();

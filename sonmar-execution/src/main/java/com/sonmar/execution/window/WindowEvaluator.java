@@ -18,7 +18,7 @@ import com.sonmar.execution.plan.AggregateCall;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.execution.plan.SortKey;
 import com.sonmar.execution.plan.WindowCall;
-import com.sonmar.execution.sort.RowComparator;
+import com.sonmar.execution.sort.SortedGroups;
 import com.sonmar.execution.window.Frames.Ranges;
 import com.sonmar.functions.evaluate.ExpressionCompiler;
 import com.sonmar.functions.expression.EvaluationContext;
@@ -44,14 +44,14 @@ public final class WindowEvaluator {
 
     private final Batch rows;
     private final EvaluationContext context;
-    private final MemoryBudget budget;
+
     private final Partitions partitions;
     private final Frames frames;
 
-    private WindowEvaluator(PlanNode.Window window, Batch rows, EvaluationContext context, MemoryBudget budget) {
+    private WindowEvaluator(PlanNode.Window window, Batch rows, EvaluationContext context) {
         this.rows = rows;
         this.context = context;
-        this.budget = budget;
+
         partitions = new Partitions(rows, window);
         frames = new Frames(rows, partitions, window, context);
     }
@@ -65,41 +65,11 @@ public final class WindowEvaluator {
             Consumer<Batch> output) {
         List<SortKey> partitionKeys =
                 window.getSortKeys().subList(0, window.partitionColumns().size());
-        List<DataType> types = window.input().getOutputTypes();
-        List<Batch> pending = new ArrayList<>();
-        Runnable evaluatePending = () -> {
-            Batch partitions = Batch.concatenate(types, pending);
-            pending.clear();
-            Batches.splitRows(appendResults(window, partitions, context, budget))
-                    .forEach(output);
-        };
-        try (MemoryBudget.Reservation memory = budget.createReservation()) {
-            sortedRows.flatMap(Batches::splitRows).forEach(rows -> {
-                int boundary = pending.isEmpty()
-                        ? rows.rowCount()
-                        : countContinuingRows(pending.getLast(), rows, partitionKeys);
-                if (boundary < rows.rowCount()) {
-                    pending.add(rows.slice(0, boundary));
-                    evaluatePending.run();
-                    memory.resize(0);
-                    pending.add(rows.slice(boundary, rows.rowCount()));
-                } else if (rows.rowCount() > 0) {
-                    pending.add(rows);
-                }
-                memory.grow(Batches.getFlatSizeInBytes(rows));
-            });
-            evaluatePending.run();
-        }
-    }
-
-    /** Returns how many of {@code rows} are in the partition of the last row of {@code previous}. */
-    private static int countContinuingRows(Batch previous, Batch rows, List<SortKey> partitionKeys) {
-        RowComparator comparator = RowComparator.create(previous, rows, partitionKeys);
-        int count = 0;
-        while (count < rows.rowCount() && comparator.compareRows(previous.rowCount() - 1, count) == 0) {
-            count++;
-        }
-        return count;
+        new SortedGroups(window.input().getOutputTypes(), partitionKeys, budget)
+                .readGroups(
+                        sortedRows,
+                        partitions -> Batches.splitRows(appendResults(window, partitions, context, budget))
+                                .forEach(output));
     }
 
     /** Appends the result of each call to {@code rows}, which are sorted by {@link PlanNode.Window#getSortKeys}. */
@@ -107,18 +77,20 @@ public final class WindowEvaluator {
             PlanNode.Window window, Batch rows, EvaluationContext context, MemoryBudget budget) {
         try (MemoryBudget.Reservation memory = budget.createReservation()) {
             memory.resize(INDEX_BYTES_PER_ROW * rows.rowCount());
-            WindowEvaluator evaluator = new WindowEvaluator(window, rows, context, budget);
+            WindowEvaluator evaluator = new WindowEvaluator(window, rows, context);
             List<Vector> columns = new ArrayList<>(rows.columns());
             for (WindowCall call : window.calls()) {
                 Cancellation.checkInterrupted();
-                columns.add(evaluator.evaluateCall(call));
+                try (MemoryBudget.Reservation callMemory = budget.createReservation()) {
+                    columns.add(evaluator.evaluateCall(call, callMemory));
+                }
                 memory.grow(columns.getLast().getSizeInBytes());
             }
             return new Batch(columns, rows.rowCount());
         }
     }
 
-    private Vector evaluateCall(WindowCall call) {
+    private Vector evaluateCall(WindowCall call, MemoryBudget.Reservation memory) {
         AggregateCall function = call.function();
         return switch (function.function()) {
             case "row_number" -> mapToLongs(row -> row - partitions.getStart(row) + 1);
@@ -128,17 +100,15 @@ public final class WindowEvaluator {
                 mapToDoubles(row -> countRowsBefore(row, 0) / Math.max(1.0, getPartitionSize(row) - 1));
             case "cume_dist" -> mapToDoubles(row -> countRowsBefore(row, 1) / (double) getPartitionSize(row));
             case "ntile" -> computeTiles(evaluateArguments(function).getColumn(0));
-            case "lag" -> shiftValues(function, -1);
-            case "lead" -> shiftValues(function, 1);
-            case "first_value", "last_value", "nth_value" -> selectFrameValues(function, frames.computeFrames(call));
-            default -> {
-                try (MemoryBudget.Reservation memory = budget.createReservation()) {
-                    yield CollectingAggregate.find(function.function()) instanceof CollectingAggregate aggregate
-                            ? collectFrames(aggregate, function, frames.computeFrames(call), memory)
-                            : new FrameAggregator(function, rows, context, memory)
-                                    .aggregateFrames(frames.computeFrames(call));
-                }
-            }
+            case "lag" -> shiftValues(function, -1, memory);
+            case "lead" -> shiftValues(function, 1, memory);
+            case "first_value", "last_value", "nth_value" ->
+                selectFrameValues(function, frames.computeFrames(call), memory);
+            default ->
+                CollectingAggregate.find(function.function()) instanceof CollectingAggregate aggregate
+                        ? collectFrames(aggregate, function, frames.computeFrames(call), memory)
+                        : new FrameAggregator(function, rows, context, memory)
+                                .aggregateFrames(frames.computeFrames(call));
         };
     }
 
@@ -164,10 +134,10 @@ public final class WindowEvaluator {
     }
 
     /** The arguments are the value, the distance and the default. */
-    private Vector shiftValues(AggregateCall function, int direction) {
+    private Vector shiftValues(AggregateCall function, int direction, MemoryBudget.Reservation memory) {
         Batch arguments = evaluateArguments(function);
         LongVector distances = (LongVector) arguments.getColumn(1);
-        VectorBuilder values = new VectorBuilder(function.type(), rows.rowCount());
+        VectorBuilder values = VectorBuilder.createChecked(function.type(), rows.rowCount(), memory::resize);
         for (int row = 0; row < rows.rowCount(); row++) {
             long source = row + direction * distances.values()[row];
             if (distances.isNull(row)) {
@@ -181,10 +151,10 @@ public final class WindowEvaluator {
         return values.build();
     }
 
-    private Vector selectFrameValues(AggregateCall function, List<Ranges> parts) {
+    private Vector selectFrameValues(AggregateCall function, List<Ranges> parts, MemoryBudget.Reservation memory) {
         Batch arguments = evaluateArguments(function);
         boolean selectsLast = function.function().equals("last_value");
-        VectorBuilder values = new VectorBuilder(function.type(), rows.rowCount());
+        VectorBuilder values = VectorBuilder.createChecked(function.type(), rows.rowCount(), memory::resize);
         for (int row = 0; row < rows.rowCount(); row++) {
             Object argument =
                     arguments.columns().size() > 1 ? arguments.getColumn(1).getObject(row) : Long.valueOf(1);

@@ -7,6 +7,7 @@ import static com.sonmar.execution.TestPlans.createConstant;
 import static com.sonmar.execution.TestPlans.createValues;
 import static com.sonmar.execution.TestPlans.executePlan;
 import static com.sonmar.execution.TestPlans.getColumn;
+import static com.sonmar.execution.TestPlans.toBatch;
 import static com.sonmar.execution.TestPlans.toRows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -15,6 +16,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.type.ByteString;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Interval;
 import com.sonmar.execution.plan.AggregateCall;
@@ -25,6 +27,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class AggregateTest {
@@ -52,6 +55,26 @@ class AggregateTest {
                 .containsExactly(List.of(new BigDecimal("1.0"), 3L));
         assertThat(countByValue(DataType.INTERVAL, new Interval(1, 0, 0), new Interval(0, 30, 0)))
                 .containsExactly(List.of(new Interval(0, 30, 0), 2L));
+    }
+
+    @Test
+    void separatesGroupsOnceFirstKeyStopsDeterminingSecond() {
+        List<DataType> types = List.of(DataType.BIGINT, DataType.TEXT, DataType.BIGINT);
+        List<List<Object>> dependent = LongStream.range(0, 1000)
+                .mapToObj(id -> Arrays.<Object>asList(id, id == 0 ? null : ByteString.ofUtf8("name " + id), 1L))
+                .toList();
+        List<List<Object>> others = List.of(
+                List.of(1000L, ByteString.ofUtf8(""), 1L),
+                Arrays.asList(1000L, null, 1L),
+                List.of(0L, ByteString.ofUtf8(""), 1L));
+        GroupTable table = new GroupTable(types.subList(0, 2), List.of(createAggregate("count")));
+        Stream.of(dependent, dependent, others, dependent, others, others)
+                .forEach(rows -> table.mergeStates(toBatch(types, rows)));
+
+        assertThat(toRows(List.of(table.getResults())))
+                .containsExactlyInAnyOrderElementsOf(Stream.concat(dependent.stream(), others.stream())
+                        .map(row -> Arrays.asList(row.get(0), row.get(1), 3L))
+                        .toList());
     }
 
     @Test

@@ -1,6 +1,5 @@
 package com.sonmar.functions.evaluate;
 
-import com.sonmar.common.batch.BytesVector;
 import com.sonmar.common.batch.DictionaryVector;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.batch.VectorBuilder;
@@ -40,10 +39,6 @@ final class BranchMerger {
     Vector build() {
         Vector values = entries.build();
         int count = entryIndexes.length;
-        if (values instanceof BytesVector bytes && bytes.size() < count) {
-            BytesVector dictionary = new BytesVector(bytes.data(), bytes.offsets(), null, bytes.size());
-            return new DictionaryVector(dictionary, entryIndexes, bytes.selectNulls(entryIndexes, count), count);
-        }
-        return values.select(entryIndexes, count);
+        return values.size() < count ? values.selectShared(entryIndexes, count) : values.select(entryIndexes, count);
     }
 }

@@ -62,17 +62,7 @@ record DictionaryEvaluator(int columnIndex, TypeKind columnKind, Evaluator evalu
             }
             resultIndexes[i] = slots[entry] - 1;
         }
-        return expandResults(evaluator.evaluate(Batch.of(column), distinctRows, distinctCount), resultIndexes);
-    }
-
-    /** Returns the element of {@code results} at each of {@code resultIndexes}, without copying text. */
-    static Vector expandResults(Vector results, int[] resultIndexes) {
-        int count = resultIndexes.length;
-        if (results instanceof BytesVector values) {
-            BytesVector dictionary = new BytesVector(values.data(), values.offsets(), null, values.size());
-            return new DictionaryVector(dictionary, resultIndexes, values.selectNulls(resultIndexes, count), count);
-        }
-        return results.select(resultIndexes, count);
+        return evaluator.evaluate(Batch.of(column), distinctRows, distinctCount).selectShared(resultIndexes, count);
     }
 
     /** An unused entry may be the empty placeholder of null rows, which is not a valid jsonb or uuid. */

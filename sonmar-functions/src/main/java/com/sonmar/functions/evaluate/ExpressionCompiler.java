@@ -46,7 +46,8 @@ public final class ExpressionCompiler {
     }
 
     static Evaluator compileFolded(Expression expression, EvaluationContext context) {
-        return new ExpressionCompiler(context, true).createEvaluator(expression);
+        return new SplittingEvaluator(
+                expression.type(), new ExpressionCompiler(context, true).createEvaluator(expression));
     }
 
     private RowFilter createFilter(Expression predicate) {
@@ -59,7 +60,7 @@ public final class ExpressionCompiler {
                         && dictionaryEvaluator.canEvaluateUnusedEntries()
                         && !FunctionResolver.canFail(predicate)
                 ? dictionaryEvaluator::selectRows
-                : RowFilters.selectTrue(evaluator);
+                : RowFilters.selectTrue(new SplittingEvaluator(DataType.BOOLEAN, evaluator));
     }
 
     private Evaluator createEvaluator(Expression expression) {
@@ -106,7 +107,9 @@ public final class ExpressionCompiler {
 
     /** Returns the evaluator of an expression of one column, for that column's distinct entries. */
     private Evaluator createEntryEvaluator(Expression expression) {
-        return new ExpressionCompiler(context, false).createEvaluator(Expressions.remapColumns(expression, _ -> 0));
+        return new SplittingEvaluator(
+                expression.type(),
+                new ExpressionCompiler(context, false).createEvaluator(Expressions.remapColumns(expression, _ -> 0)));
     }
 
     private Evaluator createCallEvaluator(Call call) {

@@ -85,7 +85,7 @@ record GranuleEvaluator(int columnIndex, long granuleMicros, Evaluator evaluator
             for (int run = 0; run < runCount; run++) {
                 Arrays.fill(indexes, run == 0 ? 0 : ends[run - 1], ends[run], entries[run]);
             }
-            return DictionaryEvaluator.expandResults(results, indexes);
+            return results.selectShared(indexes, count);
         }
 
         private static int findRunEnd(long[] times, int firstRow, int count, long start, long length) {

@@ -67,7 +67,7 @@ enum JsonPathMode {
 
     JsonPath filterItems(JsonCondition condition) {
         return unwrapArray().append((context, current, output) -> {
-            checkInterrupted();
+            Futures.checkInterrupted();
             if (condition.evaluate(context, current) == Truth.TRUE) {
                 output.accept(current);
             }
@@ -82,7 +82,7 @@ enum JsonPathMode {
             Set<Truth> results = EnumSet.of(Truth.FALSE);
             boolean isValid = right.tryFindItems(context, current, rightItems::add)
                     && leftItems.tryFindItems(context, current, item -> {
-                        checkInterrupted();
+                        Futures.checkInterrupted();
                         rightItems.forEach(other -> results.add(test.apply(item, other)));
                     });
             return !isValid || (this == STRICT && results.contains(Truth.UNKNOWN))
@@ -106,13 +106,6 @@ enum JsonPathMode {
     private void reportMismatch(SqlState state, Object value, String missingPart) {
         if (this == STRICT) {
             throw state.toException("the JSON %s in a strict path has no %s", Jsonb.getTypeName(value), missingPart);
-        }
-    }
-
-    /** Nested filters can take exponential time on a single row. */
-    private static void checkInterrupted() {
-        if (Thread.currentThread().isInterrupted()) {
-            throw Futures.toCancellation(new InterruptedException());
         }
     }
 }

@@ -51,9 +51,10 @@ public final class NumberTemplate {
         if (positions.indexOf('.') != positions.lastIndexOf('.')) {
             throw SqlState.SYNTAX_ERROR.toException("multiple decimal points in template \"%s\"", template);
         }
-        if (positions.equals(".")) {
+        if (positions.endsWith(".")
+                && (positions.length() == 1 || !tokens.getLast().isPosition())) {
             throw SqlState.FEATURE_NOT_SUPPORTED.toException(
-                    "a decimal point without digits in template \"%s\" is not supported", template);
+                    "a decimal point without following digits in template \"%s\" is not supported", template);
         }
         if (Stream.of("S", "MI", "PL", "SG", "PR").filter(keys::contains).count() > 1) {
             throw SqlState.FEATURE_NOT_SUPPORTED.toException(
@@ -85,6 +86,10 @@ public final class NumberTemplate {
                         - exact.setScale(0, RoundingMode.HALF_EVEN).precision(),
                 0,
                 getFractionWidth());
+        if (integerWidth == 0 && scale == 0 && !positions.isEmpty()) {
+            throw SqlState.FEATURE_NOT_SUPPORTED.toException(
+                    "formatting %s without integer digits is not supported", number);
+        }
         return fillTemplate(toCells(exact.setScale(scale, RoundingMode.HALF_EVEN)), Math.copySign(1, number) < 0);
     }
 

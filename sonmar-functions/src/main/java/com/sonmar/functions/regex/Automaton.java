@@ -71,7 +71,7 @@ final class Automaton {
      * Returns the last end that was offered, or -1.
      */
     int visitEnds(String text, int start, int limit, IntPredicate isFinal) {
-        checkInterrupted();
+        Futures.checkInterrupted();
         State state = startStates[getNeighbor(text, start - 1).ordinal()];
         int end = -1;
         int index = start;
@@ -98,14 +98,8 @@ final class Automaton {
         return index < 0 || index == text.length() ? Neighbor.NONE : Neighbor.of(text.charAt(index));
     }
 
-    private static void checkInterrupted() {
-        if (Thread.currentThread().isInterrupted()) {
-            throw Futures.toCancellation(new InterruptedException());
-        }
-    }
-
     private State computeSuccessor(State state, int character) {
-        checkInterrupted();
+        Futures.checkInterrupted();
         BitSet targets = new BitSet();
         findClosure(state.position, Neighbor.of(character)).stream()
                 .mapToObj(nodes::get)

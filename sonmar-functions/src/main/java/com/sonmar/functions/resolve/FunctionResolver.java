@@ -96,6 +96,10 @@ public final class FunctionResolver {
     }
 
     private static ScalarFunction selectOverload(String name, List<DataType> types) {
+        if (name.equals("@@") && !types.contains(DataType.JSONB)) {
+            // Between untyped literals, PostgreSQL chooses its text search.
+            throw createUndefinedError(name, types);
+        }
         List<ScalarFunction> overloads = FunctionRegistry.getOverloads(name);
         List<ScalarFunction> candidates = OverloadSelector.select(
                 overloads, types.stream().map(DataType::kind).toList(), isOperator(name));
@@ -117,7 +121,9 @@ public final class FunctionResolver {
 
     public static SonmarException createUndefinedError(String name, List<DataType> types) {
         String call = describeCall(name, types);
-        if (UnsupportedFunctions.contains(name, types)) {
+        boolean isUnsupportedQuantifier = name.matches(".+ (any|all)")
+                && FunctionRegistry.getOverloads(name).isEmpty();
+        if (isUnsupportedQuantifier || UnsupportedFunctions.contains(name, types)) {
             return SqlState.FEATURE_NOT_SUPPORTED.toException(
                     "%s %s is not supported", isOperator(name) ? "operator" : "function", call);
         }

@@ -5,6 +5,7 @@ import static com.sonmar.common.type.DataType.INTEGER;
 import static com.sonmar.common.type.DataType.TEXT;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Strings;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.batch.VectorBuilder;
@@ -137,12 +138,15 @@ final class ArrayFunctions {
         DataType elementType = requireNonNull(site.getType(0).elementType());
         return Kernels.mapNullableRows(TEXT, row -> {
             String nullText = row.getArgumentCount() > 2 ? Objects.toString(row.findObject(2), null) : null;
-            return row.findObject(0) == null || row.findObject(1) == null
-                    ? null
-                    : row.getList(0).stream()
-                            .map(element -> element == null ? nullText : format.format(new Value(elementType, element)))
-                            .filter(Objects::nonNull)
-                            .collect(Collectors.joining(row.getText(1)));
+            if (row.findObject(0) == null || row.findObject(1) == null) {
+                return null;
+            }
+            StringFunctions.checkAddedLength((long) row.getList(0).size()
+                    * (row.getText(1).length() + Strings.nullToEmpty(nullText).length()));
+            return row.getList(0).stream()
+                    .map(element -> element == null ? nullText : format.format(new Value(elementType, element)))
+                    .filter(Objects::nonNull)
+                    .collect(Collectors.joining(row.getText(1)));
         });
     }
 

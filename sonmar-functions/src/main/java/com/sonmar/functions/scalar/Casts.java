@@ -13,6 +13,7 @@ import com.sonmar.functions.expression.Expression.CastContext;
 import com.sonmar.functions.format.ByteOutput;
 import com.sonmar.functions.format.Jsonb;
 import com.sonmar.functions.format.TextFormat;
+import com.sonmar.functions.format.TypeOids;
 import com.sonmar.functions.format.Utf8;
 import com.sonmar.functions.numeric.Numerics;
 import com.sonmar.functions.resolve.TypeCoercion;
@@ -21,6 +22,7 @@ import com.sonmar.functions.time.SqlTimeZone;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 
@@ -48,7 +50,7 @@ public final class Casts {
         if (STRING_KINDS.contains(target.kind())) {
             Kernel toText = STRING_KINDS.contains(source.kind())
                     ? Kernels.IDENTITY
-                    : formatValues(source, new TextFormat(context));
+                    : formatValues(source, target, new TextFormat(context));
             return target.precision() == 0 ? toText : Kernels.chain(toText, limitLength(target, castContext));
         }
         if (STRING_KINDS.contains(source.kind()) || source.kind() == TypeKind.JSON) {
@@ -115,12 +117,12 @@ public final class Casts {
         });
     }
 
-    private static Kernel formatValues(DataType source, TextFormat format) {
-        if (source.kind() == TypeKind.BOOLEAN) {
+    private static Kernel formatValues(DataType source, DataType target, TextFormat format) {
+        if (source.kind() == TypeKind.BOOLEAN && !target.equals(TypeOids.NAME)) {
             return Kernels.mapRows(DataType.TEXT, row -> row.getLong(0) != 0 ? "true" : "false");
         }
         return (arguments, count) -> {
-            VectorBuilder results = new VectorBuilder(DataType.TEXT, count);
+            VectorBuilder results = VectorBuilder.createBounded(DataType.TEXT, count, List.of(arguments));
             ByteOutput text = new ByteOutput();
             for (int i = 0; i < count; i++) {
                 if (arguments[0].isNull(i)) {

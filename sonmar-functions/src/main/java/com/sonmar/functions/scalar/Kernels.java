@@ -12,6 +12,7 @@ import com.sonmar.common.type.ByteString;
 import com.sonmar.common.type.DataType;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.DoubleBinaryOperator;
 import java.util.function.DoubleToLongFunction;
@@ -180,7 +181,7 @@ final class Kernels {
         return (arguments, count) -> {
             boolean[] nulls = combineNulls(arguments, count);
             BinaryVector values = (BinaryVector) arguments[0];
-            VectorBuilder results = new VectorBuilder(resultType, count);
+            VectorBuilder results = VectorBuilder.createBounded(resultType, count, List.of(arguments));
             Row row = new Row(arguments);
             for (int i = 0; i < count; i++) {
                 row.moveTo(i);
@@ -240,7 +241,7 @@ final class Kernels {
                 }
                 valueRows.add(i);
             }
-            VectorBuilder results = new VectorBuilder(site.resultType(), count + 1);
+            VectorBuilder results = VectorBuilder.createBounded(site.resultType(), count + 1, List.of(arguments));
             if (nulls != null) {
                 results.appendNull();
             }
@@ -271,7 +272,7 @@ final class Kernels {
 
     private static Vector applyToRows(
             DataType resultType, RowFunction function, Vector[] arguments, boolean @Nullable [] skipped, int count) {
-        VectorBuilder results = new VectorBuilder(resultType, count);
+        VectorBuilder results = VectorBuilder.createBounded(resultType, count, List.of(arguments));
         Row row = new Row(arguments);
         for (int i = 0; i < count; i++) {
             row.moveTo(i);

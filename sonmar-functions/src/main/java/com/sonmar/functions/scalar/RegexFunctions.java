@@ -194,7 +194,7 @@ final class RegexFunctions {
                     result.append(search.text(), start, match.start()),
                     replacement,
                     replacement.contains("\\") ? search.regex().findGroups(search.text(), match) : List.of());
-            StringFunctions.checkResultLength(result.length());
+            StringFunctions.checkAddedLength(result.length() - match.end());
             start = match.end();
         }
         return result + search.text().substring(start);

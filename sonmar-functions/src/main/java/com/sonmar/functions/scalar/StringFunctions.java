@@ -9,6 +9,8 @@ import com.google.common.base.Ascii;
 import com.google.common.base.Splitter;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
+import com.sonmar.common.batch.GrowthLimit;
+import com.sonmar.common.batch.VectorTooLargeException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.type.ByteString;
 import com.sonmar.common.type.DataType;
@@ -74,9 +76,7 @@ final class StringFunctions {
                 registry,
                 "replace",
                 TEXT,
-                row -> row.getText(1).isEmpty()
-                        ? row.getText(0)
-                        : row.getText(0).replace(row.getText(1), row.getText(2)),
+                row -> replaceAll(row.getText(0), row.getText(1), row.getText(2)),
                 TEXT,
                 TEXT,
                 TEXT);
@@ -218,15 +218,32 @@ final class StringFunctions {
                 0, text.offsetByCodePoints(0, Math.clamp(characterCount, 0, text.codePointCount(0, text.length()))));
     }
 
+    private static String replaceAll(String text, String target, String replacement) {
+        StringBuilder result = new StringBuilder();
+        int start = 0;
+        for (int index = target.isEmpty() ? -1 : text.indexOf(target);
+                index >= 0;
+                index = text.indexOf(target, start)) {
+            result.append(text, start, index).append(replacement);
+            start = index + target.length();
+            checkAddedLength(result.length() - start);
+        }
+        return start == 0 ? text : result.append(text, start, text.length()).toString();
+    }
+
     static String repeat(String text, long count) {
-        checkResultLength(text.length() * count);
+        checkAddedLength(text.length() * count);
         return text.repeat((int) Math.max(count, 0));
     }
 
-    static void checkResultLength(long length) {
+    /** Call it before adding {@code length} characters to the arguments' own. */
+    static void checkAddedLength(long length) {
         if (length > MAX_RESULT_LENGTH) {
             throw SqlState.PROGRAM_LIMIT_EXCEEDED.toException(
                     "requested length %d exceeds the limit of %d", length, MAX_RESULT_LENGTH);
+        }
+        if (length > GrowthLimit.MAX_GROWTH_BYTES) {
+            throw new VectorTooLargeException();
         }
     }
 }

@@ -25,7 +25,7 @@ public final class DateTemplate {
             "(?<fill>FM|fm)?(?:TM|tm)?(?:(?<text>Month|Mon|Day|Dy|" + TEXT_PATTERNS + "|"
                     + TEXT_PATTERNS.toLowerCase(Locale.ROOT) + ")|(?<number>" + NUMBER_PATTERNS + "|"
                     + NUMBER_PATTERNS.toLowerCase(Locale.ROOT)
-                    + ")(?<ordinal>TH|th)?)|\"(?<quoted>(?:[^\"\\\\]++|\\\\.)*+)\"?|\\\\(?<quote>\")|.",
+                    + ")(?<ordinal>TH|th)?)|\"(?<quoted>(?:[^\"\\\\]++|\\\\.)*+)\"?|\\\\(?<quote>\")|(?:FM|fm|TM|tm)(?<prefixed>[^\"\\\\]?)|.",
             Pattern.DOTALL);
     private static final Pattern DIGITS = Pattern.compile("\\d{1,7}");
     private static final Pattern LETTERS = Pattern.compile("[A-Za-z]+");
@@ -55,7 +55,9 @@ public final class DateTemplate {
             } else {
                 String literal = token.group("quoted") != null
                         ? token.group("quoted").replaceAll("\\\\(.)", "$1")
-                        : token.group("quote") != null ? "\"" : token.group();
+                        : token.group("quote") != null
+                                ? "\""
+                                : Objects.requireNonNullElse(token.group("prefixed"), token.group());
                 tokens.add(new Token(literal, "", false, false, ""));
             }
         }

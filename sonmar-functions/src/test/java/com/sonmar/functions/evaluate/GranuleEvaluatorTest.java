@@ -58,7 +58,7 @@ class GranuleEvaluatorTest {
         for (Expression expression :
                 Stream.concat(stepwise.stream(), continuous.stream()).toList()) {
             Evaluator evaluator = ExpressionCompiler.compile(expression, new EvaluationContext(0, zone, ""));
-            assertThat(evaluator instanceof GranuleEvaluator)
+            assertThat(evaluator instanceof SplittingEvaluator(DataType _, GranuleEvaluator _))
                     .as("%s", expression)
                     .isEqualTo(stepwise.contains(expression));
             assertThat(IntStream.range(0, times.rowCount())

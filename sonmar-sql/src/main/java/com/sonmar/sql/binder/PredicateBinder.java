@@ -153,6 +153,9 @@ final class PredicateBinder {
 
     List<Expression> compareFields(String symbol, List<Expression> left, List<Expression> right) {
         if (left.size() != right.size()) {
+            if (List.of(left, right).contains(List.of(Coercions.UNTYPED_NULL))) {
+                throw SqlState.FEATURE_NOT_SUPPORTED.toException("comparing a row with NULL is not supported");
+            }
             throw SqlState.SYNTAX_ERROR.toException("unequal number of entries in row expressions");
         }
         return IntStream.range(0, left.size())

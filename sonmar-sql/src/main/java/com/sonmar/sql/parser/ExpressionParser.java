@@ -90,6 +90,8 @@ final class ExpressionParser {
                 case COLLATE -> parseCollation(left);
                 default -> parseRightOperand(tokens.getOffset(), parseOperatorSymbol(), left, level);
             };
+            // Only an operator that ends without an operand, such as IS NULL or IN (...), leaves a cast unparsed.
+            left = tokens.isAt("::") ? operands.parseSuffixes(left) : left;
         }
         tokens.leaveNesting();
         return left;

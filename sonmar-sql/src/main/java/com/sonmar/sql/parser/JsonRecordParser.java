@@ -23,6 +23,7 @@ record JsonRecordParser(TokenStream tokens, FunctionCall call) {
     private static final String OBJECT_NAME = "json object";
 
     FromItem parseDefinitions() {
+        tokens.refuse("with", call.name() + " WITH ORDINALITY");
         int offset = call.offset();
         String name = tokens.accept("as") && tokens.isAt("(")
                 ? call.name()

@@ -90,7 +90,12 @@ final class OperandParser {
     }
 
     ExpressionNode parseOperand() {
-        ExpressionNode operand = parsePrimary();
+        return parseSuffixes(parsePrimary());
+    }
+
+    /** Parses the casts and subscripts after {@code primary}. */
+    ExpressionNode parseSuffixes(ExpressionNode primary) {
+        ExpressionNode operand = primary;
         while (true) {
             int offset = tokens.getOffset();
             if (tokens.acceptSequence("::", "regproc") || tokens.acceptSequence("::", "pg_catalog", ".", "regproc")) {

@@ -351,13 +351,18 @@ final class QueryParser {
             Alias alias = parseOptionalAlias();
             return alias == null ? join : new FromItem.AliasedJoin(join, alias);
         }
+        if (tokens.peek().isKeywordIn(JsonRecordParser.FUNCTION_NAMES)
+                && tokens.peek(1).matches("(")) {
+            FunctionCall call = FunctionCall.of(
+                    offset, tokens.next().text(), tokens.parseParenthesizedList(expressions::parseExpression));
+            return new JsonRecordParser(tokens, call).parseDefinitions();
+        }
+        tokens.refuse("cast", "CAST in FROM");
         if (lateral
                 || tokens.peek().isKeywordIn(Keywords.VALUE_FUNCTIONS)
                 || tokens.peek(tokens.peek(1).matches(".") ? 3 : 1).matches("(")) {
             FunctionCall call = expressions.parseFunctionCall();
-            if (JsonRecordParser.FUNCTION_NAMES.contains(call.name()) && !tokens.isAt("with")) {
-                return new JsonRecordParser(tokens, call).parseDefinitions();
-            }
+
             int listIndex = tokens.isAt("as") && !tokens.peek(1).matches("(") ? 2 : 1;
             if (tokens.peek(listIndex).matches("(")
                     && (tokens.isAt("as") || tokens.peek().isIdentifier())

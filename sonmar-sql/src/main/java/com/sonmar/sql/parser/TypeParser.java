@@ -46,8 +46,10 @@ final class TypeParser {
                     || tokens.peek(distance).matches("time")
                     || tokens.peek(distance).matches("zone")
                     || (tokens.peek(distance).matches("(") && distance <= start + 2)) {
-                boolean hasScale = tokens.peek(distance + 2).matches(",");
-                distance += tokens.peek(distance).matches("(") ? (hasScale ? 5 : 3) : 1;
+                int scaleLength = !tokens.peek(distance + 2).matches(",")
+                        ? 0
+                        : tokens.peek(distance + 3).matches("-") ? 3 : 2;
+                distance += tokens.peek(distance).matches("(") ? 3 + scaleLength : 1;
             }
         }
         return tokens.peek(distance).kind() == Token.Kind.STRING;
