@@ -11,6 +11,8 @@ import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.settings.Settings;
 import com.sonmar.execution.ExecutionSettings;
 import com.sonmar.execution.fragment.Fragment;
+import com.sonmar.execution.memory.MemoryBudget;
+import com.sonmar.execution.memory.MemoryPool;
 import com.sonmar.incremental.cube.TableCubes;
 import com.sonmar.incremental.feed.RecentLog;
 import com.sonmar.incremental.feed.TableFeed;
@@ -26,7 +28,7 @@ import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,11 +46,14 @@ public final class FragmentCache implements AutoCloseable {
     /** One cube may take this part of the budget. */
     private static final int BUDGET_TO_CUBE_RATIO = 2;
 
+    /** The answers that are being computed may take this much of the heap together. One that does not fit is a miss. */
+    private static final double QUERY_HEAP_FRACTION = 0.2;
+
     private final RecentLog log;
     private final SpillableMemory memory;
     private final long budgetBytes;
     private final long maxKeyedRowCount;
-    private final long queryMemoryLimitBytes;
+    private final MemoryPool queryMemory;
     private final ConcurrentMap<TableKey, TableState> tables = new ConcurrentHashMap<>();
     private final Cache<TableKey, Boolean> failedTables =
             Caffeine.newBuilder().expireAfterWrite(FAILURE_TIMEOUT).build();
@@ -73,7 +78,10 @@ public final class FragmentCache implements AutoCloseable {
         this.memory = memory;
         budgetBytes = (long) (Runtime.getRuntime().maxMemory() * settings.get(IncrementalSettings.HEAP_FRACTION));
         maxKeyedRowCount = settings.get(IncrementalSettings.MAX_KEYED_ROWS);
-        queryMemoryLimitBytes = settings.get(ExecutionSettings.QUERY_MEMORY_LIMIT);
+        queryMemory = new MemoryPool(
+                (long) (Runtime.getRuntime().maxMemory() * QUERY_HEAP_FRACTION),
+                settings.get(ExecutionSettings.QUERY_MEMORY_LIMIT),
+                null);
         threads.execute(() -> repeatUntilClosed(this::evictOverBudget));
     }
 
@@ -83,7 +91,7 @@ public final class FragmentCache implements AutoCloseable {
         if (flat == null || (fragment.table().isKeyed() && source.getArchivedRowCount() > maxKeyedRowCount)) {
             return null;
         }
-        return runOnTable(source, state -> {
+        return runOnTable(source, (state, queryBudget) -> {
             CubePlan plan = state.cubes.admitFragment(flat, source);
             Batch states = plan == null
                     ? null
@@ -93,14 +101,15 @@ public final class FragmentCache implements AutoCloseable {
                             source,
                             positions,
                             () -> new TableFeed(source, positions, log, memory, budgetBytes),
-                            queryMemoryLimitBytes);
+                            queryBudget);
             return states == null ? null : List.of(states);
         });
     }
 
     /** Returns the output of any fragment of a small table at {@code positions}, or null if the caller has to scan. */
     public @Nullable List<Batch> runOnSmallTable(Fragment fragment, TableSource source, List<Long> positions) {
-        return runOnTable(source, state -> state.copy.runFragment(fragment, source, positions, queryMemoryLimitBytes));
+        return runOnTable(
+                source, (state, queryBudget) -> state.copy.runFragment(fragment, source, positions, queryBudget));
     }
 
     public long getSizeInBytes() {
@@ -114,7 +123,8 @@ public final class FragmentCache implements AutoCloseable {
     }
 
     /** A failure of the cache is a miss: the scan then gives the answer, or the query's own error. */
-    private @Nullable List<Batch> runOnTable(TableSource source, Function<TableState, @Nullable List<Batch>> query) {
+    private @Nullable List<Batch> runOnTable(
+            TableSource source, BiFunction<TableState, MemoryBudget, @Nullable List<Batch>> query) {
         TableKey key = new TableKey(source.getDefinition(), source.getContentId());
         if (failedTables.getIfPresent(key) != null) {
             return null;
@@ -125,8 +135,8 @@ public final class FragmentCache implements AutoCloseable {
             return created;
         });
         state.lastUseNanos = System.nanoTime();
-        try {
-            return query.apply(state);
+        try (MemoryBudget queryBudget = queryMemory.createBudget()) {
+            return query.apply(state, queryBudget);
         } catch (SonmarException e) {
             if (Thread.currentThread().isInterrupted()
                     || e.getState() == SqlState.INTERNAL_ERROR

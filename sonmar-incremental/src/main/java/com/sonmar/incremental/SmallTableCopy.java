@@ -8,6 +8,7 @@ import com.sonmar.common.type.DataType;
 import com.sonmar.execution.fragment.Fragment;
 import com.sonmar.execution.fragment.FragmentExecutor;
 import com.sonmar.execution.fragment.FragmentOutput;
+import com.sonmar.execution.memory.MemoryBudget;
 import com.sonmar.execution.plan.ColumnMapping;
 import com.sonmar.functions.expression.EvaluationContext;
 import com.sonmar.incremental.feed.RecentLog;
@@ -38,7 +39,7 @@ final class SmallTableCopy {
 
     /** Returns null if the cut is older than the copy, or the table has changed since the previous query. */
     @Nullable
-    List<Batch> runFragment(Fragment fragment, TableSource source, List<Long> positions, long memoryLimitBytes) {
+    List<Batch> runFragment(Fragment fragment, TableSource source, List<Long> positions, MemoryBudget queryBudget) {
         Copy current = copy;
         if (current == null) {
             current = loadCopy(source, positions);
@@ -46,7 +47,8 @@ final class SmallTableCopy {
         if (!Version.isAtOrBefore(current.start(), positions) || !extendCopy(current, positions)) {
             return null;
         }
-        FragmentExecutor executor = new FragmentExecutor(fragment, memoryLimitBytes);
+        FragmentExecutor executor =
+                new FragmentExecutor(fragment.stages(), fragment.output(), fragment.context(), queryBudget);
         executor.createSink()
                 .accept(current.rows()
                         .selectColumns(fragment.columns().stream()

@@ -95,6 +95,52 @@ class LargeQueryTest {
     }
 
     @Test
+    void combinesDistinctAndCollectingAggregatesOfManyGroups() throws Exception {
+        String groups =
+                "SELECT count(*), sum(a), sum(b) FROM (SELECT %s a, sum(id) b FROM items WHERE id < 600000 GROUP BY id / 2) g";
+        for (String aggregate : List.of(
+                "count(DISTINCT peer)",
+                "2 * percentile_disc(1) WITHIN GROUP (ORDER BY id % 2)",
+                "length(string_agg(digest, '' ORDER BY peer)) / 32")) {
+            assertThat(startQuery(groups.formatted(aggregate)).get())
+                    .containsExactly(toRow(300_000, 600_000, 300_000L * 599_999));
+        }
+    }
+
+    @Test
+    void wideValuesKillNoNode() throws Exception {
+        String rows = " FROM items WHERE id < 20000";
+        assertThat(startQuery("SELECT sum(octet_length(repeat(digest, 2000)))" + rows)
+                        .get())
+                .containsExactly(toRow(20_000L * 64_000));
+        try (SqlClient client = new SqlClient(cluster.openConnection())) {
+            for (String sql : List.of(
+                    "SELECT length(replace(repeat('a', 5000), 'a', repeat('b', 1000000)))",
+                    "SELECT max(repeat(digest, 10000)) FROM items",
+                    "SELECT id, max(repeat('a', 1000000)) FROM items GROUP BY id",
+                    "SELECT lag(repeat('a', 1000000)) OVER (ORDER BY id)" + rows)) {
+                client.assertFails("53200", sql);
+            }
+        }
+        assertThat(cluster.getProcesses().getNodes()).allMatch(NodeStatus::isRunning);
+    }
+
+    @Test
+    void repeatedRunawayAggregationKillsNoNode() throws SQLException {
+        try (SqlClient client = new SqlClient(cluster.openConnection())) {
+            client.execute(
+                    "CREATE TABLE numbers AS SELECT n, repeat(md5(n::text), 4) label FROM generate_series(1, 15000) n");
+            client.execute("SET statement_timeout = '4s'");
+            // The aggregate cache takes the repetitions.
+            for (int run = 0; run < 4; run++) {
+                client.assertFails(
+                        "57014", "SELECT a.label, b.label, count(*) FROM numbers a, numbers b GROUP BY 1, 2");
+            }
+        }
+        assertThat(cluster.getProcesses().getNodes()).allMatch(NodeStatus::isRunning);
+    }
+
+    @Test
     void countsDistinctValuesAndEvaluatesWindowsOnWorkers() throws Exception {
         String distinctCount = "SELECT count(DISTINCT peer / 2) FROM items";
         assertThat(startQuery(distinctCount).get()).containsExactly(toRow(ROW_COUNT / 2));

@@ -1,6 +1,9 @@
 package com.sonmar.worker;
 
 import com.sonmar.common.concurrent.Futures;
+import com.sonmar.execution.memory.Cancellation;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -8,15 +11,19 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * Shares the cores among scans so that short ones preempt long ones. A scan's first milliseconds run on its own virtual
  * threads. The rest runs on a pool of low-priority threads, which serves the scan that has had the least time so far,
- * and which the operating system preempts for cached queries, appends and the other roles.
+ * and which the operating system preempts for cached queries, appends and the other roles. Overlong steps pause, so that
+ * however many there are, they compete with the others as one thread for each core.
  */
 final class ScanScheduler implements AutoCloseable {
     private static final long INLINE_NANOS = Duration.ofMillis(3).toNanos();
@@ -29,6 +36,8 @@ final class ScanScheduler implements AutoCloseable {
     private static final Duration OVERLONG_STEP_TIME = Duration.ofMillis(100);
 
     private static final int MAX_OVERLONG_STEP_COUNT = limitByHeap(1024);
+    private static final int MAX_PAUSED_STEP_COUNT = 2048;
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
     /** A thread's fetched chunks and decoded pages, a few MiB, are outside the query memory budget. */
     private static final long HEAP_BYTES_PER_THREAD = 32 << 20;
@@ -38,8 +47,12 @@ final class ScanScheduler implements AutoCloseable {
             Thread.ofPlatform().name("scan-timer").daemon().factory());
     private final AtomicLong nextSequence = new AtomicLong();
     private final ThreadPoolExecutor pool;
+    private final int threadCount;
+    private final AtomicInteger pausedCount = new AtomicInteger();
+    private volatile long overlongCount;
 
     ScanScheduler(int threadCount) {
+        this.threadCount = threadCount;
         pool = new ThreadPoolExecutor(
                 threadCount,
                 threadCount,
@@ -53,7 +66,7 @@ final class ScanScheduler implements AutoCloseable {
                         .factory());
         pool.allowCoreThreadTimeOut(true);
         long periodMillis = OVERLONG_STEP_TIME.toMillis() / 2;
-        timer.scheduleWithFixedDelay(() -> resizePool(threadCount), periodMillis, periodMillis, TimeUnit.MILLISECONDS);
+        timer.scheduleWithFixedDelay(this::resizePool, periodMillis, periodMillis, TimeUnit.MILLISECONDS);
     }
 
     /** Returns {@code threadCount}, or fewer if the heap is too small for that many threads' buffers. */
@@ -61,12 +74,14 @@ final class ScanScheduler implements AutoCloseable {
         return Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_THREAD, 1, threadCount);
     }
 
-    private void resizePool(int threadCount) {
+    private void resizePool() {
         long now = System.nanoTime();
-        long overlongCount = runningSteps.stream()
+        overlongCount = runningSteps.stream()
                 .filter(step -> !step.isForCache && now - step.startNanos > OVERLONG_STEP_TIME.toNanos())
                 .count();
-        int size = threadCount + (int) Math.min(overlongCount, MAX_OVERLONG_STEP_COUNT);
+        int size = threadCount
+                + (int) Math.min(
+                        overlongCount, MAX_OVERLONG_STEP_COUNT + Math.min(pausedCount.get(), MAX_PAUSED_STEP_COUNT));
         if (size > pool.getCorePoolSize()) {
             pool.setMaximumPoolSize(size);
             pool.setCorePoolSize(size);
@@ -82,6 +97,9 @@ final class ScanScheduler implements AutoCloseable {
         private final AtomicBoolean isInlineRunning = new AtomicBoolean();
 
         private final boolean isForCache;
+
+        /** A few more steps than threads keep those busy, and one scan's overlong steps cannot fill the pool. */
+        private final Semaphore stepPermits = new Semaphore(threadCount + threadCount / 4 + 1);
 
         Account(boolean isForCache) {
             this.isForCache = isForCache;
@@ -103,8 +121,17 @@ final class ScanScheduler implements AutoCloseable {
                 isInlineRunning.set(false);
                 return;
             }
-            long rank = Math.min(usedNanos.get(), MAX_RANKED_NANOS);
-            runInPool(new RankedStep(timedStep, isForCache ? rank / CACHE_PRIORITY_FACTOR : rank, isForCache));
+            try {
+                stepPermits.acquire();
+            } catch (InterruptedException e) {
+                throw Futures.toCancellation(e);
+            }
+            try {
+                long rank = Math.min(usedNanos.get(), MAX_RANKED_NANOS);
+                runInPool(new RankedStep(timedStep, isForCache ? rank / CACHE_PRIORITY_FACTOR : rank, isForCache));
+            } finally {
+                stepPermits.release();
+            }
         }
     }
 
@@ -127,6 +154,8 @@ final class ScanScheduler implements AutoCloseable {
         private final long sequence = nextSequence.getAndIncrement();
         private final boolean isForCache;
         private long startNanos;
+        private long sliceStartNanos;
+        private long sliceStartCpuNanos;
 
         RankedStep(Runnable step, long rank, boolean isForCache) {
             super(step, true);
@@ -137,9 +166,28 @@ final class ScanScheduler implements AutoCloseable {
         @Override
         public void run() {
             startNanos = System.nanoTime();
+            sliceStartNanos = startNanos;
+            sliceStartCpuNanos = THREADS.getCurrentThreadCpuTime();
             runningSteps.add(this);
-            super.run();
+            Cancellation.runWithListener(super::run, this::pauseAfterSlice);
             runningSteps.remove(this);
+        }
+
+        /** It sleeps rather than waits for a permit, because the step may hold a lock that other steps need. */
+        private void pauseAfterSlice() {
+            long sliceNanos = System.nanoTime() - sliceStartNanos;
+            if (isForCache || sliceNanos <= OVERLONG_STEP_TIME.toNanos()) {
+                return;
+            }
+            long cpuNanos = THREADS.getCurrentThreadCpuTime();
+            long pauseNanos = (cpuNanos - sliceStartCpuNanos) * overlongCount / threadCount - sliceNanos;
+            if (pauseNanos > 0) {
+                pausedCount.incrementAndGet();
+                LockSupport.parkNanos(pauseNanos);
+                pausedCount.decrementAndGet();
+            }
+            sliceStartNanos = System.nanoTime();
+            sliceStartCpuNanos = cpuNanos;
         }
 
         @Override

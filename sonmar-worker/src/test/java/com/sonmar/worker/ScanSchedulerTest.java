@@ -38,4 +38,25 @@ class ScanSchedulerTest {
                     .startsWith("scan-");
         }
     }
+
+    @Test
+    void runsShortScanBesideMoreEndlessStepsThanThePoolHolds() throws InterruptedException {
+        int stepCount = 4000;
+        try (ScanScheduler scheduler = new ScanScheduler(2);
+                TaskGroup endlessSteps = new TaskGroup(stepCount)) {
+            ScanScheduler.Account runaway = scheduler.new Account(false);
+            CountDownLatch submitted = new CountDownLatch(stepCount);
+            IntStream.range(0, stepCount)
+                    .forEach(_ -> endlessSteps.submit(() -> {
+                        submitted.countDown();
+                        runaway.runStep(() -> Futures.sleep(Duration.ofHours(1)));
+                    }));
+            submitted.await();
+
+            ScanScheduler.Account shortScan = scheduler.new Account(false);
+            shortScan.runStep(() -> Futures.sleep(Duration.ofMillis(10)));
+            assertThat(CompletableFuture.runAsync(() -> shortScan.runStep(() -> {}), Thread::startVirtualThread))
+                    .succeedsWithin(Duration.ofMinutes(1));
+        }
+    }
 }

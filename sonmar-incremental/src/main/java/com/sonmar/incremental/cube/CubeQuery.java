@@ -30,16 +30,15 @@ final class CubeQuery {
     }
 
     /** Returns the fragment's partial states, given the content of each of the plan's segments. */
-    Batch run(Fragment fragment, List<NodeContent> contents, long memoryLimitBytes) {
+    Batch run(Fragment fragment, List<NodeContent> contents, MemoryBudget queryBudget) {
         List<List<RowSelection>> segments =
                 contents.stream().map(this::selectStates).toList();
         if (fragment.table().isKeyed()) {
             return RetractableStates.convertStates(
-                    plan, mergeStates(fragment, segments, memoryLimitBytes).getStates());
+                    plan, mergeStates(fragment, segments, queryBudget).getStates());
         }
         FragmentOutput.GroupLimit limit = ((FragmentOutput.PartialAggregate) fragment.output()).limit();
-        return selectFirstStates(
-                mergeLeadingStates(fragment, segments, limit, memoryLimitBytes), limit, memoryLimitBytes);
+        return selectFirstStates(mergeLeadingStates(fragment, segments, limit, queryBudget), limit, queryBudget);
     }
 
     private List<RowSelection> selectStates(NodeContent content) {
@@ -57,13 +56,13 @@ final class CubeQuery {
             Fragment fragment,
             List<List<RowSelection>> segments,
             FragmentOutput.@Nullable GroupLimit limit,
-            long memoryLimitBytes) {
+            MemoryBudget queryBudget) {
         TopCandidates.Ranking ranking = limit == null
                         || segments.stream().mapToLong(RowSelection::countRows).sum() < MIN_PRUNED_STATE_COUNT
                 ? null
                 : TopCandidates.Ranking.matchPlan(plan, limit);
         if (ranking == null) {
-            return mergeStates(fragment, segments, memoryLimitBytes);
+            return mergeStates(fragment, segments, queryBudget);
         }
         long windowLength = LongMath.saturatedSubtract(
                 fragment.context().nowMicros(), plan.segments().getFirst().start());
@@ -72,22 +71,22 @@ final class CubeQuery {
         TopCandidates candidates = cube.getTopCandidates().getIfPresent(query);
         GroupTable groups = candidates == null
                 ? null
-                : candidates.mergeCandidates(segments, states -> mergeStates(fragment, states, memoryLimitBytes));
+                : candidates.mergeCandidates(segments, states -> mergeStates(fragment, states, queryBudget));
         if (groups == null) {
-            groups = mergeStates(fragment, segments, memoryLimitBytes);
+            groups = mergeStates(fragment, segments, queryBudget);
             cube.getTopCandidates().put(query, new TopCandidates(ranking, groups.getStates()));
         }
         return groups;
     }
 
-    private GroupTable mergeStates(Fragment fragment, List<List<RowSelection>> segments, long memoryLimitBytes) {
+    private GroupTable mergeStates(Fragment fragment, List<List<RowSelection>> segments, MemoryBudget queryBudget) {
         GroupTable groups = new GroupTable(plan.keyTypes(), plan.outputAggregates());
+        MemoryBudget.Reservation memory = queryBudget.createReservation();
         FragmentExecutor remainder = new FragmentExecutor(
-                plan.stages(),
-                new FragmentOutput.Rows(plan.outputs()),
-                fragment.context(),
-                new MemoryBudget(memoryLimitBytes),
-                groups::mergeStates);
+                plan.stages(), new FragmentOutput.Rows(plan.outputs()), fragment.context(), queryBudget, states -> {
+                    groups.mergeStates(states);
+                    memory.resize(groups.getSizeInBytes());
+                });
         StateBuffer buffer = new StateBuffer(cube.getAggregator().getStateReader(), remainder.createSink());
         for (int index = 0; index < segments.size(); index++) {
             buffer.addStates(plan.segments().get(index).start(), segments.get(index));
@@ -97,7 +96,7 @@ final class CubeQuery {
     }
 
     private Batch selectFirstStates(
-            GroupTable groups, FragmentOutput.@Nullable GroupLimit limit, long memoryLimitBytes) {
+            GroupTable groups, FragmentOutput.@Nullable GroupLimit limit, MemoryBudget queryBudget) {
         Batch states = groups.getStates();
         if (limit == null || limit.count() >= states.rowCount()) {
             return states;
@@ -106,10 +105,7 @@ final class CubeQuery {
         Batch results = Batch.of(groups.getResults(aggregateIndex));
         List<SortKey> keys = List.of(limit.key().withColumn(0));
         try (TopNBuffer first = new TopNBuffer(
-                List.of(plan.outputAggregates().get(aggregateIndex).type()),
-                keys,
-                limit.count(),
-                new MemoryBudget(memoryLimitBytes))) {
+                List.of(plan.outputAggregates().get(aggregateIndex).type()), keys, limit.count(), queryBudget)) {
             first.addRows(results);
             Batch firstResults = first.takeAllRows();
             RowComparator comparator = RowComparator.create(results, firstResults, keys);

@@ -7,6 +7,7 @@ import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.execution.fragment.Fragment;
+import com.sonmar.execution.memory.MemoryBudget;
 import com.sonmar.incremental.TableSource;
 import com.sonmar.incremental.feed.OutdatedCuts;
 import com.sonmar.incremental.feed.TableFeed;
@@ -80,7 +81,7 @@ public final class TableCubes {
             TableSource source,
             List<Long> positions,
             Supplier<TableFeed> feedFactory,
-            long memoryLimitBytes) {
+            MemoryBudget queryBudget) {
 
         CompletableFuture<TableFeed> started = obtainFeed(feedFactory);
         if (!started.isDone() && !source.mayWait()) {
@@ -101,7 +102,7 @@ public final class TableCubes {
             List<NodeContent> contents = new SegmentReader(cube, blocks, futureRows, context, plan.getRowLookup())
                     .readSegments(plan.segments(), positions);
 
-            return contents == null ? null : new CubeQuery(cube, plan).run(fragment, contents, memoryLimitBytes);
+            return contents == null ? null : new CubeQuery(cube, plan).run(fragment, contents, queryBudget);
         } catch (SonmarException e) {
             if (Cube.isCausedByDefinition(e)) {
                 rejectCube(
