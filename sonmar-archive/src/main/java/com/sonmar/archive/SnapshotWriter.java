@@ -73,8 +73,12 @@ final class SnapshotWriter {
         Optional.ofNullable(change instanceof SnapshotChange.Tiering tiering ? tiering.coveredTime() : null)
                 .or(parentSnapshot::findCoveredTime)
                 .ifPresent(time -> summary.put(ArchiveSnapshot.COVERED_TIME_PROPERTY, time.toString()));
-        Snapshot snapshot = createSnapshot(summary, ManifestList.assignNumbers(manifestFiles, manifests.metadata()));
-        ManifestList.writeManifests(snapshot, manifestFiles, archive.getFileIo());
+        long rowIdCount = ManifestList.assignNumbers(manifestFiles, manifests.metadata());
+        String listLocation = locations.createLocation(".list.avro");
+        ManifestList.writeManifests(
+                createSnapshot(summary, rowIdCount, listLocation), manifestFiles, archive.getFileIo());
+        // Iceberg rejects a snapshot that is ahead of the clock, which may have been set back during the upload.
+        Snapshot snapshot = createSnapshot(summary, rowIdCount, listLocation);
 
         String metadataLocation = locations.createMetadataLocation(snapshot.sequenceNumber());
         TableMetadataParser.write(createMetadata(snapshot), archive.getFileIo().newOutputFile(metadataLocation));
@@ -89,7 +93,7 @@ final class SnapshotWriter {
     }
 
     /** Parsing is Iceberg's only public way to create a snapshot. */
-    private Snapshot createSnapshot(ObjectNode summary, long rowIdCount) {
+    private Snapshot createSnapshot(ObjectNode summary, long rowIdCount, String listLocation) {
         TableMetadata metadata = manifests.metadata();
         ObjectNode json = JsonNodeFactory.instance
                 .objectNode()
@@ -97,7 +101,7 @@ final class SnapshotWriter {
                 .put("sequence-number", metadata.nextSequenceNumber())
                 .put("timestamp-ms", System.currentTimeMillis())
                 .put("schema-id", metadata.currentSchemaId())
-                .put("manifest-list", locations.createLocation(".list.avro"))
+                .put("manifest-list", listLocation)
                 .put("first-row-id", metadata.nextRowId())
                 .put("added-rows", rowIdCount)
                 .set("summary", summary);

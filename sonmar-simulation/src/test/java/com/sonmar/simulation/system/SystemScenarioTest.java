@@ -338,6 +338,15 @@ class SystemScenarioTest {
         });
     }
 
+    @Test
+    void commitSucceedsIfTheClockIsSetBackDuringIt() {
+        runScenario(() -> {
+            insertRows(EVENTS, 1);
+            triggers.addTrigger(Pattern.compile("PUT .*list.avro"), host -> host.setClockSkew(Duration.ofHours(-1)));
+            assertThat(startProcedure("tier", EVENTS).join()).isTrue();
+        });
+    }
+
     private void runScenario(Runnable script) {
         runScenario(Map.of(), script);
     }
