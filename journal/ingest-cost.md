@@ -31,6 +31,21 @@ and `fdatasync`.
 | A short linger timer in the transport | Not built. The selector's timeout has a resolution of 1 ms, at each of four hops. |
 | Defer a burst's handoffs to its end | Chosen: no timer and no change of the protocol. It was expected to halve the cost, and saves a fifth of the calls. |
 
+## Small requests again, on idle machines
+
+A virtual machine with 8 cores, at 240 requests of 500 rows a second, one run each. The log nodes' profile has no large item: the
+network threads 39%, the event loop 24%, the disk 19%, and waking and parking threads most of the rest.
+
+| Variant | Log cores | Acknowledgement p50, p99 |
+| --- | --- | --- |
+| As it is | 1.86 | 6.6, 27 ms |
+| The gateway sends overlapping appends every 5 ms (commit be0a908, since removed) | 1.65 | 13, 47 ms |
+| The same every 10 ms | 1.43 | The six producers fall behind |
+| `rpc.io-threads=1` | 2.07 | 9.8, 40 ms |
+
+We expected the interval to save a third. The cost is mostly a fixed one, though: 100 requests of 10,000 rows a second take 1.6 cores. A
+fifth of that fills new log files with zeros.
+
 ## Not tried
 
 Parsing one text request on several cores; sending a request's registration together with its parts; a faster parser for

@@ -36,3 +36,18 @@ which were computed again for each file.
 A sorted index for each shard, committed with the snapshot. The locator holds 34 bytes for each row of every file that changes
 may touch, spilling beyond its budget, and tests one filter a file. With random keys that is every file, which suits billions
 of rows on a cluster but not six years of orders. Such a table needs keys that grow with time.
+
+## Random keys on a larger archive
+
+`bench ingest --mode upsert --tiering on --keys 2000000000 --rate 600000` ran for five minutes on a virtual machine with 8 cores. In the
+last minute, at about 150M archived rows, the tiering node took 3.7 µs a change, and its lag stayed under 50 s. Of that, 1.0 µs tested the
+files' filters, which grows with the archive; 0.4 µs indexed new files and 0.6 µs the round's own keys. The closing `count(*)` made the
+workers index all files too, and failed on the full 24 GB disk. So space is the first limit, before CPU time.
+
+- A file's index now keeps the digests in row order and 4 bytes in a slot: 24 bytes a row with the filter and the marks, in place of 34.
+  The tiering task frees it when it compacts the file, and not three minutes later.
+- Ordering each batch of keys by hash did not help a filter: 20 to 27 ns a test against 14 to 34. It made indexing faster only in
+  spilled memory, 213 and 252 ns a row against 313 and 407. Not kept.
+
+The sorted index was again not built. It would bound the space, but 100,000 random changes a second over millions of files would
+also replace far more deletion vectors in each round than a commit can.

@@ -57,6 +57,8 @@ The figures are in `docs/performance-metadata.md`.
   passed trivially. The benchmark now also requires that one snapshot remains.
 - The object-store stand-in died after 27 minutes. Its heap grew by about 3.5 MB a minute: the JDK's HTTP server keeps a connection that
   a handler closes without a reply, and frees it if the handler throws.
+- The first figures missed the targets: a cold plan took up to 2.9 s, a commit 2.5 s and a new gateway's first plan 7.8 s. The cause was
+  the machine, with a load average of 75 to 215. On an idle one, the same planning and commit code took 0.44, 0.55 and 1.5 s.
 
 ## The CPU cost of tiering
 
@@ -70,3 +72,5 @@ At 300,000 appends/s the profile is 34% reading, sorting and encoding, 28% JIT c
 | --- | --- | --- |
 | Compress a sample of each page first | zstd stayed at 3.2% | No |
 | The parallel collector | Collection fell from 18% to 13.5%, with full pauses of up to 0.8 s on a 3 GB heap | No: on 16 GB such pauses would endanger the lease |
+
+[tiering-cost.md](tiering-cost.md) continues this.

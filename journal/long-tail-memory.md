@@ -1,0 +1,50 @@
+# Memory with a long tail
+
+## Problem
+
+Four workers with 17 GiB heaps died of `OutOfMemoryError` with a five-minute tail ([scale.md](scale.md)). We reproduced that on one
+virtual machine with 8 cores: two workers of 512 MiB, tiering paused, 250M appended rows and 50M changes of 40M random keys,
+`tiering.offload-interval=15s`, and seven repeating queries with and without the aggregate cache. Both workers died within 150 s, and
+a restarted one died again.
+
+## The wrong guess
+
+We looked for a structure that grows with the tail. The only one on the heap was each chunk's list of late rows, about 1 KB for 8,192
+rows, which is now off heap. What remains is about 1 KB a chunk: 22,600 chunks, or 4.3 GB of tail, took about 20 MB. Log nodes kept 58 MB
+live throughout, and the tiering node at most 113 MB between rounds.
+
+## Causes
+
+| Cause | Evidence | Change |
+| --- | --- | --- |
+| Log replies were not bounded by the heap. Every tail read 8 MiB at once, out of an offloaded segment of 16 MiB that was fetched and decoded whole. | The largest item of both heap dumps: 139 and 89 MB | Segments have blocks of 128 KiB, read by range. A reply is at most a thousandth of the heap. |
+| A worker that was reading its tail missed the timeout of a count request. Its shards moved to the other worker, which then read the same tails. | Each worker held 4.4 to 5.7 GB of a tail of about 6 GB | Heartbeats beside that request |
+| A spill file lived as long as its last segment. | In `bench long-tail`, 319 files of 32 MiB held 2.2 GB, and the disk filled | Freed ranges are reused, and the metric counts disk space. |
+| An interrupt closed the channel while a file was mapped, and that discarded the tail. So a canceled query could restart the rebuilding. | By reading | The interrupt is deferred. |
+| Hash tables spilled while immutable chunks held the native memory, and the kernel wrote their pages again and again. | A kernel writeback thread at 94% of a core | Chunks spill from 60% of the budget on. Not measured alone: in this run the tables exceed the whole budget. |
+
+With the first and the last two changes, the same run ended with every process alive and the right row counts, at 82 to 260 MB of live heap
+and at most 925 MB of anonymous memory in a worker. One `CALL sonmar.tier` failed because the 24 GB disk was full. `TieringBacklogTest`
+has the small case, which fails on the earlier code. The run at 3M changes a second was not repeated.
+
+## Costs that followed the tail's length
+
+- `cut_offsets` decoded the bucket of every row. Each chunk now stores its start offsets, so it reads two chunks a shard.
+- The tail of every table, idle ones too, made the log node read the whole shard. Its position index now has each entry's table.
+
+## Scans of keyed tables
+
+Finding the visible rows was 14% of a busy worker's CPU time: a scan read the 8-byte mark of every row, and mispredicted a branch at
+each deleted row. Marks now have a bitmap, and only the marks of set bits are read. Thread CPU time a row on an overloaded machine, medians
+of three alternating runs:
+
+| Deleted | Superseded | Before | After |
+| --- | --- | --- | --- |
+| 0 | 0.001% | 1.7 ns | 0.2 ns |
+| 2% | 0.5% | 5.4 ns | 1.7 ns |
+| 15% | 1% | 6.1 ns | 2.6 ns |
+| 0 | 45% | 7.5 ns | 2.3 ns |
+
+## Left
+
+The heap for replies follows the number of tails that catch up at once, so hundreds of lagging tables on one worker are not bounded.
