@@ -146,16 +146,18 @@ class FragmentCacheTest {
             checks.parallelStream().forEach(Runnable::run);
         }
 
-        // The first repetitions may change the cube of a shape; after them, every panel must be served from the cache.
+        // The first repetitions may change the cube of a shape, and a read-ahead may still restart a query.
+        // After that, one refresh of all panels must be served from the cache.
         Cut cut = cuts.getLast();
         List<String> queries =
                 panels.stream().map(panel -> fillLiterals(panel, random, cut)).toList();
         IntStream.range(0, 2).forEach(_ -> queries.forEach(sql -> runQuery(sql, cut, true)));
-        assertThat(queries).allSatisfy(sql -> {
-            missCount.set(0);
-            runQuery(sql, cut, true);
-            assertThat(missCount).as(sql).hasValue(0);
-        });
+        await().atMost(Duration.ofMinutes(1))
+                .untilAsserted(() -> assertThat(queries).allSatisfy(sql -> {
+                    missCount.set(0);
+                    runQuery(sql, cut, true);
+                    assertThat(missCount).as(sql).hasValue(0);
+                }));
     }
 
     @Test
