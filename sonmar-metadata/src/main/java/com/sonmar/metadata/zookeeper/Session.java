@@ -21,6 +21,7 @@ import org.apache.curator.retry.RetryNTimes;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.Op;
 import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.client.ZKClientConfig;
 import org.apache.zookeeper.data.Stat;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Session implements AutoCloseable {
     private static final Duration RECONNECT_DELAY = Duration.ofMillis(50);
+    /** The default of 1 MB fails the listing of about 100,000 catalog versions, without which none can be removed. */
+    private static final int MAX_REPLY_BYTES = 256 << 20;
 
     private final CuratorFramework curator;
     private final Duration requestTimeout;
@@ -51,13 +54,15 @@ final class Session implements AutoCloseable {
         requestTimeout = settings.get(MetadataSettings.REQUEST_TIMEOUT);
         int sessionMillis =
                 Math.toIntExact(settings.get(MetadataSettings.SESSION_TIMEOUT).toMillis());
+        ZKClientConfig clientConfig = ZooKeeperTls.createClientConfig(settings);
+        clientConfig.setProperty(ZKClientConfig.JUTE_MAXBUFFER, Integer.toString(MAX_REPLY_BYTES));
         curator = CuratorFrameworkFactory.builder()
                 .connectString(connectString)
                 .sessionTimeoutMs(sessionMillis)
                 .connectionTimeoutMs(sessionMillis)
                 .retryPolicy(new RetryNTimes(0, 0))
                 .ensembleTracker(false)
-                .zkClientConfig(ZooKeeperTls.createClientConfig(settings))
+                .zkClientConfig(clientConfig)
                 .defaultData(Znodes.NO_DATA)
                 .build();
         curator.getConnectionStateListenable().addListener((_, state) -> {

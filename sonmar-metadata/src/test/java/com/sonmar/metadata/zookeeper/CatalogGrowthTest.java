@@ -9,16 +9,18 @@ import com.sonmar.metadata.CatalogStore;
 import com.sonmar.metadata.CommitOutcome;
 import com.sonmar.metadata.Pin;
 import com.sonmar.metadata.TaskLease;
+import java.util.ArrayList;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.stream.IntStream;
+import org.apache.zookeeper.Op;
 import org.apache.zookeeper.ZKUtil;
 import org.apache.zookeeper.ZooKeeper;
 import org.junit.jupiter.api.Test;
 
-/** A long history behind an old pin stays within ZooKeeper's limit of 1 MB for a node, a request and a reply. */
+/** A long history behind an old pin stays within ZooKeeper's size limits for a node, a request and a reply. */
 class CatalogGrowthTest extends SingleServerTest {
     private static final int COMMIT_COUNT = 10_000;
 
@@ -65,6 +67,25 @@ class CatalogGrowthTest extends SingleServerTest {
         store.readHistory().forEach(store::removeExpired);
         assertThat(zooKeeper.getChildren(Znodes.CATALOG, false)).hasSize(1);
         assertThat(reader.readLatest().getTable(tableId).archive()).isEqualTo(pointer);
+    }
+
+    @Test
+    void readsMoreVersionsThanFitOneMegabyteOfNames() throws Exception {
+        int versionCount = 120_000;
+        ZooKeeper zooKeeper = ensemble.connect("writer").getSession().getZooKeeper();
+        byte[] change = Znodes.encode(new CatalogChange(0, 0, CatalogEdit.NONE));
+        List<Op> operations = new ArrayList<>();
+        for (int version = 1; version <= versionCount; version++) {
+            operations.add(Op.setData(Znodes.CATALOG, Znodes.NO_DATA, version - 1));
+            operations.add(Znodes.createPersistent(Znodes.getPath(Znodes.CATALOG, version), change));
+            if (version % 2000 == 0) {
+                zooKeeper.multi(operations);
+                operations.clear();
+            }
+        }
+
+        assertThat(ensemble.connect("reader").getCatalogStore().readLatest().getVersion())
+                .isEqualTo(versionCount);
     }
 
     private static ArchivePointer createLongPointer(TaskLease lease, long snapshotId) {
