@@ -17,10 +17,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
-import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 
 /**
  * A cluster with one process per node on loopback, kept in one directory. Nodes run on this JVM's class path, which must
@@ -222,14 +223,18 @@ public final class LocalCluster implements AutoCloseable {
     /** Stops all nodes, each before those that it uses, and keeps their data. */
     @Override
     public void close() {
-        for (Set<Role> roles : List.of(
-                Set.of(Role.GATEWAY, Role.WORKER, Role.TIERING),
-                Set.of(Role.LOG, Role.OBJECT_STORE),
-                Set.of(Role.METADATA))) {
-            stopNodes(spec.nodes().stream()
-                    .filter(node -> roles.contains(node.role()))
-                    .toList());
-        }
+        spec.nodes().stream()
+                .collect(Collectors.groupingBy(node -> getStopPhase(node.role()), TreeMap::new, Collectors.toList()))
+                .values()
+                .forEach(this::stopNodes);
+    }
+
+    private static int getStopPhase(Role role) {
+        return switch (role) {
+            case GATEWAY, WORKER, SCANNER, TIERING -> 0;
+            case LOG, OBJECT_STORE -> 1;
+            case METADATA -> 2;
+        };
     }
 
     private void stopNodes(List<NodeSpec> nodes) {

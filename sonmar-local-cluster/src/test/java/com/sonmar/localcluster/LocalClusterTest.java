@@ -4,10 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sonmar.common.net.PortRange;
+import com.sonmar.metadata.Role;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -56,6 +59,39 @@ class LocalClusterTest {
             assertThat(foreign.isAlive()).isTrue();
         } finally {
             foreign.destroyForcibly().onExit().join();
+        }
+    }
+
+    @Test
+    void closeStopsTheNodesOfEveryRole() throws IOException {
+        ClusterDirectory directory = ClusterDirectory.create(path);
+        List<Process> processes = new ArrayList<>();
+        try (PortRange ports = PortRange.reserve()) {
+            ClusterSpec spec = ClusterSpec.create(
+                    new ClusterOptions().setBasePort(ports.getBasePort()).setNodeCount(Role.SCANNER, 1));
+            directory.writeSpec(spec);
+            for (NodeSpec node : spec.nodes()) {
+                // The shell has a node's arguments, and waits for input.
+                processes.add(new ProcessBuilder(
+                                "sh",
+                                "-c",
+                                "echo; read line",
+                                "node",
+                                "--config",
+                                directory.getConfigFile(node).toString())
+                        .start());
+                assertThat(processes.getLast().getInputStream().read()).isEqualTo('\n');
+                ClusterDirectory.replaceFile(
+                        directory.getPidFile(node), processes.getLast().pid() + "\n");
+            }
+            LocalCluster cluster = LocalCluster.open(path);
+            assertThat(cluster.getNodes()).allMatch(NodeStatus::isRunning);
+
+            cluster.close();
+
+            assertThat(cluster.getNodes()).noneMatch(NodeStatus::isRunning);
+        } finally {
+            processes.forEach(process -> process.destroyForcibly().onExit().join());
         }
     }
 }
