@@ -22,6 +22,7 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.InetSocketAddress;
+import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Optional;
@@ -53,11 +54,12 @@ public final class NodeHttpServer implements AutoCloseable {
     private final AtomicReference<HttpHandler> roleHandler = new AtomicReference<>(STARTING_HANDLER);
 
     NodeHttpServer(NodeAddress bindAddress, Settings settings) {
-        // A gateway authenticates users itself, and a browser would ask its user for a certificate.
-        boolean servesOnlyNodes = settings.get(NodeSettings.ROLE) != Role.GATEWAY;
+        Role role = settings.get(NodeSettings.ROLE);
         Optional<ClusterTls> tls = ClusterTls.load(settings);
         try {
-            server = tls.isPresent() ? createTlsServer(tls.get().getContext(), servesOnlyNodes) : HttpServer.create();
+            server = tls.isPresent()
+                    ? createTlsServer(tls.get().getContext(), requiresCertificate(role))
+                    : HttpServer.create();
             server.bind(new InetSocketAddress(bindAddress.host(), bindAddress.port()), ACCEPT_BACKLOG);
         } catch (IOException e) {
             throw SqlState.SYSTEM_ERROR.toException("cannot listen for HTTP on %s: %s", bindAddress, e);
@@ -66,34 +68,15 @@ public final class NodeHttpServer implements AutoCloseable {
         List.of(new JvmMemoryMetrics(), new JvmThreadMetrics(), new ProcessorMetrics(), new UptimeMetrics())
                 .forEach(binder -> binder.bindTo(meterRegistry));
         server.setExecutor(Thread::startVirtualThread);
-        addContext("/health", exchange -> {
-            if (readiness.getAsBoolean()) {
-                sendText(exchange, HttpURLConnection.HTTP_OK, "ready\n");
-            } else {
-                sendText(exchange, HttpURLConnection.HTTP_UNAVAILABLE, "not ready\n");
-            }
-        });
-        addContext("/metrics", exchange -> sendText(exchange, HttpURLConnection.HTTP_OK, meterRegistry.scrape()));
-        addContext("/", exchange -> {
-            if (servesOnlyNodes && exchange instanceof HttpsExchange secured && !hasClientCertificate(secured)) {
-                sendText(
-                        exchange,
-                        HttpURLConnection.HTTP_FORBIDDEN,
-                        "this path needs a client certificate of the cluster's authority\n");
-            } else {
-                roleHandler.get().handle(exchange);
-            }
-        });
+        server.createContext("/", exchange -> routeRequest(exchange, role))
+                .getFilters()
+                .add(new OriginGuard(!(server instanceof HttpsServer)));
         server.start();
     }
 
     /** Serves all other paths with {@code handler}, on virtual threads, until the node stops. */
     public void setRoleHandler(HttpHandler handler) {
         roleHandler.set(handler);
-    }
-
-    public InetSocketAddress getSocketAddress() {
-        return server.getAddress();
     }
 
     NodeAddress getAddress() {
@@ -137,8 +120,37 @@ public final class NodeHttpServer implements AutoCloseable {
         }
     }
 
-    private void addContext(String path, HttpHandler handler) {
-        server.createContext(path, handler).getFilters().add(new OriginGuard(!(server instanceof HttpsServer)));
+    /** A gateway authenticates users itself, and a browser would ask its user for a certificate. */
+    private static boolean requiresCertificate(Role role) {
+        return role != Role.GATEWAY;
+    }
+
+    /** The JDK's contexts match by prefix, and would take the requests for a bucket such as {@code metrics}. */
+    private void routeRequest(HttpExchange exchange, Role role) throws IOException {
+        URI uri = exchange.getRequestURI();
+        boolean isS3Operation = role == Role.OBJECT_STORE && uri.getRawQuery() != null;
+        if (uri.getPath().equals("/health") && !isS3Operation) {
+            sendHealth(exchange);
+        } else if (uri.getPath().equals("/metrics") && !isS3Operation) {
+            sendText(exchange, HttpURLConnection.HTTP_OK, meterRegistry.scrape());
+        } else if (requiresCertificate(role)
+                && exchange instanceof HttpsExchange secured
+                && !hasClientCertificate(secured)) {
+            sendText(
+                    exchange,
+                    HttpURLConnection.HTTP_FORBIDDEN,
+                    "this path needs a client certificate of the cluster's authority\n");
+        } else {
+            roleHandler.get().handle(exchange);
+        }
+    }
+
+    private void sendHealth(HttpExchange exchange) throws IOException {
+        if (readiness.getAsBoolean()) {
+            sendText(exchange, HttpURLConnection.HTTP_OK, "ready\n");
+        } else {
+            sendText(exchange, HttpURLConnection.HTTP_UNAVAILABLE, "not ready\n");
+        }
     }
 
     private static void sendText(HttpExchange exchange, int status, String text) throws IOException {
