@@ -154,8 +154,12 @@ final class DashboardCommands {
             description =
                     "Lose one node under the dashboards' load. The figures are the p99, the errors and the longest write stall.")
     static final class FailoverCommand extends DashboardWorkload {
-        @Option(names = "--role", paramLabel = "ROLE", description = "The role of the node that is lost (default log).")
-        String roleLabel = "log";
+        @Option(
+                names = "--role",
+                paramLabel = "ROLE",
+                description = "The role of the node that is lost (default log).",
+                converter = ClusterCommand.RoleConverter.class)
+        Role role = Role.LOG;
 
         @Option(names = "--node", paramLabel = "N", description = "Which node of that role, from 1 (default 1).")
         int nodeNumber = 1;
@@ -170,7 +174,7 @@ final class DashboardCommands {
         @Override
         boolean runWorkload(Console console) {
             checkRange("--node", nodeNumber, 1, 1000);
-            Role role = Role.parseLabel(roleLabel);
+
             TemporaryCluster.Options clusterOptions = cluster.toOptions(DashboardBenchmark.SETTINGS);
             clusterOptions.cluster().setMinNodeCount(role, 2);
             return new DashboardBenchmark(new Failover(toOptions(), role, nodeNumber, signal, console))

@@ -42,7 +42,7 @@ class SonmarTest {
                     --log-servers | 2                | the number of log nodes is 2
                     --base-port   | 65530            | the base port is 65530
                     --heap        | big              | invalid value "big"
-                    --jvm-option  | boss=-Xmx1g      | invalid --jvm-option "boss=-Xmx1g"
+                    --jvm-option  | user=-Xmx1g      | invalid --jvm-option "user=-Xmx1g"
                     """)
     void invalidOptionStartsNothing(String option, String value, String expectedMessage) {
         assertThat(runCommand("cluster", "start", "--data-dir", directory.toString(), option, value))
@@ -58,6 +58,12 @@ class SonmarTest {
 
         assertThat(runCommand("node", "--config", file.toString())).isEqualTo(1);
         assertThat(output.toString()).contains("lacks the setting node.role");
+    }
+
+    @Test
+    void unknownRoleIsAUsageError() {
+        assertThat(runCommand("bench", "failover", "--role", "unknown")).isEqualTo(2);
+        assertThat(output.toString()).contains("'unknown' is not a role");
     }
 
     private int runCommand(String... arguments) {
