@@ -11,6 +11,7 @@ import com.sonmar.common.error.SqlState;
 import com.sonmar.common.security.Privilege;
 import com.sonmar.common.settings.Settings;
 import com.sonmar.coordinator.PinnedCut;
+import com.sonmar.gateway.schema.StagingNames;
 import com.sonmar.gateway.security.User;
 import com.sonmar.gateway.session.SessionServices;
 import com.sonmar.metadata.ArchivePointer;
@@ -19,7 +20,6 @@ import java.net.HttpURLConnection;
 import java.net.URI;
 import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.Matcher;
@@ -33,6 +33,7 @@ public record IcebergCatalog(SessionServices services, Archive archive, String c
     static final String PATH_PREFIX = "/iceberg/";
     private static final String NAMESPACE = "public";
     private static final Pattern NAMESPACE_PATH = Pattern.compile("v1/namespaces/([^/]+)(/tables(?:/([^/]+))?)?");
+    private static final Pattern PARENT_PARAMETER = Pattern.compile("(?:^|&)parent=([^&]+)");
     private static final List<String> ENDPOINTS = List.of(
             "GET /v1/{prefix}/namespaces",
             "GET /v1/{prefix}/namespaces/{namespace}",
@@ -78,10 +79,7 @@ public record IcebergCatalog(SessionServices services, Archive archive, String c
             body.putObject("overrides");
             ENDPOINTS.forEach(body.putArray("endpoints")::add);
         } else if (rawPath.equals("v1/namespaces")) {
-            ArrayNode namespaces = body.putArray("namespaces");
-            if (Arrays.stream(query.split("&")).noneMatch(parameter -> parameter.matches("parent=.+"))) {
-                namespaces.addArray().add(NAMESPACE);
-            }
+            putNamespaces(body.putArray("namespaces"), query);
         } else if (!path.matches()) {
             throw toNotFound(SqlState.UNDEFINED_OBJECT, "catalog path", rawPath);
         } else if (!path.group(1).equals(NAMESPACE)) {
@@ -95,6 +93,15 @@ public record IcebergCatalog(SessionServices services, Archive archive, String c
             putTable(body, user, URLDecoder.decode(path.group(3), StandardCharsets.UTF_8));
         }
         return body;
+    }
+
+    private static void putNamespaces(ArrayNode namespaces, String query) {
+        Matcher parent = PARENT_PARAMETER.matcher(query);
+        if (!parent.find()) {
+            namespaces.addArray().add(NAMESPACE);
+        } else if (!parent.group(1).equals(NAMESPACE)) {
+            throw toNotFound(SqlState.INVALID_SCHEMA_NAME, "namespace", parent.group(1));
+        }
     }
 
     private void putStorageDefaults(ObjectNode defaults) {
@@ -113,13 +120,14 @@ public record IcebergCatalog(SessionServices services, Archive archive, String c
 
     private void putIdentifiers(ArrayNode identifiers) {
         try (PinnedCut cut = services.cutResolver().resolveFreshCut()) {
-            for (TableEntry table : cut.getCatalog().getTables()) {
-                identifiers
-                        .addObject()
-                        .put("name", table.definition().name())
-                        .putArray("namespace")
-                        .add(NAMESPACE);
-            }
+            cut.getCatalog().getTables().stream()
+                    .map(table -> table.definition().name())
+                    .filter(name -> !StagingNames.isStagingName(name))
+                    .forEach(name -> identifiers
+                            .addObject()
+                            .put("name", name)
+                            .putArray("namespace")
+                            .add(NAMESPACE));
         }
     }
 

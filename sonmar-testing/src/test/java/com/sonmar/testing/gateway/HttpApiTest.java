@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.sonmar.localcluster.NodeStatus;
+import com.sonmar.testing.SqlClient;
 import com.sonmar.testing.TestCluster;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -121,6 +122,28 @@ class HttpApiTest {
             return new BufferedReader(new InputStreamReader(socket.getInputStream(), StandardCharsets.US_ASCII))
                     .readLine();
         }
+    }
+
+    @Test
+    void icebergCatalogListsOnlyWhatExists() throws Exception {
+        assertThat(cluster.sendGet(GATEWAY, "/iceberg/v1/namespaces").body())
+                .isEqualTo("{\"namespaces\":[[\"public\"]]}");
+        assertThat(cluster.sendGet(GATEWAY, "/iceberg/v1/namespaces?parent=public")
+                        .body())
+                .isEqualTo("{\"namespaces\":[]}");
+        assertThat(cluster.sendGet(GATEWAY, "/iceberg/v1/namespaces?parent=missing")
+                        .body())
+                .contains("NoSuchNamespaceException");
+
+        String tablesPath = "/iceberg/v1/namespaces/public/tables";
+        String committedTables = cluster.sendGet(GATEWAY, tablesPath).body();
+        try (SqlClient client = new SqlClient(cluster.openConnection())) {
+            client.execute("BEGIN");
+            client.execute("CREATE TABLE pending (id bigint)");
+            assertThat(cluster.sendGet(GATEWAY, tablesPath).body()).isEqualTo(committedTables);
+            client.execute("COMMIT");
+        }
+        assertThat(cluster.sendGet(GATEWAY, tablesPath).body()).contains("\"pending\"");
     }
 
     private static HttpResponse<String> sendQuery(Map<String, String> request) throws Exception {
