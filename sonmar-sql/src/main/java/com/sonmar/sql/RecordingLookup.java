@@ -74,11 +74,6 @@ final class RecordingLookup implements TableLookup {
         return lookup.findSystemTable(qualifiedName);
     }
 
-    @Override
-    public Optional<String> findSystemView(String qualifiedName) {
-        return lookup.findSystemView(qualifiedName);
-    }
-
     UsedRelations getUsedRelations() {
         return new UsedRelations(List.copyOf(resolutions));
     }

@@ -7,7 +7,7 @@ public final class RadixSorter {
 
     private RadixSorter() {}
 
-    /** Returns the row indexes in ascending order of {@code column}, with nulls last. */
+    /** Returns the row indexes in ascending order of {@code column}, with nulls last. Only the nulls lose their input order. */
     public static int[] sortRows(LongVector column) {
         int[] order = new int[column.size()];
         long[] keys = new long[column.size()];

@@ -83,7 +83,7 @@ public sealed interface CatalogObject {
      *
      * @param streamName the prefix of its tasks' progress registers and log streams, unique across clusters
      * @param topicId tells the topic from a later one of the same name
-     * @param options may include passwords
+     * @param options name credentials only by their files
      */
     record KafkaSource(
             long id,

@@ -38,20 +38,15 @@ final class JsonValueWriter {
             // Jackson quotes NaN and the infinities.
             case REAL -> json.writeNumber((float) ((DoubleVector) vector).values()[row]);
             case DOUBLE -> json.writeNumber(((DoubleVector) vector).values()[row]);
-            case TIMESTAMP, TIMESTAMPTZ -> json.writeString(formatTimestamp(type, vector, row));
+            case TIMESTAMP, TIMESTAMPTZ ->
+                json.writeString(Instant.EPOCH
+                        .plus(getLong(vector, row), ChronoUnit.MICROS)
+                        .toString());
             case JSON, JSONB -> json.writeRawValue(textFormat.format(type, vector, row));
             case ARRAY ->
                 writeArray(requireNonNull(type.elementType()), (List<?>) ((ObjectVector) vector).values()[row]);
             default -> json.writeString(textFormat.format(type, vector, row));
         }
-    }
-
-    private String formatTimestamp(DataType type, Vector vector, int row) {
-        long micros = getLong(vector, row);
-        boolean isInfinite = micros == Long.MIN_VALUE || micros == Long.MAX_VALUE;
-        return isInfinite
-                ? textFormat.format(type, vector, row)
-                : Instant.EPOCH.plus(micros, ChronoUnit.MICROS).toString();
     }
 
     private void writeArray(DataType elementType, List<?> elements) throws IOException {

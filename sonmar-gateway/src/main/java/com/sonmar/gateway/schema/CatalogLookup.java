@@ -37,9 +37,4 @@ public record CatalogLookup(Catalog catalog, SystemTables systemTables) implemen
     public Optional<List<Column>> findSystemTable(String qualifiedName) {
         return systemTables.findTable(qualifiedName).map(SystemTable::getColumns);
     }
-
-    @Override
-    public Optional<String> findSystemView(String qualifiedName) {
-        return systemTables.findViewQuery(qualifiedName);
-    }
 }

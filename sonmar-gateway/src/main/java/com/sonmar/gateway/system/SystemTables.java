@@ -19,8 +19,6 @@ import org.jspecify.annotations.Nullable;
 public final class SystemTables {
     private final Map<String, SystemTable<?>> tablesByName = new ConcurrentSkipListMap<>();
 
-    private final Map<String, String> viewQueriesByName = new ConcurrentSkipListMap<>();
-
     public void register(SystemTable<?> table) {
         if (tablesByName.putIfAbsent(table.getQualifiedName(), table) != null) {
             throw new IllegalArgumentException("system table " + table.getQualifiedName() + " is already registered");
@@ -29,15 +27,6 @@ public final class SystemTables {
 
     public Optional<SystemTable<?>> findTable(String qualifiedName) {
         return Optional.ofNullable(tablesByName.get(qualifiedName));
-    }
-
-    /** Registers a view whose query reads only system relations. */
-    public void registerView(String qualifiedName, String sql) {
-        viewQueriesByName.put(qualifiedName, sql);
-    }
-
-    public Optional<String> findViewQuery(String qualifiedName) {
-        return Optional.ofNullable(viewQueriesByName.get(qualifiedName));
     }
 
     /** Returns the tables in order of name. */

@@ -46,10 +46,7 @@ final class NamedRelations {
                     systemName, List.of(), columns.stream().map(Column::type).toList());
             return BoundQuery.of(context.getRelations().createLeaf(plan), getNames(columns));
         }
-        String systemSql = tables.findSystemView(systemName).orElse(null);
-        if (systemSql != null) {
-            return bindViewText(context, systemSql, Map.of());
-        }
+
         Source source = sources.get(reference.name());
         View view = !reference.isInPublicSchema()
                 ? null

@@ -30,9 +30,4 @@ public interface TableLookup {
     default Optional<List<Column>> findSystemTable(String qualifiedName) {
         return Optional.empty();
     }
-
-    /** Returns the query of a view over system tables, such as {@code pg_catalog.pg_class}. */
-    default Optional<String> findSystemView(String qualifiedName) {
-        return Optional.empty();
-    }
 }
