@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A statement that resolves its cut first, and is then planned against that cut's catalog, on every execution. */
 final class PlannedStatement implements SessionStatement {
-    private static final int MAX_RESTART_COUNT = 10;
+    private static final int MAX_RESTART_COUNT = 30;
 
     private final GatewaySession session;
     private final DataStatement statement;

@@ -49,20 +49,21 @@ final class CubeAdmission {
     @Nullable
     CubePlan admitFragment(FlatFragment flat, TableSource source, BooleanSupplier isLoading) {
         CubePlan plan = planCube(flat, false);
-        if (plan == null
-                || cubes.containsKey(plan.cube())
-                || seenDefinitions.asMap().putIfAbsent(plan.cube(), ADMISSION_PERIOD) != null) {
+        if (plan == null || cubes.containsKey(plan.cube())) {
             return plan;
         }
+        boolean isRepeated = seenDefinitions.asMap().putIfAbsent(plan.cube(), ADMISSION_PERIOD) != null;
         boolean resemblesPanel = plan.segments().size() != 1
                 || plan.segments().getFirst().end() > flat.fragment().context().nowMicros() - RECENT_MICROS;
-        if (!resemblesPanel
-                || !source.mayWait()
-                || !(recordSighting() || isLoading.getAsBoolean())
-                || source.getRunningQueryCount() < BURST_QUERY_COUNT) {
-            return null;
+        boolean isColdStart = resemblesPanel
+                && (recordSighting() || isLoading.getAsBoolean())
+                && source.getRunningQueryCount() >= BURST_QUERY_COUNT;
+        if (!isColdStart) {
+            return isRepeated ? plan : null;
         }
-        Futures.sleep(BURST_WAIT);
+        if (source.mayWait()) {
+            Futures.sleep(BURST_WAIT);
+        }
         return planCube(flat, true);
     }
 

@@ -63,11 +63,6 @@ final class NodeContent {
         return changes;
     }
 
-    /** Waits for every base, and ignores failures, so that a query restarts only once for all of its scans. */
-    void awaitBases() {
-        cubeStates.forEach(SliceNode.State::awaitBase);
-    }
-
     /** Waits for the bases. */
     List<StateRun> awaitRuns() {
         List<StateRun> runs = new ArrayList<>();

@@ -9,6 +9,7 @@ import com.sonmar.incremental.time.Slice;
 import com.sonmar.incremental.time.SliceLevels;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,8 +25,6 @@ final class SegmentReader {
     /** An edge is read from rows if its lookup selects less than this part of them. Otherwise shared nodes cost less. */
     private static final int MIN_UNSHARED_SELECTIVITY = 16;
 
-    private static final int MAX_WARM_PENDING_COUNT = 3;
-
     private final Cube cube;
     private final RowBlocks blocks;
     private final FutureRows futureRows;
@@ -35,7 +34,8 @@ final class SegmentReader {
     private final List<SliceNode<StateRun>> outdatedNodes = new ArrayList<>();
 
     private final List<Runnable> edges = new ArrayList<>();
-    private int pendingNodeCount;
+    private final List<NodeContent> contents = new ArrayList<>();
+    private final List<CompletableFuture<StateRun>> pendingBases = new ArrayList<>();
     /** The adjacent segments that include the current one. */
     private Slice window = Slice.NULLS;
 
@@ -48,10 +48,8 @@ final class SegmentReader {
         readAhead = new ReadAhead(cube, blocks, context, rowLookup);
     }
 
-    /** Returns the content of each segment at {@code positions}, which are not before the context's version. Returns null instead of a long wait, unless the source may wait. */
-    @Nullable
-    List<NodeContent> readSegments(List<Slice> segments, List<Long> positions) {
-        List<NodeContent> contents = new ArrayList<>();
+    /** Takes the states of the nodes that cover {@code segments}, and returns the bases that are not ready. */
+    List<CompletableFuture<StateRun>> addNodes(List<Slice> segments) {
         for (int index = 0; index < segments.size(); index++) {
             Slice segment = segments.get(index);
             if (index == 0 || segment.start() > window.end() || window.start() == Slice.NULL_TIME) {
@@ -66,15 +64,12 @@ final class SegmentReader {
                 readAhead.addSegment(remainder, slices.getLast(), window.start());
             }
         }
-        if (pendingNodeCount > 0) {
-            // After a long wait the query restarts at a new cut, whose edges are in other blocks.
-            readAhead.start();
-            if (!context.source().mayWait() && (pendingNodeCount > MAX_WARM_PENDING_COUNT || cube.hasScanBacklog())) {
-                return null;
-            }
-            contents.forEach(NodeContent::awaitBases);
-            contents.forEach(NodeContent::awaitRuns);
-        }
+        readAhead.start();
+        return pendingBases;
+    }
+
+    /** Returns the content of the segments of {@link #addNodes} at {@code positions}, which are not before the context's version. */
+    List<NodeContent> addRows(List<Slice> segments, List<Long> positions) {
         edges.forEach(Runnable::run);
         List<TimeRows> laterChanges = context.version().getChangesUpTo(positions);
         for (int index = 0; index < segments.size(); index++) {
@@ -160,7 +155,9 @@ final class SegmentReader {
         int firstChange = content.getChanges().size();
         SliceNode.State<StateRun> state = content.addCubeNode(node);
         if (state != null) {
-            pendingNodeCount += state.base().isDone() ? 0 : 1;
+            if (!state.base().isDone()) {
+                pendingBases.add(state.base());
+            }
             checkAge(node, state, content, firstChange);
         }
         return state != null;

@@ -40,12 +40,6 @@ final class SliceNode<L> {
      * @param maxChangeTime the latest time of the rows that have changed since the node's first state
      */
     record State<L>(Version version, CompletableFuture<L> base, List<L> recent, long maxChangeTime) {
-        /** Returns whether the base was computed. */
-        boolean awaitBase() {
-            return base.state() == Future.State.SUCCESS
-                    || Futures.getResult(base.handle((_, failure) -> failure == null));
-        }
-
         /** Waits for the base. */
         List<L> getLayers() {
             List<L> all = new ArrayList<>(recent.size() + 1);
@@ -82,7 +76,7 @@ final class SliceNode<L> {
 
     /** Waits for the newest base, and returns whether it was computed. */
     boolean awaitBase() {
-        return states.getLast().awaitBase();
+        return Futures.getResult(states.getLast().base().handle((_, failure) -> failure == null));
     }
 
     Slice getSlice() {

@@ -42,6 +42,7 @@ public final class TableCubes {
     /** The nodes that receive the arriving rows are refreshed sooner, so that a rare query finds little to catch up. */
     private static final long MAX_HEAD_NODE_AGE_NANOS = Duration.ofMillis(400).toNanos();
 
+    private static final int MAX_WARM_PENDING_COUNT = 3;
     private static final long MAX_SHORT_SLICE_LENGTH = 300 * SliceLevels.SECOND;
 
     private final TableDefinition table;
@@ -99,10 +100,22 @@ public final class TableCubes {
         try {
             ReadContext context = ReadContext.create(
                     source, currentFeed, version, fragment.context().nowMicros());
-            List<NodeContent> contents = new SegmentReader(cube, blocks, futureRows, context, plan.getRowLookup())
-                    .readSegments(plan.segments(), positions);
-
-            return contents == null ? null : new CubeQuery(cube, plan).run(fragment, contents, queryBudget);
+            Supplier<SegmentReader> readers =
+                    () -> new SegmentReader(cube, blocks, futureRows, context, plan.getRowLookup());
+            SegmentReader reader = readers.get();
+            List<CompletableFuture<StateRun>> pendingBases = reader.addNodes(plan.segments());
+            if (!pendingBases.isEmpty()) {
+                if (!source.mayWait() && (pendingBases.size() > MAX_WARM_PENDING_COUNT || cube.hasScanBacklog())) {
+                    return null;
+                }
+                // A waiting reader would keep its versions' rows in memory. Waiting for all bases makes the query
+                // restart at most once.
+                reader = readers.get();
+                Futures.getResult(CompletableFuture.allOf(pendingBases.toArray(CompletableFuture<?>[]::new)));
+                reader.addNodes(plan.segments());
+            }
+            return new CubeQuery(cube, plan)
+                    .run(fragment, reader.addRows(plan.segments(), positions), queryBudget);
         } catch (SonmarException e) {
             if (Cube.isCausedByDefinition(e)) {
                 rejectCube(

@@ -166,6 +166,7 @@ public final class TableFeed {
         List<Version> retained = new ArrayList<>(versions);
         retained.add(retained.getLast().createNext(table, positions, totalBytes.get()));
         while (retained.get(1).getAgeNanos() > HISTORY_NANOS) {
+            retained.getFirst().releaseEntriesUpTo(retained.get(1));
             retiredVersions.addLast(new RetiredVersion(new WeakReference<>(retained.removeFirst()), System.nanoTime()));
         }
         versions = retained;
