@@ -45,6 +45,9 @@ record CacheScan(
         List<Batch> batches = fragment.output() instanceof FragmentOutput.PartialAggregate
                 ? cache.runAggregate(fragment, this, request.positions())
                 : cache.runOnSmallTable(fragment, this, request.positions());
+        if (batches != null && fragment.output() instanceof FragmentOutput.PartialAggregate) {
+            scheduler.recordCacheHit();
+        }
         return batches == null
                 ? new ScanResult(BatchStream.of(List.of()), List.of())
                 : ScanResult.of(BatchStream.of(batches), List.of(new SplitReceipt.WholeTable(request.positions())))

@@ -42,6 +42,11 @@ final class ScanScheduler implements AutoCloseable {
     /** A thread's fetched chunks and decoded pages, a few MiB, are outside the query memory budget. */
     private static final long HEAP_BYTES_PER_THREAD = 32 << 20;
 
+    private static final long HIT_PERIOD_NANOS = Duration.ofMillis(100).toNanos();
+    private static final long MAX_BACKLOG_NANOS = Duration.ofSeconds(2).toNanos();
+    private static final int CORES_PER_THREAD_BESIDE_HITS = 6;
+    private static final int MIN_THREAD_COUNT = 3;
+
     private final Set<RankedStep> runningSteps = ConcurrentHashMap.newKeySet();
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("scan-timer").daemon().factory());
@@ -50,6 +55,8 @@ final class ScanScheduler implements AutoCloseable {
     private final int threadCount;
     private final AtomicInteger pausedCount = new AtomicInteger();
     private volatile long overlongCount;
+    private volatile long lastHitNanos = System.nanoTime() - HIT_PERIOD_NANOS;
+    private long lastCatchUpNanos = System.nanoTime();
 
     ScanScheduler(int threadCount) {
         this.threadCount = threadCount;
@@ -79,7 +86,7 @@ final class ScanScheduler implements AutoCloseable {
         overlongCount = runningSteps.stream()
                 .filter(step -> !step.isForCache && now - step.startNanos > OVERLONG_STEP_TIME.toNanos())
                 .count();
-        int size = threadCount
+        int size = chooseThreadCount(now)
                 + (int) Math.min(
                         overlongCount, MAX_OVERLONG_STEP_COUNT + Math.min(pausedCount.get(), MAX_PAUSED_STEP_COUNT));
         if (size > pool.getCorePoolSize()) {
@@ -89,6 +96,25 @@ final class ScanScheduler implements AutoCloseable {
             pool.setCorePoolSize(size);
             pool.setMaximumPoolSize(size);
         }
+    }
+
+    /** Records that the worker has answered a query from its cache. */
+    void recordCacheHit() {
+        lastHitNanos = System.nanoTime();
+    }
+
+    /**
+     * A thread that wakes on a busy core waits for up to a scheduler tick, whatever its priority, and a cached query passes through
+     * many threads. Scans therefore leave most cores idle while such queries arrive, unless the cache itself is behind.
+     */
+    private int chooseThreadCount(long now) {
+        if (pool.getQueue().isEmpty()
+                || 2 * runningSteps.stream().filter(step -> step.isForCache).count() < runningSteps.size()) {
+            lastCatchUpNanos = now;
+        }
+        return now - lastHitNanos < HIT_PERIOD_NANOS && now - lastCatchUpNanos < MAX_BACKLOG_NANOS
+                ? Math.max(Math.min(MIN_THREAD_COUNT, threadCount), threadCount / CORES_PER_THREAD_BESIDE_HITS)
+                : threadCount;
     }
 
     /** The processor time of one scan. */
