@@ -62,11 +62,11 @@ final class NodeSizeLimits {
     /** Returns the most that a scan has output for a slice as long as {@code slice}, if there was one. */
     @Nullable
     Long findScannedBytes(Slice slice) {
-        return scannedBytesByLength.get(slice.getLength());
+        return scannedBytesByLength.get(Math.max(slice.getLength(), SliceLevels.HEAD_LENGTH));
     }
 
     void recordScan(Slice slice, long outputBytes) {
-        scannedBytesByLength.merge(slice.getLength(), outputBytes, Math::max);
+        scannedBytesByLength.merge(Math.max(slice.getLength(), SliceLevels.HEAD_LENGTH), outputBytes, Math::max);
     }
 
     boolean isOversized(Slice slice) {

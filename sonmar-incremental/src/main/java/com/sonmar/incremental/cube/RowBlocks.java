@@ -1,5 +1,7 @@
 package com.sonmar.incremental.cube;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Lists;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.schema.TableDefinition;
@@ -9,6 +11,8 @@ import com.sonmar.incremental.feed.Version;
 import com.sonmar.incremental.rows.Lookup;
 import com.sonmar.incremental.rows.TimeRows;
 import com.sonmar.incremental.time.Slice;
+import com.sonmar.incremental.time.SliceLevels;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
@@ -17,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,8 +34,13 @@ final class RowBlocks {
     private static final int BATCHES_PER_RUN = 32;
 
     private static final int MAX_SCAN_COUNT = 6;
+    private static final int MAX_SCANNED_EDGE_COUNT = 8;
 
     private final TableDefinition table;
+    private final Cache<Slice, AtomicInteger> edgeCounts = Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .expireAfterWrite(Duration.ofSeconds(2))
+            .build();
     private final Semaphore scanPermits = new Semaphore(MAX_SCAN_COUNT, true);
     private final ConcurrentMap<Slice, List<Block>> blocks = new ConcurrentHashMap<>();
 
@@ -45,6 +55,13 @@ final class RowBlocks {
             block.usedColumns.addAll(columns);
         }
         return block.node;
+    }
+
+    /** Returns whether an edge of a past window is read from a block, which costs about as much as scanning many such edges. */
+    boolean admitEdge(Slice edge, List<Integer> columns) {
+        Slice slice = Slice.enclose(edge.start(), SliceLevels.HEAD_LENGTH);
+        return findVariant(blocks.getOrDefault(slice, List.of()), columns) != null
+                || edgeCounts.get(slice, _ -> new AtomicInteger()).incrementAndGet() > MAX_SCANNED_EDGE_COUNT;
     }
 
     /** Loads a block ahead of its use, with the index of {@code lookup}. */

@@ -111,7 +111,10 @@ final class SegmentReader {
     }
 
     private void addSlice(Slice slice, NodeContent content) {
-        if (slice.getLength() < SliceLevels.HEAD_LENGTH) {
+        if (slice.getLength() < SliceLevels.HEAD_LENGTH
+                && (context.isLive(window)
+                        || blocks.admitEdge(
+                                slice, cube.getAggregator().getDefinition().columns()))) {
             edges.add(() -> addEdge(slice, content));
             return;
         }

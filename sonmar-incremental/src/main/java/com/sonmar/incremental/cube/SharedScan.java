@@ -72,7 +72,11 @@ record SharedScan(TableSource source, Version version) {
                 .map(group -> new SliceScans.CubeSlices(
                         group.getFirst().cube().getDefinition(),
                         group.stream().map(SliceRequest::getSlice).toList(),
-                        group.getFirst().cube().getSizeLimits().getMaxTableBytes(slices.getFirst())))
+                        group.stream()
+                                .mapToLong(request ->
+                                        request.cube().getSizeLimits().getMaxTableBytes(request.getSlice()))
+                                .max()
+                                .orElseThrow()))
                 .toList();
         Map<Long, List<TaggedBatch>> batchesByTag = source
                 .runFragment(

@@ -2,6 +2,9 @@ package com.sonmar.incremental.cube;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.sonmar.incremental.TableSource;
 import com.sonmar.incremental.feed.TableFeed;
@@ -117,14 +120,17 @@ final class SliceLoader {
         return null;
     }
 
-    /** The slices of one scan are disjoint: they have one length, or there is only one. */
+    /** The slices of one scan are disjoint. */
     private static List<SliceRequest> takeRequests(SequencedMap<Slice, QueuedSlice> queue) {
-        Slice first = queue.firstEntry().getKey();
+        RangeSet<Long> takenTimes = TreeRangeSet.create();
         List<SliceRequest> requests = new ArrayList<>();
         long outputBytes = 0;
         for (Iterator<Map.Entry<Slice, QueuedSlice>> entries = queue.entrySet().iterator(); entries.hasNext(); ) {
             Map.Entry<Slice, QueuedSlice> entry = entries.next();
-            if (requests.isEmpty() || (first.isBounded() && entry.getKey().getLength() == first.getLength())) {
+            Range<Long> times =
+                    Range.closedOpen(entry.getKey().start(), entry.getKey().end());
+            if (requests.isEmpty() || (entry.getKey().isBounded() && !takenTimes.intersects(times))) {
+                takenTimes.add(times);
                 outputBytes += entry.getValue().requests().stream()
                         .mapToLong(SliceLoader::estimateOutputBytes)
                         .sum();
@@ -133,6 +139,9 @@ final class SliceLoader {
                 }
                 requests.addAll(entry.getValue().requests());
                 entries.remove();
+                if (!entry.getKey().isBounded()) {
+                    break;
+                }
             }
         }
         return requests;

@@ -43,6 +43,9 @@ public final class TableCubes {
     private static final long MAX_HEAD_NODE_AGE_NANOS = Duration.ofMillis(400).toNanos();
 
     private static final int MAX_WARM_PENDING_COUNT = 3;
+    /** Queries that wait for scans do not use their other nodes, but will need them. */
+    private static final long EXPIRY_DELAY_NANOS = Duration.ofSeconds(10).toNanos();
+
     private static final long MAX_SHORT_SLICE_LENGTH = 300 * SliceLevels.SECOND;
 
     private final TableDefinition table;
@@ -56,6 +59,8 @@ public final class TableCubes {
     /** The last query's now(), less the monotonic clock. */
     private volatile long clockOffsetMicros;
 
+    private long expiryResumptionNanos = System.nanoTime();
+
     public TableCubes(TableDefinition table) {
         this.table = table;
         blocks = new RowBlocks(table);
@@ -67,12 +72,7 @@ public final class TableCubes {
 
     /** Returns null if the fragment has to be scanned. */
     public @Nullable CubePlan admitFragment(FlatFragment flat, TableSource source) {
-        return admission.admitFragment(
-                flat,
-                source,
-                () -> (feed instanceof CompletableFuture<TableFeed> started && !started.isDone())
-                        || shortSliceLoader.hasBacklog()
-                        || longSliceLoader.hasBacklog());
+        return admission.admitFragment(flat, source, this::isLoading);
     }
 
     /** Returns null if the source may not wait and the cube is cold, or else the fragment's partial states at {@code positions}. */
@@ -147,10 +147,15 @@ public final class TableCubes {
                 version,
                 (future, range) ->
                         cubes.values().forEach(cube -> cube.extendHead(future, range, future.getOldestVersion())));
-        try (TaskGroup tasks = new TaskGroup(Runtime.getRuntime().availableProcessors() / 4 + 1)) {
-            tasks.submit(() -> maintainNodes(blocks.listNodes(), blocks::removeNode, version, Slice.NULLS));
+        if (isLoading()) {
+            expiryResumptionNanos = System.nanoTime() + EXPIRY_DELAY_NANOS;
+        }
+        boolean expires = System.nanoTime() - expiryResumptionNanos > 0;
+        try (TaskGroup tasks = new TaskGroup(BackgroundSteps.MAX_THREAD_COUNT)) {
+            tasks.submit(() -> maintainNodes(blocks.listNodes(), blocks::removeNode, version, Slice.NULLS, true));
             cubes.forEach((definition, cube) -> tasks.submit(() -> {
-                long sizeInBytes = maintainNodes(cube.getNodes().values(), cube::removeNode, version, arrivals);
+                long sizeInBytes =
+                        maintainNodes(cube.getNodes().values(), cube::removeNode, version, arrivals, expires);
                 if (sizeInBytes > maxCubeBytes) {
                     rejectCube(
                             definition,
@@ -179,12 +184,17 @@ public final class TableCubes {
 
     /** Returns the size of the nodes that remain. */
     private static <L> long maintainNodes(
-            Collection<SliceNode<L>> nodes, Consumer<SliceNode<L>> remover, Version version, Slice arrivals) {
+            Collection<SliceNode<L>> nodes,
+            Consumer<SliceNode<L>> remover,
+            Version version,
+            Slice arrivals,
+            boolean expires) {
         long sizeInBytes = 0;
         for (SliceNode<L> node : nodes) {
             Slice slice = node.getSlice();
             boolean isFuture = slice.end() == Slice.MAX_TIME && slice.start() > Slice.MIN_TIME;
-            if (node.isExpired() || (isFuture && slice.start() + SliceLevels.SECOND < arrivals.start())) {
+            if ((expires ? node.isExpired() : node.hasFailed())
+                    || (isFuture && slice.start() + SliceLevels.SECOND < arrivals.start())) {
                 remover.accept(node);
                 continue;
             }
@@ -196,6 +206,12 @@ public final class TableCubes {
             sizeInBytes += node.getSizeInBytes();
         }
         return sizeInBytes;
+    }
+
+    private boolean isLoading() {
+        return (feed instanceof CompletableFuture<TableFeed> started && !started.isDone())
+                || shortSliceLoader.hasBacklog()
+                || longSliceLoader.hasBacklog();
     }
 
     /** A scan of years of history must not delay the slices at a window's edge. */
