@@ -31,6 +31,7 @@ import com.sonmar.union.LogRange;
 import com.sonmar.union.Split;
 import com.sonmar.union.SplitReceipt;
 import com.sonmar.union.TilingCheck;
+import java.net.ConnectException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -350,6 +351,11 @@ final class WorkerClient {
                         worker, workerTimeout.multipliedBy(9).dividedBy(10));
         if (!isOnlySlow) {
             directory.recordFailure(worker);
+        }
+        if (failure instanceof RpcException refusal
+                && refusal.getDelivery() == RpcException.Delivery.NOT_DELIVERED
+                && refusal.getCause() instanceof ConnectException) {
+            directory.recordRefusal(worker);
         }
         if (attempt.failureCount() > 0) {
             Futures.sleep(RETRY_DELAY.multipliedBy(attempt.getBackoffFactor()));

@@ -65,6 +65,11 @@ final class WorkerDirectory {
         suspects.put(worker, true);
     }
 
+    /** A worker that accepts no connection is not merely slow. */
+    void recordRefusal(Member worker) {
+        recentRepliers.invalidate(worker);
+    }
+
     void recordReply(Member worker) {
         recentRepliers.put(worker, System.nanoTime());
     }

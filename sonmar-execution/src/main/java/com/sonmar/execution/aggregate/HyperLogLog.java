@@ -9,7 +9,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 
 /**
- * {@code approx_count_distinct} over 64-bit hashes. Up to 64 distinct hashes are kept and counted exactly. Beyond that
+ * {@code approx_count_distinct} over 64-bit hashes. Up to 512 distinct hashes are kept and counted exactly. Beyond that
  * there are 2^14 registers, read with Ertl's estimator (arXiv:1702.01284), for a standard error of 0.8%. The state is
  * a function of the set of hashes alone.
  */
@@ -17,10 +17,7 @@ final class HyperLogLog implements GroupState {
     private static final int INDEX_BIT_COUNT = 14;
     private static final int REGISTER_COUNT = 1 << INDEX_BIT_COUNT;
     private static final int MAX_RANK = Long.SIZE - INDEX_BIT_COUNT + 1;
-    private static final int MAX_EXACT_COUNT = 64;
-    /** This many hashes still take less memory than the registers. */
-    private static final int MAX_HASH_COUNT = 512;
-
+    private static final int MAX_EXACT_COUNT = 512;
     private static final long FIXED_BYTES = 64;
     private static final int SPARSE_REGISTER_BYTES = Short.BYTES + Byte.BYTES;
     private static final long HIGH_BITS = 0x8080808080808080L;
@@ -69,7 +66,7 @@ final class HyperLogLog implements GroupState {
     /** Writes all registers; or the hashes, which are shorter; or the nonzero registers, padded to a length that hashes cannot have. */
     @Override
     public void writeState(ByteArrayDataOutput output) {
-        if (registers.length == 0 && hashCount <= MAX_EXACT_COUNT) {
+        if (registers.length == 0) {
             ByteBuffer exact = ByteBuffer.allocate(Long.BYTES * (hashCount + 1));
             int length = 0;
             for (long hash : hashes) {
@@ -79,14 +76,9 @@ final class HyperLogLog implements GroupState {
             output.write(exact.array(), 0, length);
             return;
         }
-        ByteBuffer sparse = ByteBuffer.allocate(
-                registers.length == 0 ? (hashCount + 1) * SPARSE_REGISTER_BYTES : REGISTER_COUNT / 2);
+        ByteBuffer sparse = ByteBuffer.allocate(REGISTER_COUNT / 2);
         int length = 0;
-        for (long hash : hashes) {
-            sparse.putShort(length, (short) getIndex(hash)).put(length + Short.BYTES, getRank(hash));
-            length += hash == 0 ? 0 : SPARSE_REGISTER_BYTES;
-        }
-        for (int index = 0; index < registers.length; index++) {
+        for (int index = 0; index < REGISTER_COUNT; index++) {
             if (length + SPARSE_REGISTER_BYTES >= sparse.capacity()) {
                 output.write(registers);
                 return;
@@ -99,10 +91,9 @@ final class HyperLogLog implements GroupState {
 
     @Override
     public Object getResult() {
-        if (registers.length == 0 && hashCount <= MAX_EXACT_COUNT) {
+        if (registers.length == 0) {
             return (long) hashCount;
         }
-        allocateRegisters();
         int[] histogram = new int[MAX_RANK + 1];
         for (byte rank : registers) {
             histogram[rank]++;
@@ -123,8 +114,9 @@ final class HyperLogLog implements GroupState {
 
     private void addHash(long hash) {
         if (registers.length > 0) {
-            int index = getIndex(hash);
-            registers[index] = (byte) Math.max(registers[index], getRank(hash));
+            int index = (int) (hash >>> (Long.SIZE - INDEX_BIT_COUNT));
+            int rank = Math.min(Long.numberOfLeadingZeros(hash << INDEX_BIT_COUNT) + 1, MAX_RANK);
+            registers[index] = (byte) Math.max(registers[index], rank);
             return;
         }
         if (hashCount * 3 >= hashes.length * 2) {
@@ -138,17 +130,9 @@ final class HyperLogLog implements GroupState {
             }
         }
         insertHash(hash);
-        if (hashCount > MAX_HASH_COUNT) {
+        if (hashCount > MAX_EXACT_COUNT) {
             allocateRegisters();
         }
-    }
-
-    private static int getIndex(long hash) {
-        return (int) (hash >>> (Long.SIZE - INDEX_BIT_COUNT));
-    }
-
-    private static byte getRank(long hash) {
-        return (byte) Math.min(Long.numberOfLeadingZeros(hash << INDEX_BIT_COUNT) + 1, MAX_RANK);
     }
 
     private void insertHash(long hash) {
