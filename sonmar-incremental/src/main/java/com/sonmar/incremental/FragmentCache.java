@@ -158,8 +158,8 @@ public final class FragmentCache implements AutoCloseable {
                 state.cubes.maintain(budgetBytes / BUDGET_TO_CUBE_RATIO);
                 state.copy.followLog();
                 lastSuccessNanos = System.nanoTime();
-            } catch (SonmarException e) {
-                if (e.getState() == SqlState.OUT_OF_MEMORY
+            } catch (RuntimeException e) {
+                if (SonmarException.from(e).getState() == SqlState.OUT_OF_MEMORY
                         || System.nanoTime() - lastSuccessNanos > FAILURE_TIMEOUT.toNanos()) {
                     LOGGER.warn(
                             "Dropped the cache of table {}: {}",

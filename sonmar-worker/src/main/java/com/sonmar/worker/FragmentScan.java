@@ -149,7 +149,8 @@ final class FragmentScan {
 
     private void scanRuns(Split split, List<? extends RowRun> runs) {
         // Dashboards wait for the rows at the edges of their windows, which take little memory.
-        if (request.purpose() == ScanPurpose.QUERY || !(request.fragment().output() instanceof FragmentOutput.Rows)) {
+        if (request.purpose() != ScanPurpose.CACHE_FILL
+                || request.fragment().output() instanceof FragmentOutput.SlicedAggregates) {
             ticket.awaitAdmission(account.getUsedNanos());
         }
         List<? extends RowRun> requiredRuns =

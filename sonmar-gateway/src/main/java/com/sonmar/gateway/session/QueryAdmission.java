@@ -17,7 +17,7 @@ import java.util.concurrent.TimeUnit;
  *
  * <p>The limit on running queries is a minimum plus the number that ended within {@link #TARGET_LATENCY_NANOS}. By Little's
  * law it binds only if their mean latency exceeds that. Dashboards do not wait for analysts: a long query stops counting, and a
- * statement that was fast the last time starts at once.
+ * statement that was fast the last time starts at once. So does a new one, so that a cold cache can load all shapes in one scan.
  */
 public final class QueryAdmission {
     private static final long TARGET_LATENCY_NANOS = Duration.ofSeconds(1).toNanos();
@@ -41,7 +41,7 @@ public final class QueryAdmission {
     private final SequencedSet<Permit> runningPermits = new LinkedHashSet<>();
     private final SequencedSet<Permit> normalQueue = new LinkedHashSet<>();
 
-    /** Queries whose cuts expire while they wait, and new statements, which are no part of a repeating load. */
+    /** Queries whose cuts expire while they wait. */
     private final SequencedSet<Permit> priorityQueue = new LinkedHashSet<>();
 
     private final Deque<Long> recentEndNanos = new ArrayDeque<>();
@@ -78,8 +78,8 @@ public final class QueryAdmission {
             shapeHashes[shapeIndex] = shapeHash;
             fastShapes.clear(shapeIndex);
         }
-        Permit permit = new Permit(shapeHash, isRepeated && hasFreshCut ? normalQueue : priorityQueue);
-        if (fastShapes.get(shapeIndex)) {
+        Permit permit = new Permit(shapeHash, hasFreshCut ? normalQueue : priorityQueue);
+        if (fastShapes.get(shapeIndex) || (!isRepeated && hasFreshCut)) {
             permit.grant();
         } else {
             permit.queue.add(permit);

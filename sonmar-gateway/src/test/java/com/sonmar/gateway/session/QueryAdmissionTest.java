@@ -53,15 +53,21 @@ class QueryAdmissionTest {
     }
 
     @Test
-    void failedQueryFreesOnlyItsOwnPermitForANewStatement() {
-        List<Permit> scans = requestScans(2);
-        Permit newStatement = requestPermit("SELECT * FROM orders");
+    void failedQueryFreesOnlyItsOwnPermit() {
+        List<Permit> scans = requestScans(3);
 
         scans.getFirst().close();
 
-        assertThat(List.of(scans.getLast(), newStatement))
+        assertThat(scans.subList(1, 3)).extracting(Permit::isGranted).containsExactly(true, false);
+    }
+
+    @Test
+    void newStatementBypassesTheQueueOnce() {
+        requestScans(2);
+
+        assertThat(List.of(requestPermit("SELECT * FROM orders"), requestPermit("SELECT * FROM orders")))
                 .extracting(Permit::isGranted)
-                .containsExactly(false, true);
+                .containsExactly(true, false);
     }
 
     @Test

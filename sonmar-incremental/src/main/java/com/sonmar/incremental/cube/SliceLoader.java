@@ -156,7 +156,11 @@ final class SliceLoader {
         ReadContext context = requireNonNull(scanContext);
         runningCount++;
         Thread.startVirtualThread(() -> {
-            runScan(context, requests);
+            try {
+                runScan(context, requests);
+            } catch (RuntimeException e) {
+                requests.forEach(request -> request.base().completeExceptionally(e));
+            }
             synchronized (this) {
                 runningCount--;
                 changes.release();

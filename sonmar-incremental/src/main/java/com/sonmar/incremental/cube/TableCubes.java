@@ -114,8 +114,7 @@ public final class TableCubes {
                 Futures.getResult(CompletableFuture.allOf(pendingBases.toArray(CompletableFuture<?>[]::new)));
                 reader.addNodes(plan.segments());
             }
-            return new CubeQuery(cube, plan)
-                    .run(fragment, reader.addRows(plan.segments(), positions), queryBudget);
+            return new CubeQuery(cube, plan).run(fragment, reader.addRows(plan.segments(), positions), queryBudget);
         } catch (SonmarException e) {
             if (Cube.isCausedByDefinition(e)) {
                 rejectCube(
@@ -154,6 +153,7 @@ public final class TableCubes {
         try (TaskGroup tasks = new TaskGroup(BackgroundSteps.MAX_THREAD_COUNT)) {
             tasks.submit(() -> maintainNodes(blocks.listNodes(), blocks::removeNode, version, Slice.NULLS, true));
             cubes.forEach((definition, cube) -> tasks.submit(() -> {
+                cube.getTopCandidates().cleanUp();
                 long sizeInBytes =
                         maintainNodes(cube.getNodes().values(), cube::removeNode, version, arrivals, expires);
                 if (sizeInBytes > maxCubeBytes) {

@@ -18,6 +18,7 @@ import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -52,7 +53,11 @@ public final class RecentLog implements AutoCloseable {
         List<DataEntry> entries = followers
                 .computeIfAbsent(range.shard(), shard -> new ShardFollower(shard, range.end()))
                 .findEntries(tableId, range);
-        return entries != null ? entries : readFromLog(tableId, range);
+        if (entries == null) {
+            entries = new ArrayList<>();
+            readFromLog(tableId, range, entries::add);
+        }
+        return entries;
     }
 
     /** Returns committed positions that are at least {@code knownPositions}, without waiting. */
@@ -60,6 +65,10 @@ public final class RecentLog implements AutoCloseable {
         return IntStream.range(0, knownPositions.size())
                 .mapToObj(shard -> getRecentPosition(shard, knownPositions.get(shard)))
                 .toList();
+    }
+
+    List<Long> readCommittedPositions() {
+        return Futures.getResult(log.runCutRound()).positions();
     }
 
     long getRecentPosition(int shard, long knownPosition) {
@@ -75,8 +84,7 @@ public final class RecentLog implements AutoCloseable {
         followers.values().forEach(follower -> follower.thread.interrupt());
     }
 
-    private List<DataEntry> readFromLog(long tableId, LogRange range) {
-        List<DataEntry> entries = new ArrayList<>();
+    void readFromLog(long tableId, LogRange range, Consumer<DataEntry> consumer) {
         for (long position = range.start(); position < range.end(); ) {
             ReadResult result = Futures.getResult(
                     log.read(new ReadRequest(range.shard(), position, tableId, MAX_READ_BYTES, COMMIT_WAIT)));
@@ -86,10 +94,9 @@ public final class RecentLog implements AutoCloseable {
             }
             result.entries().stream()
                     .filter(entry -> entry.position() < range.end())
-                    .forEach(entries::add);
+                    .forEach(consumer);
             position = result.nextPosition();
         }
-        return entries;
     }
 
     private final class ShardFollower {

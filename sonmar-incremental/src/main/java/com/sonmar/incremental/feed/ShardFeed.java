@@ -54,6 +54,17 @@ final class ShardFeed {
         return lastEntry;
     }
 
+    /** Brings the mirror to {@code endPosition}. Call it only before the feed has a version. */
+    void skipTo(long endPosition) {
+        if (mirror instanceof KeyedMirror rows) {
+            log.readFromLog(table.id(), new LogRange(shard, position, endPosition), entry -> {
+                RowChanges changes = RowChanges.decode(table, entry);
+                rows.applyChanges(changes.rows(), changes::isDelete);
+            });
+        }
+        position = endPosition;
+    }
+
     void readUpTo(long endPosition) {
         while (position < endPosition) {
             reads.runOrAwait(() -> readEntries(log.getRecentPosition(shard, endPosition)));

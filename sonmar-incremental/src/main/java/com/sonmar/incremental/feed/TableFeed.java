@@ -60,12 +60,12 @@ public final class TableFeed {
 
     private record RetiredVersion(WeakReference<Version> version, long retiredNanos) {}
 
-    /** Starts a feed at {@code positions}. For a keyed table it first reads every row. */
+    /** Starts a feed at {@code positions}. For a keyed table it first reads every row, and starts later if that takes long. */
     public TableFeed(
             TableSource source, List<Long> positions, RecentLog log, SpillableMemory memory, long budgetBytes) {
         this.budgetBytes = budgetBytes;
         this.log = log;
-        lastFollowedPositions = positions;
+        long startNanos = System.nanoTime();
         table = source.getDefinition();
         ShardFeed[] feeds = new ShardFeed[BucketRouter.getUsedShardCount(table, positions.size())];
         forEachShard(feeds.length, shard -> {
@@ -76,8 +76,10 @@ public final class TableFeed {
             feeds[shard] = new ShardFeed(table, shard, positions.get(shard), log, mirror, this::addBytes);
         });
         shards = List.of(feeds);
+        lastFollowedPositions = skipBacklog(positions, startNanos);
         versions = List.of(Version.createFirst(
-                positions, shards.stream().map(ShardFeed::getLastEntry).toList()));
+                lastFollowedPositions,
+                shards.stream().map(ShardFeed::getLastEntry).toList()));
     }
 
     /** Reads the log up to {@code positions}, and returns the newest version at or before them; null if all are after them. */
@@ -130,6 +132,17 @@ public final class TableFeed {
     public long getHeadTime(long nowMicros) {
         long time = headTime;
         return time > nowMicros && time < nowMicros + MAX_CLOCK_LEAD_MICROS ? time : nowMicros;
+    }
+
+    /** Applies the changes since {@code startNanos} without keeping them, if they are too old for any query. Returns the positions reached. */
+    private List<Long> skipBacklog(List<Long> positions, long startNanos) {
+        if (System.nanoTime() - startNanos < HISTORY_NANOS / 2) {
+            return positions;
+        }
+        long passStartNanos = System.nanoTime();
+        List<Long> committed = log.readCommittedPositions();
+        forEachShard(shards.size(), shard -> shards.get(shard).skipTo(committed.get(shard)));
+        return skipBacklog(committed, passStartNanos);
     }
 
     private void releaseDecodedEntries() {
