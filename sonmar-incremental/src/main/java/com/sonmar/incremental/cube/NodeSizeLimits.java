@@ -38,6 +38,11 @@ final class NodeSizeLimits {
         this.hasLookup = hasLookup;
     }
 
+    /** An edge counts as the shortest whole slice. */
+    static long roundLength(Slice slice) {
+        return Math.max(slice.getLength(), SliceLevels.HEAD_LENGTH);
+    }
+
     long getMaxTableBytes(Slice slice) {
         return isDivisible(slice) ? MAX_SCANNED_TABLE_BYTES : MAX_TABLE_BYTES / 2;
     }
@@ -62,11 +67,11 @@ final class NodeSizeLimits {
     /** Returns the most that a scan has output for a slice as long as {@code slice}, if there was one. */
     @Nullable
     Long findScannedBytes(Slice slice) {
-        return scannedBytesByLength.get(Math.max(slice.getLength(), SliceLevels.HEAD_LENGTH));
+        return scannedBytesByLength.get(roundLength(slice));
     }
 
     void recordScan(Slice slice, long outputBytes) {
-        scannedBytesByLength.merge(Math.max(slice.getLength(), SliceLevels.HEAD_LENGTH), outputBytes, Math::max);
+        scannedBytesByLength.merge(roundLength(slice), outputBytes, Math::max);
     }
 
     boolean isOversized(Slice slice) {

@@ -72,11 +72,7 @@ record SharedScan(TableSource source, Version version) {
                 .map(group -> new SliceScans.CubeSlices(
                         group.getFirst().cube().getDefinition(),
                         group.stream().map(SliceRequest::getSlice).toList(),
-                        group.stream()
-                                .mapToLong(request ->
-                                        request.cube().getSizeLimits().getMaxTableBytes(request.getSlice()))
-                                .max()
-                                .orElseThrow()))
+                        group.getFirst().cube().getSizeLimits().getMaxTableBytes(slices.getFirst())))
                 .toList();
         Map<Long, List<TaggedBatch>> batchesByTag = source
                 .runFragment(

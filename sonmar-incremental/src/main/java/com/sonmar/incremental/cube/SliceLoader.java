@@ -120,7 +120,7 @@ final class SliceLoader {
         return null;
     }
 
-    /** The slices of one scan are disjoint. */
+    /** The slices of one scan are disjoint, and have the same size limits. */
     private static List<SliceRequest> takeRequests(SequencedMap<Slice, QueuedSlice> queue) {
         RangeSet<Long> takenTimes = TreeRangeSet.create();
         List<SliceRequest> requests = new ArrayList<>();
@@ -129,7 +129,11 @@ final class SliceLoader {
             Map.Entry<Slice, QueuedSlice> entry = entries.next();
             Range<Long> times =
                     Range.closedOpen(entry.getKey().start(), entry.getKey().end());
-            if (requests.isEmpty() || (entry.getKey().isBounded() && !takenTimes.intersects(times))) {
+            if (requests.isEmpty()
+                    || (NodeSizeLimits.roundLength(entry.getKey())
+                                    == NodeSizeLimits.roundLength(
+                                            requests.getFirst().getSlice())
+                            && !takenTimes.intersects(times))) {
                 takenTimes.add(times);
                 outputBytes += entry.getValue().requests().stream()
                         .mapToLong(SliceLoader::estimateOutputBytes)
