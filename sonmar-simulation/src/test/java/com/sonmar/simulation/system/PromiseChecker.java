@@ -106,20 +106,27 @@ final class PromiseChecker {
     }
 
     private void checkRowsAreCountedOnce() {
-        Multiset<Long> loggedAmounts = HashMultiset.create();
+
         Map<Long, Read> lastReadsByTable = new HashMap<>();
         history.listFreshReads()
                 .forEach(read -> lastReadsByTable.put(read.getDefinition().id(), read));
-        lastReadsByTable.values().stream()
-                .flatMap(read ->
-                        log.listChanges(read.getDefinition(), read.result().cut()).stream())
-                .filter(change -> !change.isDelete())
-                .forEach(change -> loggedAmounts.add(change.values().get(Tables.AMOUNT)));
+        // An idempotency key belongs to one table, so a retry after DROP TABLE and CREATE TABLE also writes to the new
+        // one.
+        List<Multiset<Long>> amountsByTable = lastReadsByTable.values().stream()
+                .<Multiset<Long>>map(read -> log
+                        .listChanges(read.getDefinition(), read.result().cut())
+                        .stream()
+                        .filter(change -> !change.isDelete())
+                        .map(change -> change.values().get(Tables.AMOUNT))
+                        .collect(Collectors.toCollection(HashMultiset::create)))
+                .toList();
         for (Write write : history.writes) {
             int maxCount = write.outcome() == Outcome.REFUSED ? 0 : 1;
             require(
                     write.kind() != Kind.INSERT
-                            || write.values().stream().allMatch(amount -> loggedAmounts.count(amount) <= maxCount),
+                            || amountsByTable.stream()
+                                    .allMatch(amounts -> write.values().stream()
+                                            .allMatch(amount -> amounts.count(amount) <= maxCount)),
                     "the log has a row of %s more than %s times",
                     write,
                     maxCount);
