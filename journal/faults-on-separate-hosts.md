@@ -28,11 +28,18 @@ Seed 105 on an 8-core host failed after 46 faults: no read succeeded within 120 
 
 The gain of each change alone was not measured, and the hosts' speeds differ by more than the effect. The cause that remains is
 overload: 14 cold JVMs and the client's backlog of up to 256 requests of each type share 8 cores, and work is spent on
-reads whose cut expires before they end. A bounded queue of statements in the gateway is the next thing to try.
+reads whose cut expires before they end. [overload.md](overload.md) continues.
 
 ## A silent metadata host delays the log's failover
 
-A cut-off host with a log and a metadata node stalled writes for 1.3 s in some cases and about 7 s in others. The likely
-cause, not confirmed from logs, is whether a sealing node's session or ZooKeeper's leader was on that host: a client leaves a silent
-server after two thirds of `metadata.session-timeout` (5.3 s), and followers leave a silent leader after 4 s. Shorter timeouts
-would make a pause of a few seconds cost a node its leases, so they were left as they are.
+A cut-off host with a log and a metadata node stalled writes for 1.3 to 10.5 s. Three waits added up: a session leaves a silent
+server after two thirds of `metadata.session-timeout` (5.3 s), followers leave a silent leader after 4 s, and an append waited 5 s for
+its old leader if the gateway's watch was on the silent server.
+
+| Option | Assessment |
+| --- | --- |
+| Shorter ZooKeeper timeouts | Not built. A short pause would cost a node its leases, and the followers' timeout also bounds an fsync. ZooKeeper's client sleeps for up to 1 s before each reconnection anyway. |
+| Hedge epoch requests through every metadata node; followers leave a leader that misses 8 heartbeats; late log calls reread the record | Five partitions of one of three hosts: 1.4, 2.5, 1.7, 2.3 and 1.5 s; up to 1.9 s again when they healed |
+| Also announce a new epoch to its replicas, which took 0.3 to 0.5 s to notice it, and hedge after 250 ms in place of 50, which an overloaded host exceeded all the time | Chosen. 1.7, 2.1, 1.5, 1.9 and 2.6 s; under 0.9 s when they healed |
+
+Both stalls above 2 s included an election of ZooKeeper's leader, which took 0.5 and 1.1 s.

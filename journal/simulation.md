@@ -70,9 +70,18 @@ The last two are each caught by a scripted scenario. The first version of the se
 
 ## Cost
 
-On 20 shared cores at a load average of about 130, 192 system seeds and 16 runs for the determinism check took 622 CPU seconds,
-much of it JIT compilation. In a warm JVM at a load of about 70, 8 threads ran 128 seeds in 32 s. So the build runs thousands of
-seeds only for the log. The system's seeds 116, 144 and 164 each found something that the first hundred had not.
+A quarter of the CPU time went into walking the stack at each lock and random draw, to find a static initializer. A virtual thread
+inside one is pinned, which the JVM reports cheaply, so only a pinned thread is walked now. In a cold JVM on shared cores, 96 seeds fell
+from 482 to 378 CPU seconds. The rest of the profile is flat.
+
+A long run also slowed down and filled its heap: half of the ended simulations stayed reachable from the archive's static
+executor, which never learned that a crash had discarded its threads. Without that leak, 3,000 seeds took 2,925 CPU seconds on 8
+virtual cores. The build runs 320. Seeds beyond the first hundred keep finding something:
+
+| Seed | Finding |
+| --- | --- |
+| 442 | A clock that was set back during a manifest list's upload failed the commit with an internal error. The snapshot's time is now taken afterwards. |
+| 1144 | A false alarm. An insert was retried after `DROP TABLE` and `CREATE TABLE`, and P2 added up both tables. Scoping keys by table name was rejected: reloading a new table with the same keys would silently write nothing. |
 
 ## Review of the fault test against the documents
 
