@@ -46,7 +46,9 @@ The cost is that a silent scanner stays a member for 40 s, during which queries 
 open on each, and tiering's writes timed out. The HTTP client did not reuse connections that had presented a certificate. The ingest and
 scan curves were measured before that was fixed.
 
-## Not solved
+## Not solved in these runs
+
+[tiering-cost.md](tiering-cost.md) and [long-tail-memory.md](long-tail-memory.md) continue with tiering, the long tail and `cut_offsets`.
 
 - **Tiering does not catch up at this rate.** After the two outages above, `events` was about ten minutes behind. Four
   tiering nodes then moved 2.5M rows/s against 2.7M arriving, with most of their cores idle. A round reads, writes and commits in

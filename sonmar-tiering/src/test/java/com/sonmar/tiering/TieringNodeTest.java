@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.sonmar.archive.ArchiveFile;
+import com.sonmar.archive.ArchiveReader;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.Column;
+import com.sonmar.common.schema.HiddenColumn;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Interval;
@@ -25,6 +28,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -106,6 +110,37 @@ class TieringNodeTest {
         fixture.maintenance.compact(table.id());
         assertThat(fixture.listFiles(fixture.readHead(table)))
                 .allMatch(file -> file.deletionVector() == null && file.shard() >= 0);
+    }
+
+    @Test
+    void backlogOfSeveralSlicesAndRoundsIsArchivedOnce() {
+        fixture = new TieringFixture(directory, Map.of("tiering.round-rows-per-shard", "2200000"));
+        TableDefinition table = fixture.createTable(COLUMNS, List.of(), 1);
+        int rowCount = 3_000_000;
+        int entryRowCount = 50_000;
+        for (int start = 0; start < rowCount; start += entryRowCount) {
+            LongVector times = LongVector.of(new Random(start)
+                    .longs(entryRowCount, 0, Interval.MICROS_PER_DAY)
+                    .toArray());
+            fixture.appendChanges(table, Batch.of(LongVector.of(new long[entryRowCount]), times), null);
+        }
+
+        fixture.tierTable(table);
+
+        BitSet offsets = new BitSet();
+        List<ArchiveFile> files = fixture.listFiles(fixture.readHead(table));
+        ArchiveReader reader = new ArchiveReader(fixture.store, 0);
+        for (ArchiveFile file : files) {
+            reader.readLiveRows(
+                    table,
+                    file,
+                    List.of(HiddenColumn.OFFSET.getIndex()),
+                    batch -> Arrays.stream(((LongVector) batch.getColumn(0)).values(), 0, batch.rowCount())
+                            .forEach(offset -> offsets.set((int) offset)));
+        }
+        assertThat(CompactionPlanner.countLiveRows(files)).isEqualTo(rowCount);
+        assertThat(offsets.nextClearBit(0)).isEqualTo(rowCount);
+        assertThat(files).hasSizeGreaterThanOrEqualTo(3);
     }
 
     @Test

@@ -1,0 +1,40 @@
+# The cost of tiering, and catching up
+
+## Problem
+
+Four tiering nodes moved 2.5M rows/s against 2.7M arriving ([scale.md](scale.md)). All figures here are from virtual machines on AMD EPYC
+with 8 cores, where the first access to a page is slow. CPU times are from one profile each, of the second minute at 1M appends a second.
+
+## Roofline
+
+A row has 17 stored columns. Each is unpacked from the log, packed into a chunk, unpacked, gathered in time order and encoded: about 10 ns
+a value, or 0.17 µs a row. The sort, Zstandard and copying 25 bytes through sockets add about 0.08 µs. That estimate gives 0.25 µs a row.
+
+| µs a row | Before | With the first two changes below |
+| --- | --- | --- |
+| Reading the log into chunks | 0.12 | 0.12 |
+| Sorting and encoding | 0.36 | 0.23 |
+| Zstandard | 0.05 | 0.05 |
+| Compaction | 0.01 | 0.03 |
+| Garbage collection | 0.25 | 0.16 |
+| JIT compilation | 0.10 | 0.14 |
+| All | 0.99 | 0.82 |
+
+We expected compaction's rewriting to matter. It does not, since a busy table's rounds already write large files.
+
+## Changes
+
+| Change | Result |
+| --- | --- |
+| The writer keeps its rows encoded, and decodes one column at a time into a reused array. A column that starts with 4,096 distinct values gets no dictionary. | The encoding and collection rows above |
+| A round had three barriers: all reads, all writes, all key lookups. Now each shard reads one reply ahead and hands slices of 1.3M rows to the writers, and a round takes up to three slices. | With the previous change, catch-up rose from 2.89, 2.84 and 2.88M rows/s to 4.31, 4.06 and 4.80M, in alternating runs. CPU time alone explains a factor of 1.2 of that 1.5. |
+| Dictionary indexes stay encoded too | 4.47 and 4.61M on another machine: within the noise. It is kept for the 36 MB that it saves each writer. |
+| `-XX:MaxHeapFreeRatio=100`, since the heap shrank and grew several times a second | Half as many pauses, but 4.10 and 4.90M. Not kept. |
+
+A fifth of a first catch-up's CPU time is JIT compilation, and 8% is first accesses to native memory.
+
+## Not done
+
+- Append-only rows could go from log entries straight to the writer, which would save about 0.09 µs, but give offsets a second implementation.
+- Rounds still wait for their slowest part and for their commit. Two nodes behind a tunneled network reached 4.7M rows/s, no more than
+  one on loopback: neither was always busy, and the three hosts of the log and the object store spent 45% of their CPU time in the kernel.
