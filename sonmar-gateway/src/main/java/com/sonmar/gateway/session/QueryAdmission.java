@@ -22,6 +22,10 @@ import java.util.concurrent.TimeUnit;
 public final class QueryAdmission {
     private static final long TARGET_LATENCY_NANOS = Duration.ofSeconds(1).toNanos();
     private static final long FAST_QUERY_NANOS = Duration.ofMillis(100).toNanos();
+
+    /** A query that has run this long marks its shape as slow, or an outage would let the shape's whole backlog start. */
+    private static final long STALLED_QUERY_NANOS = Duration.ofSeconds(3).toNanos();
+
     private static final long LONG_QUERY_NANOS = Duration.ofSeconds(10).toNanos();
 
     /** Once a query has waited this long, the newest start first, since the oldest ones' clients are about to give up. */
@@ -39,6 +43,7 @@ public final class QueryAdmission {
     private final int minLimit;
     private final Ticker clock;
     private final SequencedSet<Permit> runningPermits = new LinkedHashSet<>();
+    private final SequencedSet<Permit> unstalledPermits = new LinkedHashSet<>();
     private final SequencedSet<Permit> normalQueue = new LinkedHashSet<>();
 
     /** Queries whose cuts expire while they wait. */
@@ -72,6 +77,9 @@ public final class QueryAdmission {
 
     /** Returns a permit that may not be granted yet. The caller closes it when the query has run or failed. */
     synchronized Permit requestPermit(long shapeHash, boolean hasFreshCut) {
+        while (isFirstOlder(unstalledPermits, clock.read() - STALLED_QUERY_NANOS)) {
+            fastShapes.clear(getShapeIndex(unstalledPermits.removeFirst().shapeHash));
+        }
         int shapeIndex = getShapeIndex(shapeHash);
         boolean isRepeated = shapeHashes[shapeIndex] == shapeHash;
         if (!isRepeated) {
@@ -159,6 +167,7 @@ public final class QueryAdmission {
             synchronized (QueryAdmission.this) {
                 queue.remove(this);
                 runningPermits.remove(this);
+                unstalledPermits.remove(this);
                 grantPermits();
             }
         }
@@ -166,6 +175,7 @@ public final class QueryAdmission {
         private void grant() {
             sinceNanos = clock.read();
             runningPermits.add(this);
+            unstalledPermits.add(this);
             granted.countDown();
         }
     }

@@ -83,6 +83,16 @@ class QueryAdmissionTest {
     }
 
     @Test
+    void stalledQueryEndsTheBypassOfItsShape() {
+        finishQuery(requestPermit(SCAN));
+        assertThat(requestScans(3)).allMatch(Permit::isGranted);
+
+        advanceSeconds(4);
+
+        assertThat(requestPermit(SCAN).isGranted()).isFalse();
+    }
+
+    @Test
     void canceledQueryLeavesTheQueueAndNoneWaitsBeyondAMinute() {
         List<Permit> permits = requestScans(5);
         requestPermit(SCAN).close();
