@@ -27,6 +27,7 @@ The suite ran on 8 virtual cores with up to three clusters at once, with a disk 
 | `53100` just after full log disks were freed | The test waited for each node's own disk, but a leader learns of the others from heartbeats | It waits for `sonmar_log_writable_nodes` |
 | `CommitDuringPlanningTest` never committed after a call | It chose steps by index, and concurrent calls reorder them | A missed step is chosen by name |
 | `FragmentCacheTest` counted a miss in a warm cache | A slice that is scanned at a later cut restarts the query that waits for it, whenever that scan ends | It waits for one refresh of all panels without a miss |
+| `ConcurrentHistoryTest` got no error from a restarted worker without an object store | Rendezvous hashing was balanced over 16 shards, and gave the first four to the other worker | The first 2, 4, 8 and 16 are each balanced. One of 8 workers that leaves now moves 6.6 shards instead of 4.9; one of 4, 5.5 instead of 5.3. |
 | `ChaosTest`: 113 of 266 reads succeeded, below its progress limit | Two clusters of cold JVMs, each sized for 32 cores, shared 8 | It runs alone, after the other tests. Its limits are unchanged. |
 
 ### Tokens during a metadata outage

@@ -9,8 +9,10 @@ import com.sonmar.metadata.Member;
 import com.sonmar.metadata.Role;
 import com.sonmar.rpc.NodeAddress;
 import com.sonmar.union.Split;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -42,6 +44,22 @@ class ScanAssignmentTest {
     void workersScanWhenNoScannerIsAvailable() {
         List<Split> files = createDailyFiles(3, 1000);
         assertThat(assignment.assignSplits(files, SCANNERS, WORKER::equals)).isEqualTo(Map.of(WORKER, files));
+    }
+
+    @Test
+    void workersDivideTheFirstShardsEvenly() {
+        for (int workerCount = 1; workerCount <= 16; workerCount++) {
+            WorkerAssignment group = new WorkerAssignment(IntStream.rangeClosed(1, workerCount)
+                    .mapToObj(number -> new Member("worker-" + number, Role.WORKER, 1, "a", ADDRESS, ADDRESS))
+                    .toList());
+            for (int shardCount : List.of(2, 4, 8, 16)) {
+                Map<Member, Long> shardCounts = IntStream.range(0, shardCount)
+                        .boxed()
+                        .collect(Collectors.groupingBy(
+                                shard -> group.findShardOwner(shard, _ -> true), Collectors.counting()));
+                assertThat(Collections.max(shardCounts.values())).isEqualTo(Math.ceilDiv(shardCount, workerCount));
+            }
+        }
     }
 
     private static List<Split> createDailyFiles(int fileCount, int rowCount) {

@@ -47,10 +47,13 @@ public final class WorkerAssignment {
                         choice -> -(computeWeight(choice.shard, choice.worker) & Long.MAX_VALUE)))
                 .toList();
         Map<Integer, Member> owners = new TreeMap<>();
-        for (int maxCount = MAX_SERVING_GROUP_SIZE / group.size(); owners.size() < MAX_SERVING_GROUP_SIZE; maxCount++) {
-            for (Choice choice : choices) {
-                if (Collections.frequency(owners.values(), choice.worker) < maxCount) {
-                    owners.putIfAbsent(choice.shard, choice.worker);
+        // A table with few buckets, or a cluster with few shards, uses only the first ones.
+        for (int shardCount = 2; shardCount <= MAX_SERVING_GROUP_SIZE; shardCount *= 2) {
+            for (int maxCount = shardCount / group.size(); owners.size() < shardCount; maxCount++) {
+                for (Choice choice : choices) {
+                    if (choice.shard < shardCount && Collections.frequency(owners.values(), choice.worker) < maxCount) {
+                        owners.putIfAbsent(choice.shard, choice.worker);
+                    }
                 }
             }
         }
