@@ -96,7 +96,7 @@ public final class PlanExecutor {
             when ApplyExecutor.isUncorrelatedScalar(apply) ->
                 new ApplyExecutor(new Subplans(order), context, apply).executeFiltered(predicate);
             case PlanNode.Filter filter ->
-                executeNode(filter.input(), order)
+                executeFilterInput(filter, order)
                         .mapBranches(branch -> branch.addStep(
                                 new Pipeline.FilterStep(branch.bindExpression(filter.predicate(), context))));
             case PlanNode.Project project ->
@@ -110,7 +110,7 @@ public final class PlanExecutor {
             case PlanNode.Aggregate aggregate ->
                 sharedResults.getOrEvaluate(aggregate, () -> executeAggregate(aggregate));
             case PlanNode.Apply apply -> new ApplyExecutor(new Subplans(order), context, apply).execute();
-            case PlanNode.Window window -> executeWindow(window);
+            case PlanNode.Window window -> executeWindow(window, null);
             case PlanNode.Expansion expansion ->
                 ExpansionStream.createRelation(
                         expansion, executeNode(expansion.input()), runner, tableFunctions, context);
@@ -166,7 +166,12 @@ public final class PlanExecutor {
                 : sides;
     }
 
-    private Relation executeWindow(PlanNode.Window window) {
+    private Relation executeFilterInput(PlanNode.Filter filter, RowOrder order) {
+        WindowLimit limit = randomCalls.hasCalls() ? null : WindowLimit.matchFilter(filter);
+        return limit == null ? executeNode(filter.input(), order) : executeWindow(limit.window(), limit);
+    }
+
+    private Relation executeWindow(PlanNode.Window window, @Nullable WindowLimit limit) {
         Relation input = executeNode(new PlanNode.Sort(window.input(), window.getSortKeys()));
         RowLayout layout = RowLayout.create(input);
         BufferedRelation buffered = new BufferedRelation(layout, new SpillBuffer(budget));
@@ -175,7 +180,9 @@ public final class PlanExecutor {
                 new Partitioning(layout.getTypes(), randomCalls.hasCalls() ? List.of() : window.partitionColumns());
         Shuffle rows = runner.shuffleBranches(
                 input,
-                branch -> layout.createOutput(branch, TopNBuffer.UNLIMITED),
+                branch -> limit == null
+                        ? layout.createOutput(branch, TopNBuffer.UNLIMITED)
+                        : limit.createOutput(layout, branch),
                 partitioning,
                 buffered.rows()::addRows);
         if (rows == null) {

@@ -51,6 +51,12 @@ record PrunedPipeline(List<Integer> sourceColumns, List<Stage> stages, FragmentO
     private static FragmentOutput rewriteOutput(FragmentOutput output, UnaryOperator<Expression> rewriter) {
         return switch (output) {
             case FragmentOutput.Rows rows -> new FragmentOutput.Rows(Plans.rewriteAll(rows.expressions(), rewriter));
+            case FragmentOutput.PartitionTopN topN ->
+                new FragmentOutput.PartitionTopN(
+                        Plans.rewriteAll(topN.expressions(), rewriter),
+                        topN.partitionColumns(),
+                        topN.keys(),
+                        topN.count());
             case FragmentOutput.TopN topN ->
                 new FragmentOutput.TopN(
                         Plans.rewriteAll(topN.expressions(), rewriter),

@@ -19,6 +19,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.ds.PGSimpleDataSource;
 
 /** Queries far larger than the memory limit, on three workers. */
@@ -149,6 +151,22 @@ class LargeQueryTest {
         assertThat(startQuery("""
                         SELECT count(*), count(*) FILTER (WHERE number = id % 10 + 1)
                         FROM (SELECT id, row_number() OVER (PARTITION BY id / 10 ORDER BY id) AS number FROM items) t""").get()).containsExactly(toRow(ROW_COUNT, ROW_COUNT));
+    }
+
+    /** Adding 0 keeps the workers from dropping rows early. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ORDER BY peer % 50",
+                "PARTITION BY nullif(id % 70, 3) ORDER BY nullif(peer % 1000, 0) DESC",
+                "PARTITION BY left(digest, 1), id % 2 ORDER BY digest",
+                "PARTITION BY id / 5 ORDER BY peer"
+            })
+    void keepsTheFirstRowsOfEachPartition(String window) throws Exception {
+        String sql = "SELECT count(*), sum(id * number) FROM (SELECT id, row_number() OVER (" + window
+                + ") AS number FROM items WHERE id < 200000) t WHERE number";
+        assertThat(startQuery(sql + " <= 3").get())
+                .isEqualTo(startQuery(sql + " + 0 <= 3").get());
     }
 
     @Test

@@ -88,6 +88,7 @@ public final class FragmentExecutor {
             case FragmentOutput.Rows rows -> new RowsCollector(rows, context, budget, earlyOutput);
             case FragmentOutput.SlicedAggregates sliced -> new SlicedAggregateCollector(sliced, budget);
             case FragmentOutput.TaggedRows tagged -> new TaggedRowsCollector(tagged, budget);
+            case FragmentOutput.PartitionTopN topN -> new PartitionTopNCollector(topN, context, budget, earlyOutput);
             case FragmentOutput.TopN topN -> new TopNCollector(topN, context, budget);
             case FragmentOutput.PartialAggregate aggregate ->
                 new AggregateCollector(aggregate, context, budget, earlyOutput);

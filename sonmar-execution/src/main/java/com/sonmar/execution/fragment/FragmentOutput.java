@@ -20,6 +20,10 @@ public sealed interface FragmentOutput {
     record TopN(List<Expression> expressions, List<SortKey> keys, long count, boolean orderedByTime)
             implements FragmentOutput {}
 
+    /** At least the first {@code count} rows by {@code keys} of each partition, in any order. Both lists of columns index {@code expressions}. */
+    record PartitionTopN(List<Expression> expressions, List<Integer> partitionColumns, List<SortKey> keys, int count)
+            implements FragmentOutput {}
+
     /** One row for each group: the keys, and then the state columns of each aggregate. No aggregate is DISTINCT. */
     record PartialAggregate(
             List<Expression> groupKeys,
