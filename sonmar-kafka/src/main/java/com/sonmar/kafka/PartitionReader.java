@@ -7,15 +7,17 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.TreeMap;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +38,7 @@ final class PartitionReader implements AutoCloseable {
     private final TopicInspector inspector;
     private final KafkaConsumer<byte[], byte[]> consumer;
     private final Deque<ConsumerRecord<byte[], byte[]>> unbatchedRecords = new ArrayDeque<>();
+    private final Map<Integer, OffsetAndMetadata> fetchPositions = new HashMap<>();
     private long topicCheckNanos;
 
     PartitionReader(TaskId task, TopicInspector inspector, ClientSecrets secrets) {
@@ -58,20 +61,28 @@ final class PartitionReader implements AutoCloseable {
         consumer = new KafkaConsumer<>(properties, new ByteArrayDeserializer(), new ByteArrayDeserializer());
     }
 
-    /** Continues at {@code offsets}. A partition that they lack was added later, and starts at 0. */
-    void seekOffsets(Map<Integer, Long> offsets) {
-        consumer.assign(offsets.keySet().stream()
+    /**
+     * Continues at {@code positions}. A partition that they lack was added later, and starts at 0. Throws if a position has a leader
+     * epoch and the broker's log was truncated below it.
+     */
+    void seekPositions(Map<Integer, OffsetAndMetadata> positions) {
+        consumer.assign(positions.keySet().stream()
                 .map(partition -> new TopicPartition(options.getTopic(), partition))
                 .toList());
         assignPartitions();
-        consumer.assignment()
-                .forEach(partition -> consumer.seek(partition, offsets.getOrDefault(partition.partition(), 0L)));
+        fetchPositions.clear();
+        for (TopicPartition partition : consumer.assignment()) {
+            seekPartition(partition, positions.getOrDefault(partition.partition(), new OffsetAndMetadata(0)));
+        }
+        // Asking for a position waits until the leader has validated its epoch.
+        consumer.assignment().forEach(consumer::position);
         consumer.resume(consumer.assignment());
     }
 
     /** Returns the records of an earlier batch, or fewer if compaction has removed some. */
     List<ConsumerRecord<byte[], byte[]>> readRange(Map<Integer, Long> startOffsets, Map<Integer, Long> endOffsets) {
-        seekOffsets(Maps.toMap(endOffsets.keySet(), partition -> startOffsets.getOrDefault(partition, 0L)));
+        seekPositions(Maps.toMap(
+                endOffsets.keySet(), partition -> new OffsetAndMetadata(startOffsets.getOrDefault(partition, 0L))));
         List<ConsumerRecord<byte[], byte[]>> records = new ArrayList<>();
         while (true) {
             consumer.pause(consumer.assignment().stream()
@@ -106,18 +117,23 @@ final class PartitionReader implements AutoCloseable {
             if (timeout.toMillis() <= 0) {
                 break;
             }
-            consumer.poll(timeout).forEach(unbatchedRecords::add);
+            ConsumerRecords<byte[], byte[]> fetched = consumer.poll(timeout);
+            fetched.forEach(unbatchedRecords::add);
+            fetched.nextOffsets().forEach((partition, position) -> fetchPositions.put(partition.partition(), position));
         }
         checkTopic();
         return records;
     }
 
     /** Returns where the next batch starts, which is past any trailing transaction markers and aborted records. */
-    Map<Integer, Long> getOffsets() {
-        Map<Integer, Long> offsets = new TreeMap<>();
-        consumer.assignment().forEach(partition -> offsets.put(partition.partition(), consumer.position(partition)));
-        unbatchedRecords.forEach(record -> offsets.merge(record.partition(), record.offset(), Math::min));
-        return offsets;
+    Map<Integer, OffsetAndMetadata> getPositions() {
+        Map<Integer, OffsetAndMetadata> positions = new HashMap<>();
+        for (var record : unbatchedRecords) {
+            positions.computeIfAbsent(
+                    record.partition(), _ -> new OffsetAndMetadata(record.offset(), record.leaderEpoch(), ""));
+        }
+        fetchPositions.forEach(positions::putIfAbsent);
+        return positions;
     }
 
     /** Returns the number of offsets that no batch has covered, or null if a partition's end is not known yet. */
@@ -162,7 +178,12 @@ final class PartitionReader implements AutoCloseable {
         partitions.removeAll(consumer.assignment());
         if (!partitions.isEmpty()) {
             consumer.assign(Set.copyOf(Sets.union(consumer.assignment(), partitions)));
-            partitions.forEach(partition -> consumer.seek(partition, 0));
+            partitions.forEach(partition -> seekPartition(partition, new OffsetAndMetadata(0)));
         }
+    }
+
+    private void seekPartition(TopicPartition partition, OffsetAndMetadata position) {
+        consumer.seek(partition, position);
+        fetchPositions.put(partition.partition(), position);
     }
 }

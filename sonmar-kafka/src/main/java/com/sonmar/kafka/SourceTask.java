@@ -90,6 +90,8 @@ final class SourceTask implements Runnable {
                 ExecutorService appender = Executors.newSingleThreadExecutor(
                         Thread.ofPlatform().name("kafka-append").daemon().factory())) {
             TaskProgress progress = findProgress().orElseThrow();
+            // Detects a truncated log before the pending batch is read again, possibly with other records.
+            reader.seekPositions(progress.getPositions());
             TaskProgress.PendingBatch pending = progress.pendingBatch();
             if (pending != null) {
                 LOGGER.info(
@@ -101,8 +103,8 @@ final class SourceTask implements Runnable {
                         progress.sequence(),
                         DecodedBatch.decodeRecords(
                                 reader.readRange(pending.startOffsets(), progress.offsets()), pending, options));
+                reader.seekPositions(progress.getPositions());
             }
-            reader.seekOffsets(progress.offsets());
             Future<?> append = CompletableFuture.completedFuture(true);
             while (stopSignal.getCount() > 0) {
                 List<ConsumerRecord<byte[], byte[]>> records = reader.readBatch();
@@ -114,19 +116,19 @@ final class SourceTask implements Runnable {
                 Long lag = reader.getLag();
                 if (batch != null) {
                     TaskProgress next =
-                            progress.withBatch(batch.description(), batch.rejectedCount(), reader.getOffsets(), lag);
+                            progress.withBatch(batch.description(), batch.rejectedCount(), reader.getPositions(), lag);
                     progress = next;
                     append = appender.submit(() -> {
                         storeProgress(next);
                         appendBatch(next.sequence(), batch);
                     });
                 } else if (lag != null) {
-                    progress = progress.withoutBatch(reader.getOffsets(), lag);
+                    progress = progress.withoutBatch(reader.getPositions(), lag);
                     storeProgress(progress);
                 }
             }
             Futures.getResult(append);
-            storeProgress(progress.withoutBatch(progress.offsets(), null));
+            storeProgress(progress.withoutBatch(progress.getPositions(), null));
         }
     }
 

@@ -1,7 +1,11 @@
 package com.sonmar.kafka;
 
+import com.google.common.collect.Maps;
 import com.sonmar.common.schema.TableDefinition;
 import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,12 +13,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param sequence the number of the last batch
  * @param offsets the exclusive end of the last batch, by partition
+ * @param leaderEpochs the Kafka leader epoch at each of {@code offsets}, with which a broker detects a truncated log
  * @param pendingBatch null if the last batch is known to be in the log
  * @param lag the number of offsets after {@code offsets}; null until the brokers have reported it
  */
 public record TaskProgress(
         long sequence,
         Map<Integer, Long> offsets,
+        Map<Integer, Integer> leaderEpochs,
         @Nullable PendingBatch pendingBatch,
         long recordCount,
         long rejectedCount,
@@ -29,7 +35,7 @@ public record TaskProgress(
             boolean ignoresUnknownFields) {}
 
     static TaskProgress startAt(Map<Integer, Long> offsets) {
-        return new TaskProgress(0, offsets, null, 0, 0, null, null);
+        return new TaskProgress(0, offsets, Map.of(), null, 0, 0, null, null);
     }
 
     /** Returns the lag including the pending batch, so that 0 means that queries see every record that was fetched. */
@@ -38,10 +44,14 @@ public record TaskProgress(
     }
 
     TaskProgress withBatch(
-            PendingBatch batch, int batchRejectedCount, Map<Integer, Long> endOffsets, @Nullable Long newLag) {
+            PendingBatch batch,
+            int batchRejectedCount,
+            Map<Integer, OffsetAndMetadata> endPositions,
+            @Nullable Long newLag) {
         return new TaskProgress(
                 sequence + 1,
-                endOffsets,
+                toOffsets(endPositions),
+                toLeaderEpochs(endPositions),
                 batch,
                 recordCount + batch.recordCount(),
                 rejectedCount + batchRejectedCount,
@@ -49,11 +59,38 @@ public record TaskProgress(
                 null);
     }
 
-    TaskProgress withoutBatch(Map<Integer, Long> newOffsets, @Nullable Long newLag) {
-        return new TaskProgress(sequence, newOffsets, null, recordCount, rejectedCount, newLag, null);
+    TaskProgress withoutBatch(Map<Integer, OffsetAndMetadata> positions, @Nullable Long newLag) {
+        return new TaskProgress(
+                sequence,
+                toOffsets(positions),
+                toLeaderEpochs(positions),
+                null,
+                recordCount,
+                rejectedCount,
+                newLag,
+                null);
     }
 
     TaskProgress withError(String message) {
-        return new TaskProgress(sequence, offsets, pendingBatch, recordCount, rejectedCount, null, message);
+        return new TaskProgress(
+                sequence, offsets, leaderEpochs, pendingBatch, recordCount, rejectedCount, null, message);
+    }
+
+    Map<Integer, OffsetAndMetadata> getPositions() {
+        return Maps.transformEntries(
+                offsets,
+                (partition, offset) ->
+                        new OffsetAndMetadata(offset, Optional.ofNullable(leaderEpochs.get(partition)), ""));
+    }
+
+    private static Map<Integer, Long> toOffsets(Map<Integer, OffsetAndMetadata> positions) {
+        return new TreeMap<>(Maps.transformValues(positions, OffsetAndMetadata::offset));
+    }
+
+    private static Map<Integer, Integer> toLeaderEpochs(Map<Integer, OffsetAndMetadata> positions) {
+        Map<Integer, Integer> epochs = new TreeMap<>();
+        positions.forEach(
+                (partition, position) -> position.leaderEpoch().ifPresent(epoch -> epochs.put(partition, epoch)));
+        return epochs;
     }
 }

@@ -43,11 +43,14 @@ final class KafkaBroker implements AutoCloseable {
 
     private final Path keyStore;
     private final PortRange ports = PortRange.reserve();
-    private final KafkaRaftServer server;
+    private final Path dataDirectory;
+    private final Properties serverProperties = new Properties();
     private final Admin admin;
+    private KafkaRaftServer server;
 
     KafkaBroker(Path directory) throws IOException, InterruptedException {
         keyStore = createKeyStore(directory.resolve("broker.p12"));
+        dataDirectory = directory.resolve("data");
         String configuration = """
    process.roles=broker,controller
    node.id=1
@@ -72,7 +75,7 @@ final class KafkaBroker implements AutoCloseable {
                         getAddress(),
                         getSaslAddress(),
                         ports.getBasePort() + 2,
-                        directory.resolve("data"),
+                        dataDirectory,
                         LOGIN_MODULE,
                         keyStore,
                         KEY_STORE_PASSWORD);
@@ -80,10 +83,8 @@ final class KafkaBroker implements AutoCloseable {
         StorageTool.execute(
                 new String[] {"format", "--cluster-id=" + Uuid.randomUuid(), "--config=" + file},
                 new PrintStream(OutputStream.nullOutputStream()));
-        Properties properties = new Properties();
-        properties.load(new StringReader(configuration));
-        server = new KafkaRaftServer(KafkaConfig.fromProps(properties), Time.SYSTEM);
-        server.startup();
+        serverProperties.load(new StringReader(configuration));
+        server = startServer();
         admin = Admin.create(Map.of("bootstrap.servers", getAddress()));
     }
 
@@ -130,6 +131,30 @@ final class KafkaBroker implements AutoCloseable {
         admin.createTopics(List.of(new NewTopic(name, partitionCount, (short) 1)))
                 .all()
                 .get();
+        waitForLeaders(name, partitionCount);
+    }
+
+    /** Gives partition 0 of {@code topic} an empty log in a new leader epoch, as the election of an empty replica does. */
+    void restartWithEmptyLog(String topic) throws IOException {
+        server.shutdown();
+        server.awaitShutdown();
+        try (var files =
+                Files.newDirectoryStream(dataDirectory.resolve(topic + "-0"), "{0*,leader-epoch-checkpoint}")) {
+            for (Path file : files) {
+                Files.delete(file);
+            }
+        }
+        server = startServer();
+        waitForLeaders(topic, 1);
+    }
+
+    private KafkaRaftServer startServer() {
+        KafkaRaftServer started = new KafkaRaftServer(KafkaConfig.fromProps(serverProperties), Time.SYSTEM);
+        started.startup();
+        return started;
+    }
+
+    private void waitForLeaders(String name, int partitionCount) {
         Map<TopicPartition, OffsetSpec> request = IntStream.range(0, partitionCount)
                 .boxed()
                 .collect(Collectors.toMap(partition -> new TopicPartition(name, partition), _ -> OffsetSpec.latest()));

@@ -18,8 +18,12 @@ import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class KafkaSourceTest extends KafkaFixture {
     @Test
     void invalidRecordsAreKeptWithTheirReasons() throws Exception {
@@ -123,6 +127,24 @@ class KafkaSourceTest extends KafkaFixture {
         broker.sendValues("gaps", 0, "{\"id\": 3}");
         waitUntilTrue("SELECT error LIKE '%offsets belong to ID%' FROM sonmar.kafka_tasks WHERE source_name = 'gaps'");
         assertThat(queryText("SELECT count(*) FROM gaps")).isEqualTo("0");
+    }
+
+    /** Runs last, because restarting the broker makes every source fail for a moment. */
+    @Test
+    @Order(Integer.MAX_VALUE)
+    void aTruncatedLogStopsTheSourceAfterGrowingPastItsOffset() throws Exception {
+        createTableAndTopic("diverged", "id bigint");
+        createSource("diverged", "");
+        broker.sendValues("diverged", 0, "{\"id\": 1}");
+        waitForRecords("diverged", 1);
+        cluster.execute("ALTER KAFKA SOURCE diverged SET (paused = true)");
+
+        broker.restartWithEmptyLog("diverged");
+        broker.sendValues("diverged", 0, "{\"id\": 2}", "{\"id\": 3}");
+        cluster.execute("ALTER KAFKA SOURCE diverged SET (paused = false)");
+
+        waitUntilTrue("SELECT error LIKE '%LogTruncation%' FROM sonmar.kafka_tasks WHERE source_name = 'diverged'");
+        assertThat(queryText("SELECT id FROM diverged")).isEqualTo("1");
     }
 
     @Test
