@@ -178,7 +178,7 @@ final class ApplyExecutor {
                 IntStream.range(0, domain.rowCount()).boxed().toList(), row -> {
                     List<Expression> constants = toConstants(domain, domainTypes, row);
                     PlanNode bound = Plans.rewriteExpressions(
-                            subquery,
+                            RandomCalls.bindRunIndex(subquery, decorrelator::isCorrelated, row),
                             expression -> Expressions.rewrite(
                                     expression,
                                     part -> OuterReferences.isOuterReference(part)

@@ -2,9 +2,13 @@ package com.sonmar.execution;
 
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Value;
+import com.sonmar.execution.plan.OuterReferences;
+import com.sonmar.execution.plan.PlanNode;
+import com.sonmar.execution.plan.Plans;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** Gives {@code random()}, which hashes its arguments with the cut, a call site and a row identity to hash. */
 final class RandomCalls {
@@ -37,6 +41,26 @@ final class RandomCalls {
             when call.function().equals(FUNCTION) -> appendArguments(call, getIdentity(order));
             default -> node;
         });
+    }
+
+    /**
+     * Prepares one of several runs of {@code plan}, whose rows have the same identities each time. Passes {@code runIndex} to the calls in
+     * the nodes that satisfy {@code isRepeated}, and in their correlated subqueries. Other nodes, such as a WITH query, keep their values.
+     */
+    static PlanNode bindRunIndex(PlanNode plan, Predicate<PlanNode> isRepeated, long runIndex) {
+        Predicate<PlanNode> isInputRepeated = plan instanceof PlanNode.Apply apply
+                ? input -> isRepeated.test(OuterReferences.readsAny(input, apply.bindings()) ? apply : input)
+                : isRepeated;
+        return Plans.rewriteNode(
+                plan,
+                input -> bindRunIndex(input, isInputRepeated, runIndex),
+                expression -> Expressions.rewrite(
+                        expression,
+                        node -> node instanceof Expression.Call call
+                                        && call.function().equals(FUNCTION)
+                                        && isRepeated.test(plan)
+                                ? appendArguments(call, List.of(new Expression.Constant(Value.ofBigint(runIndex))))
+                                : node));
     }
 
     private static List<Expression> getIdentity(List<OrderKey> order) {

@@ -65,7 +65,9 @@ final class RecursionExecutor {
             PlanNode plan = index == 0
                     ? node.seed()
                     : substituteWorkingTable(
-                            node.step(), SubplanRunner.createLeaf(iterations.getLast(), node.getOutputTypes()));
+                            RandomCalls.bindRunIndex(
+                                    node.step(), part -> Plans.containsNode(part, this::isWorkingTable), index),
+                            SubplanRunner.createLeaf(iterations.getLast(), node.getOutputTypes()));
             iterations.add(selectNewRows(plans.collectRows(plan)));
             memory.resize(seenRows.getSizeInBytes() + ITERATION_OVERHEAD_BYTES * iterations.size());
         }
@@ -73,9 +75,11 @@ final class RecursionExecutor {
     }
 
     private PlanNode substituteWorkingTable(PlanNode plan, PlanNode rows) {
-        return plan instanceof PlanNode.WorkingTable table && table.id() == node.id()
-                ? rows
-                : Plans.rewriteInputs(plan, input -> substituteWorkingTable(input, rows));
+        return isWorkingTable(plan) ? rows : Plans.rewriteInputs(plan, input -> substituteWorkingTable(input, rows));
+    }
+
+    private boolean isWorkingTable(PlanNode plan) {
+        return plan instanceof PlanNode.WorkingTable table && table.id() == node.id();
     }
 
     private Batch selectNewRows(Batch rows) {

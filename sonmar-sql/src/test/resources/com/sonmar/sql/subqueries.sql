@@ -90,3 +90,9 @@ SELECT name, event_id FROM stores JOIN events USING (store_id) WHERE store_id IN
 WITH w AS (SELECT store_id, random() r FROM events GROUP BY 1) SELECT a.r = b.r FROM w a, w b WHERE a.store_id + 0 = b.store_id AND a.store_id = 9
 WITH w AS (SELECT event_id, name, random() r FROM events LEFT JOIN stores USING (store_id)) SELECT a.r = b.r FROM w a JOIN w b USING (event_id) WHERE a.name = 'Beta'
 WITH w AS (SELECT event_id, rank() OVER (ORDER BY amount) n, (SELECT max(line) FROM orders) m, random() r FROM events) SELECT a.n, b.m, a.r = b.r FROM w a JOIN w b USING (event_id)
+WITH RECURSIVE r(n, x) AS (SELECT 1, random() UNION ALL SELECT n + 1, random() FROM r WHERE n < 9) SELECT count(DISTINCT x) FROM r
+WITH RECURSIVE c AS (SELECT random() x), r(n, x) AS (SELECT 1, x FROM c UNION ALL SELECT n + 1, c.x FROM r, c WHERE n < 9) SELECT count(DISTINCT x) FROM r
+WITH RECURSIVE r(n, x) AS (SELECT 1, random() UNION ALL SELECT n + 1, (SELECT max(random()) FROM events WHERE event_id > -n) FROM r WHERE n < 9) SELECT count(DISTINCT x) FROM r
+SELECT count(DISTINCT (SELECT event_id FROM events WHERE event_id > -g ORDER BY random() LIMIT 1)) > 1 FROM generate_series(1, 100) g
+SELECT count(DISTINCT (SELECT random() FROM events WHERE event_id > -g LIMIT 1)) FROM generate_series(1, 9) g
+SELECT count(DISTINCT (SELECT sum(random()) FROM generate_series(g, g + 2))) FROM generate_series(1, 9) g

@@ -34,6 +34,12 @@ public final class OuterReferences {
         return references;
     }
 
+    /** Returns whether {@code plan} reads the parameter of one of {@code bindings}. */
+    public static boolean readsAny(PlanNode plan, List<PlanNode.Binding> bindings) {
+        return !bindings.isEmpty()
+                && bindings.stream().map(PlanNode.Binding::parameter).anyMatch(findAll(plan)::contains);
+    }
+
     /** Replaces the parameter of each binding by its value. */
     public static Expression substituteValues(Expression expression, List<PlanNode.Binding> bindings) {
         return Expressions.rewrite(

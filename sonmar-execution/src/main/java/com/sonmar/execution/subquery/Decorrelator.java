@@ -14,7 +14,6 @@ import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
 import com.sonmar.functions.resolve.FunctionResolver;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -61,7 +60,7 @@ public final class Decorrelator {
     }
 
     public boolean isCorrelated(PlanNode plan) {
-        return !Collections.disjoint(OuterReferences.findAll(plan), parameters);
+        return OuterReferences.readsAny(plan, bindings);
     }
 
     /** Returns a plan that outputs the domain's columns and then those of {@code plan}. */

@@ -39,7 +39,7 @@ final class SubqueryFlattener {
     }
 
     private PlanNode flatten() {
-        while (isCorrelated(base)) {
+        while (OuterReferences.readsAny(base, apply.bindings())) {
             if (Plans.isVolatile(base)) {
                 return apply;
             }
@@ -107,13 +107,6 @@ final class SubqueryFlattener {
     private Expression mapExpression(Expression expression) {
         return OuterReferences.substituteValues(
                 ColumnMapping.shiftColumns(expression, inputColumns.size()), apply.bindings());
-    }
-
-    private boolean isCorrelated(PlanNode plan) {
-        return !apply.bindings().isEmpty()
-                && apply.bindings().stream()
-                        .map(PlanNode.Binding::parameter)
-                        .anyMatch(OuterReferences.findAll(plan)::contains);
     }
 
     private static List<Expression> inlineColumns(List<Expression> expressions, List<Expression> definitions) {
