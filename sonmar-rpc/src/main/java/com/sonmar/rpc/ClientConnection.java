@@ -44,6 +44,7 @@ final class ClientConnection extends SimpleChannelInboundHandler<Frame> {
     private @Nullable Channel channel;
     private @Nullable Future<?> pingTimer;
     private volatile @Nullable String closeReason;
+    private volatile @Nullable Throwable connectFailure;
 
     private static final class Call<R> {
         final RpcMethod<?, R> method;
@@ -112,6 +113,7 @@ final class ClientConnection extends SimpleChannelInboundHandler<Frame> {
 
     void finishConnect(ChannelFuture connect) {
         if (!connect.isSuccess()) {
+            connectFailure = connect.cause();
             failAllCalls(String.valueOf(connect.cause().getMessage()));
             return;
         }
@@ -231,7 +233,7 @@ final class ClientConnection extends SimpleChannelInboundHandler<Frame> {
     }
 
     private void reportFailure(Call<?> call, Delivery delivery, String reason) {
-        call.result.completeExceptionally(
-                new RpcException(delivery, call.method.name() + " on " + address + " failed: " + reason, null));
+        call.result.completeExceptionally(new RpcException(
+                delivery, call.method.name() + " on " + address + " failed: " + reason, connectFailure));
     }
 }

@@ -11,6 +11,7 @@ import com.sonmar.common.net.PortRange;
 import com.sonmar.common.settings.Settings;
 import com.sonmar.rpc.RpcException.Delivery;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -97,6 +98,7 @@ class NettyTransportTest {
     @Test
     void requestIsNotDeliveredUntilAServerHasAHandler() {
         assertDelivery(sendRequest(SMALL), Delivery.NOT_DELIVERED);
+        assertThat(getFailure(sendRequest(SMALL))).hasCauseInstanceOf(ConnectException.class);
         server.listen(address);
         assertDelivery(sendRequest(SMALL), Delivery.NOT_DELIVERED);
 
