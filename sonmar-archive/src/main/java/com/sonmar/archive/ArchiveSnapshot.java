@@ -1,6 +1,6 @@
 package com.sonmar.archive;
 
-import static com.sonmar.archive.BinarySearch.findPartitionPoint;
+import static com.sonmar.common.batch.BinarySearch.findPartitionPoint;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;

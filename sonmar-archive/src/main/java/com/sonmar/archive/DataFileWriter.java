@@ -1,14 +1,13 @@
 package com.sonmar.archive;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static com.sonmar.archive.BinarySearch.findPartitionPoint;
+import static com.sonmar.common.batch.BinarySearch.findPartitionPoint;
 
 import com.sonmar.archive.parquet.ColumnStatistics;
 import com.sonmar.archive.parquet.EncodedChunk;
 import com.sonmar.archive.parquet.ParquetFileWriter;
 import com.sonmar.common.batch.ArrayPool;
 import com.sonmar.common.batch.Batch;
-import com.sonmar.common.batch.DictionaryVector;
 import com.sonmar.common.batch.EncodedBatch;
 import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.batch.RadixSorter;
@@ -104,21 +103,6 @@ public final class DataFileWriter {
     /** Returns how many separately sorted buffers have been written. */
     public int getFlushCount() {
         return flushCount;
-    }
-
-    /** Returns the size of {@code rows} without dictionary encoding. */
-    public static long getFlatSizeInBytes(Batch rows) {
-        long size = 0;
-        for (Vector column : rows.columns()) {
-            if (column instanceof DictionaryVector strings) {
-                for (int row = 0; row < strings.size(); row++) {
-                    size += Integer.BYTES + strings.getEnd(row) - strings.getStart(row);
-                }
-            } else {
-                size += column.getSizeInBytes();
-            }
-        }
-        return size;
     }
 
     private RowBuffer createBuffer() {

@@ -50,7 +50,7 @@ final class RowBuffer {
                     // The encoded column may hold a decompressed copy, with the rows that are not selected.
                     columns.set(column, (_, _, _) -> vector);
                 }
-                flatBytes += DataFileWriter.getFlatSizeInBytes(Batch.of(vector));
+                flatBytes += vector.getFlatSizeInBytes();
             }
         }
         batches.add(new EncodedBatch(columns, rows.rows(), rows.rowCount()));

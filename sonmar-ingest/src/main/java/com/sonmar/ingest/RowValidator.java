@@ -2,10 +2,7 @@ package com.sonmar.ingest;
 
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BinaryVector;
-import com.sonmar.common.batch.BytesVector;
 import com.sonmar.common.batch.DictionaryVector;
-import com.sonmar.common.batch.DoubleVector;
-import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.batch.ObjectVector;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.error.SqlState;
@@ -127,13 +124,6 @@ final class RowValidator {
         for (int row = 0; row < count; row++) {
             nulls[row] = input.isDelete(row) || column.isNull(row);
         }
-        return switch (column) {
-            case LongVector longs -> new LongVector(longs.values(), nulls, count);
-            case DoubleVector doubles -> new DoubleVector(doubles.values(), nulls, count);
-            case BytesVector bytes -> new BytesVector(bytes.data(), bytes.offsets(), nulls, count);
-            case DictionaryVector strings ->
-                new DictionaryVector(strings.dictionary(), strings.indexes(), nulls, count);
-            case ObjectVector objects -> new ObjectVector(objects.values(), nulls, count);
-        };
+        return column.withNulls(nulls);
     }
 }

@@ -2,6 +2,7 @@ package com.sonmar.union;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.sonmar.common.codec.Checksums;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.CatalogObject.SavedCut;
 import java.nio.ByteBuffer;
@@ -9,7 +10,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
-import java.util.zip.CRC32C;
 
 /**
  * What a query reads: the schemas and snapshots of one catalog version, and the log beyond them up to a position.
@@ -36,7 +36,8 @@ public record Cut(long catalogVersion, List<Long> positions, long timestampMicro
             checkArgument(token.startsWith(TOKEN_PREFIX));
             byte[] bytes = Base64.getUrlDecoder().decode(token.substring(TOKEN_PREFIX.length()));
             int length = bytes.length - Integer.BYTES;
-            checkArgument(length > 0 && ByteBuffer.wrap(bytes).getInt(length) == getChecksum(bytes, length));
+            checkArgument(
+                    length > 0 && ByteBuffer.wrap(bytes).getInt(length) == Checksums.computeCrc32c(bytes, 0, length));
             ByteBuffer buffer = ByteBuffer.wrap(bytes, 0, length);
             long catalogVersion = readVarint(buffer);
             long timestampMicros = readVarint(buffer);
@@ -59,17 +60,11 @@ public record Cut(long catalogVersion, List<Long> positions, long timestampMicro
         for (long position : positions) {
             writeVarint(buffer, position);
         }
-        buffer.putInt(getChecksum(buffer.array(), buffer.position()));
+        buffer.putInt(Checksums.computeCrc32c(buffer.array(), 0, buffer.position()));
         return TOKEN_PREFIX
                 + Base64.getUrlEncoder()
                         .withoutPadding()
                         .encodeToString(Arrays.copyOf(buffer.array(), buffer.position()));
-    }
-
-    private static int getChecksum(byte[] bytes, int length) {
-        CRC32C checksum = new CRC32C();
-        checksum.update(bytes, 0, length);
-        return (int) checksum.getValue();
     }
 
     private static void writeVarint(ByteBuffer buffer, long value) {

@@ -36,4 +36,13 @@ public record DictionaryVector(BytesVector dictionary, int[] indexes, boolean @N
     public long getSizeInBytes() {
         return (long) Integer.BYTES * size + dictionary.getSizeInBytes();
     }
+
+    @Override
+    public long getFlatSizeInBytes() {
+        long byteCount = 0;
+        for (int row = 0; row < size; row++) {
+            byteCount += Integer.BYTES + getEnd(row) - getStart(row);
+        }
+        return byteCount;
+    }
 }

@@ -104,7 +104,7 @@ public final class ObjectVector implements Vector {
         return estimateTotalSize(_ -> ESTIMATED_VALUE_BYTES);
     }
 
-    /** Returns the size once every row has its own copy of a repeated value. */
+    @Override
     public long getFlatSizeInBytes() {
         return estimateTotalSize(LongUnaryOperator.identity());
     }

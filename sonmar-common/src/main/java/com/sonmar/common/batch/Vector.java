@@ -26,6 +26,11 @@ public sealed interface Vector permits LongVector, DoubleVector, BinaryVector, O
 
     long getSizeInBytes();
 
+    /** Returns the size once every row has its own copy of a repeated value. */
+    default long getFlatSizeInBytes() {
+        return getSizeInBytes();
+    }
+
     /** Returns the null flags of the rows that {@link #select} returns. */
     default boolean @Nullable [] selectNulls(int[] rows, int count) {
         boolean[] nulls = nulls();
@@ -42,5 +47,17 @@ public sealed interface Vector permits LongVector, DoubleVector, BinaryVector, O
     /** Like {@link #select}, for rows that repeat: strings become dictionary references rather than copies. */
     default Vector selectShared(int[] rows, int count) {
         return select(rows, count);
+    }
+
+    /** Returns the same values with other null flags, which must include the present ones. */
+    default Vector withNulls(boolean[] nulls) {
+        return switch (this) {
+            case LongVector longs -> new LongVector(longs.values(), nulls, size());
+            case DoubleVector doubles -> new DoubleVector(doubles.values(), nulls, size());
+            case BytesVector bytes -> new BytesVector(bytes.data(), bytes.offsets(), nulls, size());
+            case DictionaryVector strings ->
+                new DictionaryVector(strings.dictionary(), strings.indexes(), nulls, size());
+            case ObjectVector objects -> new ObjectVector(objects.values(), nulls, size());
+        };
     }
 }

@@ -1,5 +1,6 @@
 package com.sonmar.common.schema;
 
+import com.sonmar.common.batch.BinarySearch;
 import com.sonmar.common.type.Value;
 import java.util.List;
 import java.util.Map;
@@ -19,17 +20,10 @@ public record ScanBounds(Map<Integer, List<ValueRange>> ranges) {
         if (columnRanges == null) {
             return true;
         }
-        int first = 0;
-        int end = columnRanges.size();
-        while (first < end) {
-            int middle = (first + end) >>> 1;
-            Object high = columnRanges.get(middle).high().object();
-            if (high != null && Value.compare(high, min) < 0) {
-                first = middle + 1;
-            } else {
-                end = middle;
-            }
-        }
+        int first = BinarySearch.findPartitionPoint(0, columnRanges.size(), index -> {
+            Object high = columnRanges.get(index).high().object();
+            return high != null && Value.compare(high, min) < 0;
+        });
         return first < columnRanges.size() && columnRanges.get(first).overlaps(min, max);
     }
 }

@@ -6,7 +6,6 @@ import com.sonmar.common.batch.BytesVector;
 import com.sonmar.common.batch.DictionaryVector;
 import com.sonmar.common.batch.GrowthLimit;
 import com.sonmar.common.batch.LongVector;
-import com.sonmar.common.batch.ObjectVector;
 import com.sonmar.common.batch.Vector;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -93,13 +92,7 @@ public final class Batches {
     public static long getFlatSizeInBytes(Batch batch) {
         long size = (long) Integer.BYTES * batch.rowCount();
         for (Vector column : batch.columns()) {
-            if (column instanceof DictionaryVector encoded) {
-                for (int row = 0; row < encoded.size(); row++) {
-                    size += Integer.BYTES + encoded.getEnd(row) - encoded.getStart(row);
-                }
-            } else {
-                size += column instanceof ObjectVector objects ? objects.getFlatSizeInBytes() : column.getSizeInBytes();
-            }
+            size += column.getFlatSizeInBytes();
         }
         return size;
     }

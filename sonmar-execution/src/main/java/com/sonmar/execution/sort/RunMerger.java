@@ -2,6 +2,7 @@ package com.sonmar.execution.sort;
 
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BatchStream;
+import com.sonmar.common.batch.BinarySearch;
 import com.sonmar.common.type.DataType;
 import com.sonmar.execution.memory.Cancellation;
 import com.sonmar.execution.plan.SortKey;
@@ -80,16 +81,7 @@ final class RunMerger implements BatchStream {
     /** Returns the first row of {@code cursor} that sorts after the last row of {@code bound}. */
     private int findEnd(Cursor cursor, Cursor bound) {
         RowComparator comparator = RowComparator.create(cursor.batch, bound.batch, keys);
-        int start = cursor.nextRow;
-        int end = cursor.batch.rowCount();
-        while (start < end) {
-            int middle = (start + end) >>> 1;
-            if (comparator.compareRows(middle, bound.getLastRow()) <= 0) {
-                start = middle + 1;
-            } else {
-                end = middle;
-            }
-        }
-        return end;
+        return BinarySearch.findPartitionPoint(
+                cursor.nextRow, cursor.batch.rowCount(), row -> comparator.compareRows(row, bound.getLastRow()) <= 0);
     }
 }

@@ -1,6 +1,7 @@
 package com.sonmar.execution.window;
 
 import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.BinarySearch;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Interval;
@@ -96,19 +97,10 @@ final class Frames {
                 .evaluate(rows);
         RowComparator comparator = RowComparator.create(
                 Batch.of(operands.getColumn(0)), Batch.of(operands.getColumn(1)), List.of(order.withColumn(0)));
-        return row -> {
-            int low = partitions.getStart(row);
-            int high = partitions.getEnd(row);
-            while (low < high) {
-                int middle = (low + high) >>> 1;
-                if (comparator.compareRows(middle, row) < endShift) {
-                    low = middle + 1;
-                } else {
-                    high = middle;
-                }
-            }
-            return low;
-        };
+        return row -> BinarySearch.findPartitionPoint(
+                partitions.getStart(row),
+                partitions.getEnd(row),
+                other -> comparator.compareRows(other, row) < endShift);
     }
 
     private Value evaluateOffset(Expression expression) {

@@ -3,6 +3,7 @@ package com.sonmar.functions.scalar;
 import static com.sonmar.common.type.DataType.INTEGER;
 import static com.sonmar.common.type.DataType.TEXT;
 
+import com.sonmar.common.batch.BinarySearch;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.TypeKind;
@@ -153,16 +154,9 @@ final class ArrayEditFunctions {
             throw SqlState.NULL_VALUE_NOT_ALLOWED.toException("thresholds array must not contain NULLs");
         }
         List<?> thresholds = row.getList(1);
-        int low = 0;
-        int high = thresholds.size();
-        while (low < high) {
-            int middle = (low + high) >>> 1;
-            if (Value.compare(row.getObject(0), Objects.requireNonNull(thresholds.get(middle))) < 0) {
-                high = middle;
-            } else {
-                low = middle + 1;
-            }
-        }
-        return low;
+        return BinarySearch.findPartitionPoint(
+                0,
+                thresholds.size(),
+                index -> Value.compare(row.getObject(0), Objects.requireNonNull(thresholds.get(index))) >= 0);
     }
 }

@@ -1,11 +1,7 @@
 package com.sonmar.functions.scalar;
 
 import com.sonmar.common.batch.BinaryVector;
-import com.sonmar.common.batch.BytesVector;
-import com.sonmar.common.batch.DictionaryVector;
-import com.sonmar.common.batch.DoubleVector;
 import com.sonmar.common.batch.LongVector;
-import com.sonmar.common.batch.ObjectVector;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.TypeKind;
@@ -86,14 +82,7 @@ final class ComparisonFunctions {
             for (int i = 0; i < count; i++) {
                 nulls[i] = arguments[0].isNull(i) || (!equal.isNull(i) && equal.values()[i] != 0);
             }
-            return switch (arguments[0]) {
-                case LongVector vector -> new LongVector(vector.values(), nulls, count);
-                case DoubleVector vector -> new DoubleVector(vector.values(), nulls, count);
-                case BytesVector vector -> new BytesVector(vector.data(), vector.offsets(), nulls, count);
-                case DictionaryVector vector ->
-                    new DictionaryVector(vector.dictionary(), vector.indexes(), nulls, count);
-                case ObjectVector vector -> new ObjectVector(vector.values(), nulls, count);
-            };
+            return arguments[0].withNulls(nulls);
         };
     }
 

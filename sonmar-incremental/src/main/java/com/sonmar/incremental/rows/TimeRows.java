@@ -3,6 +3,7 @@ package com.sonmar.incremental.rows;
 import static java.util.Objects.requireNonNull;
 
 import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.BinarySearch;
 import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.schema.TableDefinition;
@@ -143,14 +144,6 @@ public final class TimeRows {
     private int findFirstRow(long time) {
         int first = time > maxTime ? rowCount : 0;
         int end = time <= minTime ? 0 : rowCount;
-        while (first < end) {
-            int middle = (first + end) >>> 1;
-            if (times.getValue(middle) < time) {
-                first = middle + 1;
-            } else {
-                end = middle;
-            }
-        }
-        return first;
+        return BinarySearch.findPartitionPoint(first, end, row -> times.getValue(row) < time);
     }
 }

@@ -3,6 +3,7 @@ package com.sonmar.ingest.format;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.functions.format.CopyOptions;
+import com.sonmar.functions.format.Utf8;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
@@ -107,7 +108,7 @@ final class DelimitedTokenizer {
     }
 
     String getText(int field) {
-        return RowAssembler.decode(buffer, starts[field], ends[field]);
+        return Utf8.decode(buffer, starts[field], ends[field]);
     }
 
     /** Adds the current record's line number to an error. */
@@ -119,7 +120,7 @@ final class DelimitedTokenizer {
     @Nullable
     String peekLine() throws IOException {
         int end = findLineEnd();
-        return position == limit ? null : RowAssembler.decode(buffer, position, end);
+        return position == limit ? null : Utf8.decode(buffer, position, end);
     }
 
     void skipLine() throws IOException {

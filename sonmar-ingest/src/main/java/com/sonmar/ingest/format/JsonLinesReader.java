@@ -11,6 +11,7 @@ import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.TypeKind;
+import com.sonmar.functions.numeric.Numerics;
 import java.io.ByteArrayOutputStream;
 import java.io.CharConversionException;
 import java.io.IOException;
@@ -130,10 +131,7 @@ final class JsonLinesReader implements RowReader {
                     "a JSON " + describeToken(token) + " is not valid for type " + type);
         } else {
             int length = encodeToken(field);
-            boolean isInteger = type.kind() == TypeKind.SMALLINT
-                    || type.kind() == TypeKind.INTEGER
-                    || type.kind() == TypeKind.BIGINT;
-            if (isInteger && token == JsonToken.VALUE_NUMBER_FLOAT) {
+            if (Numerics.isInteger(type.kind()) && token == JsonToken.VALUE_NUMBER_FLOAT) {
                 length = removeZeroFraction(length);
             }
             assembler.appendUnambiguousText(field, valueBytes, 0, length);

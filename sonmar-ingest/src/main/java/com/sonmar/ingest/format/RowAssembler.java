@@ -12,6 +12,7 @@ import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.TypeKind;
 import com.sonmar.functions.format.BinaryFormat;
 import com.sonmar.functions.format.TextFormat;
+import com.sonmar.functions.format.Utf8;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -71,10 +72,6 @@ final class RowAssembler {
 
     static String quote(String value) {
         return '"' + Ascii.truncate(value, MAX_QUOTED_LENGTH, "...") + '"';
-    }
-
-    static String decode(byte[] data, int start, int end) {
-        return new String(data, start, end - start, StandardCharsets.UTF_8);
     }
 
     DataType getType(int column) {
@@ -159,7 +156,7 @@ final class RowAssembler {
         try {
             textFormat.parse(types[field], data, start, end, builders[field]);
         } catch (SonmarException e) {
-            throw toValueError(e.getState(), field, decode(data, start, end), e.getMessage());
+            throw toValueError(e.getState(), field, Utf8.decode(data, start, end), e.getMessage());
         }
     }
 
@@ -169,7 +166,7 @@ final class RowAssembler {
             throw toValueError(
                     SqlState.INVALID_DATETIME_FORMAT,
                     field,
-                    decode(data, start, end),
+                    Utf8.decode(data, start, end),
                     "the order of day and month is ambiguous; write the date as YYYY-MM-DD");
         }
         appendText(field, data, start, end);
@@ -262,7 +259,7 @@ final class RowAssembler {
         throw toValueError(
                 SqlState.INVALID_PARAMETER_VALUE,
                 OPERATION_FIELD,
-                decode(data, start, end),
+                Utf8.decode(data, start, end),
                 "expected insert, upsert or delete");
     }
 

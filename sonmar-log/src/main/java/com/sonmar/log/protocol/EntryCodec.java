@@ -1,10 +1,10 @@
 package com.sonmar.log.protocol;
 
+import com.sonmar.common.codec.Checksums;
 import com.sonmar.common.error.SqlState;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
-import java.util.zip.CRC32C;
 
 /**
  * The one encoding of an entry: checksum, format version, a header of fixed size, payload. The writing client encodes
@@ -58,17 +58,7 @@ public final class EntryCodec {
         return Arrays.copyOfRange(entry, HEADER_BYTES, entry.length);
     }
 
-    public static long sumBytes(List<byte[]> entries) {
-        long byteCount = 0;
-        for (byte[] entry : entries) {
-            byteCount += entry.length;
-        }
-        return byteCount;
-    }
-
     private static int computeChecksum(byte[] entry) {
-        CRC32C checksum = new CRC32C();
-        checksum.update(entry, Integer.BYTES, entry.length - Integer.BYTES);
-        return (int) checksum.getValue();
+        return Checksums.computeCrc32c(entry, Integer.BYTES, entry.length - Integer.BYTES);
     }
 }

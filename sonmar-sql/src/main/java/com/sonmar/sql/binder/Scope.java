@@ -1,9 +1,9 @@
 package com.sonmar.sql.binder;
 
 import com.sonmar.common.error.SqlState;
+import com.sonmar.execution.plan.ColumnMapping;
 import com.sonmar.execution.plan.Plans;
 import com.sonmar.functions.expression.Expression;
-import com.sonmar.functions.expression.Expressions;
 import com.sonmar.sql.syntax.ExpressionNode.ColumnName;
 import com.sonmar.sql.syntax.ExpressionNode.Star;
 import com.sonmar.sql.syntax.SqlException;
@@ -34,7 +34,7 @@ record Scope(List<Table> tables, List<Field> fields) {
     }
 
     static List<Expression> shiftAll(List<Expression> expressions, int distance) {
-        return Plans.rewriteAll(expressions, expression -> shiftColumns(expression, distance));
+        return Plans.rewriteAll(expressions, expression -> ColumnMapping.shiftColumns(expression, distance));
     }
 
     /** Returns this scope for a row that has {@code distance} more columns at its start. */
@@ -116,11 +116,8 @@ record Scope(List<Table> tables, List<Field> fields) {
 
     private static List<Field> shiftFields(List<Field> fields, int distance) {
         return fields.stream()
-                .map(field -> new Field(field.name(), shiftColumns(field.value(), distance), field.hidden()))
+                .map(field ->
+                        new Field(field.name(), ColumnMapping.shiftColumns(field.value(), distance), field.hidden()))
                 .toList();
-    }
-
-    private static Expression shiftColumns(Expression expression, int distance) {
-        return Expressions.remapColumns(expression, column -> column + distance);
     }
 }

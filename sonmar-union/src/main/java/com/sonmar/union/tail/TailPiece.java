@@ -1,6 +1,7 @@
 package com.sonmar.union.tail;
 
 import com.sonmar.common.batch.ArrayPool;
+import com.sonmar.common.batch.BinarySearch;
 import com.sonmar.common.batch.EncodedBatch;
 import com.sonmar.common.batch.EncodedColumn;
 import com.sonmar.common.batch.Vector;
@@ -107,17 +108,7 @@ final class TailPiece implements RowRun {
     }
 
     private static int countPositionsBelow(long[] positions, int count, long position) {
-        int first = 0;
-        int end = count;
-        while (first < end) {
-            int middle = (first + end) >>> 1;
-            if (positions[middle] < position) {
-                first = middle + 1;
-            } else {
-                end = middle;
-            }
-        }
-        return first;
+        return BinarySearch.findPartitionPoint(0, count, row -> positions[row] < position);
     }
 
     private static int countRowsBelow(int[] rows, int row) {

@@ -3,6 +3,7 @@ package com.sonmar.union.tail;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.BinarySearch;
 import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.schema.LongBounds;
@@ -153,16 +154,7 @@ public final class TailView implements KeyChangeLog {
 
     /** Returns the index of the first sealed chunk that reaches {@code position}, or their count. */
     private int findFirstChunk(long position) {
-        int first = 0;
-        int end = sealedChunks.size();
-        while (first < end) {
-            int middle = (first + end) >>> 1;
-            if (sealedChunks.get(middle).getLastPosition() < position) {
-                first = middle + 1;
-            } else {
-                end = middle;
-            }
-        }
-        return first;
+        return BinarySearch.findPartitionPoint(
+                0, sealedChunks.size(), index -> sealedChunks.get(index).getLastPosition() < position);
     }
 }

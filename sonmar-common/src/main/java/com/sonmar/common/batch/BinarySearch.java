@@ -1,12 +1,13 @@
-package com.sonmar.archive;
+package com.sonmar.common.batch;
 
 import java.util.function.IntPredicate;
 
-final class BinarySearch {
+/** Searches sorted data that is reached by index. */
+public final class BinarySearch {
     private BinarySearch() {}
 
     /** Returns the first index from {@code start} that fails {@code isLeading}, or {@code end}. All later ones must fail too. */
-    static int findPartitionPoint(int start, int end, IntPredicate isLeading) {
+    public static int findPartitionPoint(int start, int end, IntPredicate isLeading) {
         int low = start;
         int high = end;
         while (low < high) {
