@@ -45,7 +45,7 @@ public final class CoordinatorSettings {
             2,
             1,
             16,
-            "The number of workers that hold each shared partial aggregate, so that one is warm when another fails. Each copy costs the memory and the upkeep of the first, so there are always fewer copies than workers, or one.");
+            "The number of workers that hold each shared partial aggregate, so that one is warm when another fails. Each copy costs the memory and the maintenance of the first, so there are always fewer copies than workers, or one.");
 
     public static final List<Setting<?>> ALL = List.of(
             USER_MAX_SCAN_SIZE,

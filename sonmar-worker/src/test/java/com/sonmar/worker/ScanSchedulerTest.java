@@ -16,10 +16,10 @@ class ScanSchedulerTest {
         try (ScanScheduler scheduler = new ScanScheduler(2);
                 TaskGroup endlessSteps = new TaskGroup(3);
                 TaskGroup shortSteps = new TaskGroup(1)) {
-            ScanScheduler.Account runaway = scheduler.new Account(false);
+            ScanScheduler.Account longQuery = scheduler.new Account(false);
             CountDownLatch started = new CountDownLatch(3);
             IntStream.range(0, 3)
-                    .forEach(_ -> endlessSteps.submit(() -> runaway.runStep(() -> {
+                    .forEach(_ -> endlessSteps.submit(() -> longQuery.runStep(() -> {
                         started.countDown();
                         Futures.sleep(Duration.ofHours(1));
                     })));
@@ -44,12 +44,12 @@ class ScanSchedulerTest {
         int stepCount = 4000;
         try (ScanScheduler scheduler = new ScanScheduler(2);
                 TaskGroup endlessSteps = new TaskGroup(stepCount)) {
-            ScanScheduler.Account runaway = scheduler.new Account(false);
+            ScanScheduler.Account longQuery = scheduler.new Account(false);
             CountDownLatch submitted = new CountDownLatch(stepCount);
             IntStream.range(0, stepCount)
                     .forEach(_ -> endlessSteps.submit(() -> {
                         submitted.countDown();
-                        runaway.runStep(() -> Futures.sleep(Duration.ofHours(1)));
+                        longQuery.runStep(() -> Futures.sleep(Duration.ofHours(1)));
                     }));
             submitted.await();
 

@@ -28,7 +28,7 @@ public final class QueryAdmission {
 
     private static final long LONG_QUERY_NANOS = Duration.ofSeconds(10).toNanos();
 
-    /** Once a query has waited this long, the newest start first, since the oldest ones' clients are about to give up. */
+    /** Once a query has waited this long, the newest start first, since the oldest ones' clients are about to time out. */
     private static final long MAX_FIFO_WAIT_NANOS = Duration.ofSeconds(10).toNanos();
 
     /** A query that has waited this long starts regardless of the limit. */

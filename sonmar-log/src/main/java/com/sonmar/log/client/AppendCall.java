@@ -67,7 +67,7 @@ final class AppendCall extends ShardCall<ClientProtocol.AppendReply, ClientProto
     }
 
     @Override
-    void onGiveUp(String message) {
+    void onAbort(String message) {
         if (unknownOutcomeEpoch == 0) {
             result.complete(new ClientProtocol.AppendRefused(RefusalReason.UNAVAILABLE, message));
         } else {

@@ -253,7 +253,7 @@ public final class RemoteLogClient implements LogClient, AutoCloseable {
     public void close() {
         context.loop().execute(() -> {
             context.directory().stop();
-            context.callsByShard().forEach(calls -> calls.forEach(call -> call.giveUp("ended with its client")));
+            context.callsByShard().forEach(calls -> calls.forEach(call -> call.abortCall("ended with its client")));
             cutRoundRunner.failWaiters(SqlState.ADMIN_SHUTDOWN.toException("the log client is closed"));
         });
         if (context.loop() instanceof ThreadEventLoop threadLoop) {

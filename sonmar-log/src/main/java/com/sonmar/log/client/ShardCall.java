@@ -57,7 +57,7 @@ abstract class ShardCall<R, T> {
     void onUnknownOutcome() {}
 
     /** Completes {@link #result}. */
-    void onGiveUp(String message) {
+    void onAbort(String message) {
         result.completeExceptionally(new SonmarException(SqlState.CANNOT_CONNECT_NOW, message));
     }
 
@@ -93,9 +93,9 @@ abstract class ShardCall<R, T> {
         }
     }
 
-    void giveUp(String reason) {
+    void abortCall(String reason) {
         abandonAttempt();
-        onGiveUp("log shard " + shard + " is unavailable: the request " + reason + "; " + lastFailure);
+        onAbort("log shard " + shard + " is unavailable: the request " + reason + "; " + lastFailure);
     }
 
     private void scheduleCheck(Duration delay, long startNanos, Duration timeout) {
@@ -103,7 +103,7 @@ abstract class ShardCall<R, T> {
         Duration remainingTime = timeout.minusNanos(loop.getNanos() - startNanos);
         timer = loop.schedule(Comparators.min(delay, remainingTime), () -> {
             if (loop.hasElapsed(startNanos, timeout)) {
-                giveUp("timed out after " + timeout.toMillis() + " ms");
+                abortCall("timed out after " + timeout.toMillis() + " ms");
             } else {
                 context.directory().refresh(shard);
                 boolean isOldestCall =
