@@ -111,6 +111,7 @@ final class CatalogCommit {
             }
         }
         operations.addAll(conditions);
+        Znodes.checkTransactionSize(operations);
         CatalogHistory earlierAttempt = unconfirmed;
         unconfirmed = proposed;
         unconfirmedVersion = latest.getVersion() + 1;

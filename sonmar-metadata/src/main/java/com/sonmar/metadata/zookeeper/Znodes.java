@@ -3,9 +3,12 @@ package com.sonmar.metadata.zookeeper;
 import com.sonmar.common.codec.MessageCodec;
 import com.sonmar.common.error.SqlState;
 import java.nio.ByteBuffer;
+import java.util.List;
 import org.apache.zookeeper.CreateMode;
+import org.apache.zookeeper.MultiOperationRecord;
 import org.apache.zookeeper.Op;
 import org.apache.zookeeper.ZooDefs;
+import org.apache.zookeeper.server.RequestRecord;
 
 /** The paths in ZooKeeper and the encoding of their values. See docs/storage-format.md. */
 final class Znodes {
@@ -27,6 +30,9 @@ final class Znodes {
 
     /** Half of ZooKeeper's packet limit, above which the server drops the connection and gives no error. */
     private static final int MAX_VALUE_BYTES = 512 << 10;
+
+    /** Fits the largest value, and leaves room for what the server adds to each operation in its log. */
+    private static final int MAX_TRANSACTION_BYTES = 768 << 10;
 
     private static final byte FORMAT_VERSION = 1;
 
@@ -66,5 +72,15 @@ final class Znodes {
                     "a metadata value of %d bytes exceeds the limit of %d bytes", data.length, MAX_VALUE_BYTES);
         }
         return data;
+    }
+
+    static void checkTransactionSize(List<Op> operations) {
+        int byteCount =
+                RequestRecord.fromRecord(new MultiOperationRecord(operations)).limit();
+        if (byteCount > MAX_TRANSACTION_BYTES) {
+            throw SqlState.PROGRAM_LIMIT_EXCEEDED.toException(
+                    "a metadata transaction of %d bytes exceeds the limit of %d bytes",
+                    byteCount, MAX_TRANSACTION_BYTES);
+        }
     }
 }

@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.sonmar.common.error.SqlState;
 import com.sonmar.metadata.Catalog;
+import com.sonmar.metadata.CatalogEdit;
 import com.sonmar.metadata.CatalogStore;
 import com.sonmar.metadata.CommitOutcome;
 import com.sonmar.metadata.CommitOutcome.Reason;
@@ -14,6 +15,7 @@ import com.sonmar.metadata.TableHistory;
 import com.sonmar.metadata.TaskLease;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -74,6 +76,17 @@ class CatalogStoreTest extends SingleServerTest {
         int synchronizationCount = writer.getSession()
                 .run("count", zooKeeper -> zooKeeper.exists(Znodes.SYNC, false).getVersion());
         assertThat(synchronizationCount).isLessThan(versionLags.size());
+    }
+
+    @Test
+    void transactionOverThePacketLimitIsRefused() {
+        CatalogStore store = ensemble.connect("writer").getCatalogStore();
+
+        assertFails(
+                () -> store.editCatalog(_ -> Collections.nCopies(8000, CatalogEdit.NONE)),
+                SqlState.PROGRAM_LIMIT_EXCEEDED);
+
+        assertThat(store.readLatest().getVersion()).isZero();
     }
 
     @Test
