@@ -32,7 +32,7 @@ final class BufferedRows {
         this.table = table;
     }
 
-    void addPart(Part part, MemoryBudget.Reservation memory) {
+    void addPart(Part part, WriteMemoryPool.Reservation memory) {
         RowChanges changes = part.getChanges();
         memory.reserve(changes.rows().getSizeInBytes() + RowKey.ESTIMATED_BYTES * changes.getRowCount());
         addRows(new InputRows(changes.rows(), changes.deletes()));

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** Evaluates and validates each command when it is added, and appends the resulting parts at the commit. */
 final class BufferedTransaction implements WriteTransaction {
     private final WriteContext context;
-    private final MemoryBudget.Reservation memory;
+    private final WriteMemoryPool.Reservation memory;
     private final WriteOutcome outcome = new WriteOutcome();
     private final List<BufferedWrite> writes = new ArrayList<>();
     private final List<TableDefinition> writtenTables = new ArrayList<>();
@@ -36,7 +36,7 @@ final class BufferedTransaction implements WriteTransaction {
     private record TableWrites(
             TableDefinition firstDefinition, BufferedRows indexedRows, Deque<BufferedWrite> unindexedWrites) {}
 
-    BufferedTransaction(WriteContext context, MemoryBudget.Reservation memory) {
+    BufferedTransaction(WriteContext context, WriteMemoryPool.Reservation memory) {
         this.context = context;
         this.memory = memory;
     }

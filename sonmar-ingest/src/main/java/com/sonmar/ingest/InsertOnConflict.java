@@ -33,10 +33,11 @@ final class InsertOnConflict implements KeyedStatement {
     private final TableDefinition table;
     private final PlanNode source;
     private final ConflictAction action;
-    private final MemoryBudget.Reservation memory;
+    private final WriteMemoryPool.Reservation memory;
     private final Map<RowKey, List<RowReference>> proposedRows = new LinkedHashMap<>();
 
-    InsertOnConflict(TableDefinition table, PlanNode source, ConflictAction action, MemoryBudget.Reservation memory) {
+    InsertOnConflict(
+            TableDefinition table, PlanNode source, ConflictAction action, WriteMemoryPool.Reservation memory) {
         this.table = table;
         this.source = source;
         this.action = action;

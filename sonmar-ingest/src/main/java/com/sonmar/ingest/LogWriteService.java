@@ -18,7 +18,7 @@ public final class LogWriteService implements WriteService {
             Runtime.getRuntime().availableProcessors(),
             Thread.ofPlatform().name("ingest-encoder-", 0).daemon().factory());
     private final WriteContext context;
-    private final MemoryBudget memory;
+    private final WriteMemoryPool memory;
 
     public LogWriteService(LogClient log, CutResolver cuts, QueryRunner queries, Settings settings) {
         context = new WriteContext(
@@ -30,7 +30,7 @@ public final class LogWriteService implements WriteService {
                 new StatementCombiner(),
                 encoders,
                 settings.get(IngestSettings.CONFLICT_TIMEOUT));
-        memory = new MemoryBudget(settings);
+        memory = new WriteMemoryPool(settings);
     }
 
     @Override
@@ -49,7 +49,7 @@ public final class LogWriteService implements WriteService {
         long routingSeed = Hashing.murmur3_128()
                 .hashUnencodedChars(batch.part() + batch.idempotencyKey())
                 .asLong();
-        try (MemoryBudget.Reservation reservation = memory.createReservation()) {
+        try (WriteMemoryPool.Reservation reservation = memory.createReservation()) {
             PartBuilder builder =
                     new PartBuilder(table, context.log().getShardCount(), routingSeed, encoders, reservation);
             PartAppender.appendAll(

@@ -150,7 +150,7 @@ final class PartAppender {
         if (append == null) {
             return;
         }
-        WriteContext.checkNotCanceled();
+        Futures.checkInterrupted();
         long sentVersion = catalogVersion;
         CompletableFuture<AppendResult> result = sendPart(append);
         inFlightCount++;

@@ -34,7 +34,7 @@ final class PartBuilder {
     private final TableDefinition table;
     private final int shardCount;
     private final Executor encoders;
-    private final MemoryBudget.Reservation memory;
+    private final WriteMemoryPool.Reservation memory;
     private final Deque<EncodingChunk> encodingChunks = new ArrayDeque<>();
     private final List<Part> parts = new ArrayList<>();
     private List<InputRows> chunk = new ArrayList<>();
@@ -53,7 +53,7 @@ final class PartBuilder {
             int shardCount,
             long routingSeed,
             Executor encoders,
-            MemoryBudget.Reservation memory) {
+            WriteMemoryPool.Reservation memory) {
         this.table = table;
         this.shardCount = shardCount;
         this.routingSeed = routingSeed;

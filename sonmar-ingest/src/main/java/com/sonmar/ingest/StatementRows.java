@@ -1,5 +1,6 @@
 package com.sonmar.ingest;
 
+import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
@@ -33,7 +34,7 @@ final class StatementRows {
     }
 
     /** Returns null for an INSERT whose effect does not depend on the existing rows of its keys. */
-    static @Nullable KeyedStatement createKeyedStatement(WriteCommand command, MemoryBudget.Reservation memory) {
+    static @Nullable KeyedStatement createKeyedStatement(WriteCommand command, WriteMemoryPool.Reservation memory) {
         if (!(command instanceof WriteCommand.Insert(TableDefinition table, PlanNode source, ConflictAction action))) {
             return new UpdateOrDelete(command, getSource(command), memory);
         }
@@ -47,7 +48,7 @@ final class StatementRows {
     }
 
     static long readInput(
-            WriteCommand.Load load, String timeZone, MemoryBudget.Reservation memory, Consumer<InputRows> output) {
+            WriteCommand.Load load, String timeZone, WriteMemoryPool.Reservation memory, Consumer<InputRows> output) {
         RowValidator validator = new RowValidator(load.table());
         AtomicLong readerBytes = new AtomicLong();
         LongConsumer reserveMemory = bytes -> {
@@ -56,11 +57,11 @@ final class StatementRows {
         };
         try (RowReader reader = RowReader.open(load.format(), load.input(), load.table(), timeZone, reserveMemory)) {
             for (InputRows rows = reader.readNext(); rows != null; rows = reader.readNext()) {
-                WriteContext.checkNotCanceled();
+                Futures.checkInterrupted();
                 output.accept(validator.validate(rows));
             }
         } catch (IOException e) {
-            WriteContext.checkNotCanceled();
+            Futures.checkInterrupted();
             throw new SonmarException(
                     SqlState.CONNECTION_FAILURE,
                     "could not read the input after row " + validator.getRowCount() + ": " + e,
@@ -72,7 +73,10 @@ final class StatementRows {
 
     /** Evaluates an INSERT for which {@link #createKeyedStatement} returns null. */
     static long evaluateInsert(
-            WriteCommand.Insert insert, CutEvaluator cut, MemoryBudget.Reservation memory, Consumer<InputRows> output) {
+            WriteCommand.Insert insert,
+            CutEvaluator cut,
+            WriteMemoryPool.Reservation memory,
+            Consumer<InputRows> output) {
         TableDefinition table = insert.table();
         RowValidator validator = new RowValidator(table);
         Set<RowKey> updatedKeys = new HashSet<>();

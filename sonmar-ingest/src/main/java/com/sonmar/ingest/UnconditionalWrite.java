@@ -19,7 +19,7 @@ final class UnconditionalWrite implements BufferedWrite {
             WriteContext context,
             TableDefinition table,
             @Nullable IdempotentRequest request,
-            MemoryBudget.Reservation memory,
+            WriteMemoryPool.Reservation memory,
             WriteOutcome outcome) {
         this.context = context;
         this.table = table;

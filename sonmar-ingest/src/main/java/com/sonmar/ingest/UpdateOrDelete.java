@@ -24,9 +24,9 @@ final class UpdateOrDelete implements KeyedStatement {
     private final TableDefinition table;
     private final PlanNode source;
     private final boolean deletes;
-    private final MemoryBudget.Reservation memory;
+    private final WriteMemoryPool.Reservation memory;
 
-    UpdateOrDelete(WriteCommand command, PlanNode source, MemoryBudget.Reservation memory) {
+    UpdateOrDelete(WriteCommand command, PlanNode source, WriteMemoryPool.Reservation memory) {
         this.table = command.table();
         this.source = source;
         this.deletes = command instanceof WriteCommand.Delete;

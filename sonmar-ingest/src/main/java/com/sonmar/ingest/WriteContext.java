@@ -1,6 +1,5 @@
 package com.sonmar.ingest;
 
-import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.coordinator.CutResolver;
@@ -23,12 +22,6 @@ record WriteContext(
         StatementCombiner combiner,
         Executor encoders,
         Duration conflictTimeout) {
-    static void checkNotCanceled() {
-        if (Thread.currentThread().isInterrupted()) {
-            throw Futures.toCancellation(new InterruptedException());
-        }
-    }
-
     /** Returns the definition of {@code table} in {@code catalog}, or throws if it was dropped. */
     static TableDefinition getCurrentDefinition(Catalog catalog, TableDefinition table) {
         return catalog.findTable(table.id())
@@ -63,7 +56,7 @@ record WriteContext(
     }
 
     PartBuilder createPartBuilder(
-            TableDefinition table, @Nullable IdempotentRequest request, MemoryBudget.Reservation memory) {
+            TableDefinition table, @Nullable IdempotentRequest request, WriteMemoryPool.Reservation memory) {
         long routingSeed = request == null ? ThreadLocalRandom.current().nextLong() : request.getRoutingSeed();
         return new PartBuilder(table, log.getShardCount(), routingSeed, encoders, memory);
     }

@@ -15,7 +15,7 @@ final class FileSupersession {
     private final FileKeyIndex rowsByKey;
 
     /** Keeps absent keys away from {@code rowsByKey}, which is seven times larger and may have spilled. */
-    private final KeyFilter filter;
+    private final KeyBloomFilter filter;
 
     private final SupersessionMarks marks;
 
@@ -24,7 +24,7 @@ final class FileSupersession {
     private long maxDigest = Long.MIN_VALUE;
 
     FileSupersession(TableDefinition table, int rowCount, SpillableMemory memory) {
-        filter = new KeyFilter(rowCount, memory);
+        filter = new KeyBloomFilter(rowCount, memory);
         rowsByKey = new FileKeyIndex(table, rowCount, memory);
         marks = new SupersessionMarks(rowCount, memory);
     }

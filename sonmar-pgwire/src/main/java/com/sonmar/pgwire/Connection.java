@@ -37,7 +37,7 @@ final class Connection implements Client {
     private static final Duration TERMINATION_TIMEOUT = Duration.ofSeconds(5);
 
     private final CancelKey key;
-    private final Cancellation cancellation;
+    private final ConnectionCanceler cancellation;
     private final int maxMessageBytes;
     // The TLS handshake replaces these, before any other thread uses them.
     private Socket socket;
@@ -52,7 +52,7 @@ final class Connection implements Client {
     private boolean skippingUntilSync;
     private volatile @Nullable SonmarException terminationError;
 
-    Connection(Socket socket, CancelKey key, Cancellation cancellation, int maxMessageBytes) throws IOException {
+    Connection(Socket socket, CancelKey key, ConnectionCanceler cancellation, int maxMessageBytes) throws IOException {
 
         this.key = key;
         this.cancellation = cancellation;

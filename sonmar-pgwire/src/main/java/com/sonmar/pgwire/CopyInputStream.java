@@ -8,10 +8,10 @@ final class CopyInputStream extends InputStream {
     private static final int MAX_FAILURE_MESSAGE_BYTES = 64 * 1024;
 
     private final MessageReader reader;
-    private final Cancellation cancellation;
+    private final ConnectionCanceler cancellation;
     private boolean done;
 
-    CopyInputStream(MessageReader reader, Cancellation cancellation) {
+    CopyInputStream(MessageReader reader, ConnectionCanceler cancellation) {
         this.reader = reader;
         this.cancellation = cancellation;
     }

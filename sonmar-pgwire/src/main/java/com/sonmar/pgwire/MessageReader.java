@@ -14,14 +14,14 @@ final class MessageReader {
     private static final int BUFFER_BYTES = 16 * 1024;
 
     private final InputStream input;
-    private final Cancellation cancellation;
+    private final ConnectionCanceler cancellation;
     private final Runnable beforeSocketRead;
     private final byte[] buffer = new byte[BUFFER_BYTES];
     private int position;
     private int limit;
     private int remainingBodyBytes;
 
-    MessageReader(InputStream input, Cancellation cancellation, Runnable beforeSocketRead) {
+    MessageReader(InputStream input, ConnectionCanceler cancellation, Runnable beforeSocketRead) {
         this.input = input;
         this.cancellation = cancellation;
         this.beforeSocketRead = beforeSocketRead;

@@ -23,7 +23,7 @@ final class MessageWriter {
     private static final int FLUSH_THRESHOLD_BYTES = 64 * 1024;
 
     private final OutputStream output;
-    private final Cancellation cancellation;
+    private final ConnectionCanceler cancellation;
     /** The buffer index of each provisional CommandComplete message. */
     private final List<Integer> heldCompletionIndexes = new ArrayList<>();
 
@@ -31,7 +31,7 @@ final class MessageWriter {
     /** The end of the last whole message. An error may leave a partial one after it. */
     private int completeBytes;
 
-    MessageWriter(OutputStream output, Cancellation cancellation) {
+    MessageWriter(OutputStream output, ConnectionCanceler cancellation) {
         this.output = output;
         this.cancellation = cancellation;
     }

@@ -36,7 +36,7 @@ public final class PgwireServer implements AutoCloseable {
     private final Semaphore sessionPermits;
     private final SecureRandom random = new SecureRandom();
 
-    private final Map<CancelKey, Cancellation> cancellations = new ConcurrentHashMap<>();
+    private final Map<CancelKey, ConnectionCanceler> cancellations = new ConcurrentHashMap<>();
     private final Set<Connection> sessionConnections = ConcurrentHashMap.newKeySet();
     private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
     private final ScheduledThreadPoolExecutor timer = new ScheduledThreadPoolExecutor(
@@ -105,7 +105,7 @@ public final class PgwireServer implements AutoCloseable {
 
     /** Cancels the statement of the session with {@code key}, and returns whether there is such a session. */
     public boolean cancelStatement(CancelKey key) {
-        Cancellation cancellation = cancellations.get(key);
+        ConnectionCanceler cancellation = cancellations.get(key);
         if (cancellation != null) {
             cancellation.cancelOperation("user request");
         }
@@ -154,7 +154,7 @@ public final class PgwireServer implements AutoCloseable {
 
     private void serveConnection(Socket socket) {
         CancelKey key = new CancelKey(random.nextInt(1, Integer.MAX_VALUE), random.nextInt());
-        Cancellation cancellation = new Cancellation(timer);
+        ConnectionCanceler cancellation = new ConnectionCanceler(timer);
         cancellations.put(key, cancellation);
         try (socket) {
             socket.setTcpNoDelay(true);

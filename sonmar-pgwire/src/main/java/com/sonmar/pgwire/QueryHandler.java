@@ -24,7 +24,7 @@ final class QueryHandler implements AutoCloseable {
     private final Session session;
     private final PreparedStatements statements;
     private final MessageWriter writer;
-    private final Cancellation cancellation;
+    private final ConnectionCanceler cancellation;
     private final ActivityTracker activity;
     private final Map<String, Portal> portals = new HashMap<>();
     /** The statements whose ParseComplete is in the held output. */
@@ -34,7 +34,7 @@ final class QueryHandler implements AutoCloseable {
             Session session,
             PreparedStatements statements,
             MessageWriter writer,
-            Cancellation cancellation,
+            ConnectionCanceler cancellation,
             ActivityTracker activity) {
         this.activity = activity;
         this.session = session;

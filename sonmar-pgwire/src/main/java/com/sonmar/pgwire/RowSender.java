@@ -31,7 +31,7 @@ final class RowSender implements AutoCloseable {
     }
 
     /** Sends up to {@code maxRows} rows, then PortalSuspended or, only after the stream's clean end, CommandComplete. */
-    void sendRows(MessageWriter writer, Cancellation cancellation, long maxRows) {
+    void sendRows(MessageWriter writer, ConnectionCanceler cancellation, long maxRows) {
         long rowCount = 0;
         while (!closed) {
             if (rowCount == maxRows) {

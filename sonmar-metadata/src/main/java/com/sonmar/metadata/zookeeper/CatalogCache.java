@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** This process's copy of the catalog's history. From its first use on, watches keep it current. */
 final class CatalogCache {
     private final Session session;
-    private final TaskGroup listeners;
+    private final BackgroundTaskSet listeners;
     private final ReentrantLock refreshLock = new ReentrantLock();
     private final AtomicBoolean watching = new AtomicBoolean();
     private volatile @Nullable CatalogHistory history;

@@ -36,8 +36,8 @@ final class Session implements AutoCloseable {
 
     private final CuratorFramework curator;
     private final Duration requestTimeout;
-    private final TaskGroup connectionTasks = new TaskGroup();
-    private final Queue<TaskGroup> listenerGroups = new ConcurrentLinkedQueue<>();
+    private final BackgroundTaskSet connectionTasks = new BackgroundTaskSet();
+    private final Queue<BackgroundTaskSet> listenerGroups = new ConcurrentLinkedQueue<>();
     private volatile boolean closed;
 
     @FunctionalInterface
@@ -167,8 +167,8 @@ final class Session implements AutoCloseable {
     }
 
     /** Returns a group that is closed with this session. */
-    TaskGroup createListenerGroup() {
-        TaskGroup group = new TaskGroup();
+    BackgroundTaskSet createListenerGroup() {
+        BackgroundTaskSet group = new BackgroundTaskSet();
         listenerGroups.add(group);
         return group;
     }
@@ -202,7 +202,7 @@ final class Session implements AutoCloseable {
     public void close() {
         closed = true;
         connectionTasks.close();
-        listenerGroups.forEach(TaskGroup::close);
+        listenerGroups.forEach(BackgroundTaskSet::close);
         curator.close();
     }
 

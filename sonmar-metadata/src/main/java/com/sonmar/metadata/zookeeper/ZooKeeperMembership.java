@@ -105,7 +105,7 @@ final class ZooKeeperMembership implements Membership {
 
     private final class RoleView {
         private final String path;
-        private final TaskGroup listeners = session.createListenerGroup();
+        private final BackgroundTaskSet listeners = session.createListenerGroup();
         private final ReentrantLock refreshLock = new ReentrantLock();
         private final Map<String, Member> membersByChild = new HashMap<>();
         private volatile @Nullable List<Member> members;

@@ -154,8 +154,8 @@ final class FromBinder {
 
     /** The alias of a function with one column also names that column. */
     private Source bindFunction(FunctionTable function, Environment lateral) {
-        BoundQuery rows =
-                TableFunctions.bind(new ExpressionBinder(lateral, Scope.EMPTY, Clause.FUNCTION_TABLE), function);
+        BoundQuery rows = TableFunctionSignatures.bind(
+                new ExpressionBinder(lateral, Scope.EMPTY, Clause.FUNCTION_TABLE), function);
         Source source = toSource(rows, ColumnLabels.getFunctionLabel(function.call()), function.alias());
         Table table = source.scope().tables().getFirst();
         Field first = table.fields().getFirst();

@@ -72,7 +72,7 @@ final class FunctionBinder {
         if (WindowBinder.isWindowFunction(name)) {
             throw SqlState.WRONG_OBJECT_TYPE.toException("window function %s requires an OVER clause", name);
         }
-        Expression result = TableFunctions.isTableFunction(name) ? bindRowSet(call) : bindScalarCall(call);
+        Expression result = TableFunctionSignatures.isTableFunction(name) ? bindRowSet(call) : bindScalarCall(call);
         if (call.star()
                 || call.distinct()
                 || call.filter() != null
@@ -161,7 +161,7 @@ final class FunctionBinder {
         if (clause != Clause.SELECT && clause != Clause.GROUP_BY && clause != Clause.ORDER_BY) {
             throw SqlException.forUnsupported(call.offset(), "a set-returning function in " + clause.getDescription());
         }
-        PlanNode.TableFunction function = TableFunctions.resolve(binder, call);
+        PlanNode.TableFunction function = TableFunctionSignatures.resolve(binder, call);
         if (function.types().size() != 1) {
             throw SqlException.forUnsupported(call.offset(), "a row as a value");
         }

@@ -11,8 +11,8 @@ import com.sonmar.common.codec.VectorCodec;
 import com.sonmar.common.memory.SpillableMemory;
 import com.sonmar.common.schema.LongBounds;
 import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.keyed.KeyBloomFilter;
 import com.sonmar.keyed.KeyDigests;
-import com.sonmar.keyed.KeyFilter;
 import com.sonmar.keyed.SupersessionMarks;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -29,7 +29,7 @@ final class SealedChunk implements TailChunk {
     private final int rowCount;
     private final int bucketCount;
     private final @Nullable SupersessionMarks marks;
-    private final @Nullable KeyFilter keyFilter;
+    private final @Nullable KeyBloomFilter keyFilter;
     private final int timeColumn;
     private final @Nullable TimeSummary times;
 
@@ -38,7 +38,7 @@ final class SealedChunk implements TailChunk {
         List<Vector> columns = chunk.storedColumns().columns();
         rowCount = chunk.getRowCount();
         marks = chunk.marks();
-        keyFilter = table.isKeyed() ? new KeyFilter(rowCount, memory) : null;
+        keyFilter = table.isKeyed() ? new KeyBloomFilter(rowCount, memory) : null;
         if (keyFilter != null) {
             keyFilter.addKeys(KeyDigests.of(chunk.storedColumns().selectColumns(TailChunk.getDigestColumns(table))));
         }

@@ -5,13 +5,13 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 
 /** An off-heap Bloom filter of keys, which reads one word for each test and admits about 0.5% of absent keys. */
-public final class KeyFilter {
+public final class KeyBloomFilter {
     private static final int KEYS_PER_WORD = 4;
 
     private final MemorySegment words;
     private final long wordCount;
 
-    public KeyFilter(long keyCount, SpillableMemory memory) {
+    public KeyBloomFilter(long keyCount, SpillableMemory memory) {
         wordCount = keyCount / KEYS_PER_WORD + 1;
         words = memory.allocate(wordCount * Long.BYTES);
     }

@@ -5,7 +5,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 
 /** An off-heap hash table from primary key to row number, with linear probing. Not thread-safe. */
-public final class KeyIndex {
+public final class KeyHashTable {
     public static final long ABSENT = -1;
 
     private final long minCapacity;
@@ -18,7 +18,7 @@ public final class KeyIndex {
     private long entryCount;
     private long firstRetainedRow;
 
-    KeyIndex(long minCapacity, SpillableMemory memory) {
+    KeyHashTable(long minCapacity, SpillableMemory memory) {
         this.minCapacity = minCapacity;
         this.memory = memory;
     }

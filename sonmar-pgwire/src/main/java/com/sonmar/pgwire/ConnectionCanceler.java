@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Interrupting a virtual thread that is blocked on a socket closes the socket, so the interrupt is deferred while
  * the thread is between {@link #enterSocketCall} and {@link #exitSocketCall}.
  */
-final class Cancellation {
+final class ConnectionCanceler {
     private final Thread thread = Thread.currentThread();
     private final ScheduledExecutorService timer;
     private long operationId;
@@ -24,7 +24,7 @@ final class Cancellation {
     private @Nullable String reason;
     private @Nullable Future<?> timeoutTask;
 
-    Cancellation(ScheduledExecutorService timer) {
+    ConnectionCanceler(ScheduledExecutorService timer) {
         this.timer = timer;
     }
 

@@ -25,7 +25,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Resolves the set-returning functions. */
-final class TableFunctions {
+final class TableFunctionSignatures {
     private static final String CUT_OFFSETS = "sonmar.cut_offsets";
     private static final Map<String, List<DataType>> JSONB_OUTPUT_TYPES = Map.of(
             "jsonb_array_elements",
@@ -64,7 +64,7 @@ final class TableFunctions {
     private static final List<DataType> SERIES_TYPES =
             List.of(DataType.INTEGER, DataType.BIGINT, DataType.NUMERIC, DataType.TIMESTAMP, DataType.TIMESTAMPTZ);
 
-    private TableFunctions() {}
+    private TableFunctionSignatures() {}
 
     static boolean isTableFunction(String name) {
         return NAMES.contains(name) || UNNESTED_NAMES.contains(name) || JSONB_OUTPUT_TYPES.containsKey(name);

@@ -5,7 +5,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 
 /** Background tasks that are signaled together. */
-final class TaskGroup implements AutoCloseable {
+final class BackgroundTaskSet implements AutoCloseable {
     private final List<BackgroundTask> tasks = new CopyOnWriteArrayList<>();
 
     /** Starts a task and runs it once. */

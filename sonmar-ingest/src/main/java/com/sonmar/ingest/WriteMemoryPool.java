@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * wait for each other's memory could deadlock. Therefore one request at a time leaves the shared pool and may grow to
  * the request limit; the others wait.
  */
-final class MemoryBudget {
+final class WriteMemoryPool {
     /** The last eighth of the pool is only for requests up to this size, so that bulk loads cannot block them. */
     private static final long SMALL_REQUEST_BYTES = 1 << 20;
 
@@ -25,7 +25,7 @@ final class MemoryBudget {
     private long usedPoolBytes;
     private @Nullable Reservation largeRequest;
 
-    MemoryBudget(Settings settings) {
+    WriteMemoryPool(Settings settings) {
         long heapBytes = Runtime.getRuntime().maxMemory();
         poolBytes = Math.min(settings.get(IngestSettings.MEMORY), heapBytes / 5);
         maxRequestBytes = Math.min(settings.get(IngestSettings.MAX_REQUEST_SIZE), heapBytes / 2);
