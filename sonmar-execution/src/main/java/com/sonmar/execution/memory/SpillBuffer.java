@@ -14,7 +14,9 @@ public final class SpillBuffer implements AutoCloseable {
     /** Buffers lose the least by spilling, so they leave most of the limit to hash tables and sorts. */
     private static final double MAX_LIMIT_FRACTION = 0.3;
 
-    private final MemoryBudget budget;
+    private static final long MAX_SPILLED_BATCH_BYTES = 8 << 20;
+
+private final MemoryBudget budget;
     private final MemoryBudget.Reservation memory;
     private final List<SpillFile.Extent> spilledBatches = new ArrayList<>();
     private final List<Batch> batches = new ArrayList<>();
@@ -34,7 +36,9 @@ public final class SpillBuffer implements AutoCloseable {
 
     /** Moves all rows to disk. The budget must be able to spill. */
     public synchronized void spillRows() {
-        batches.forEach(batch -> spilledBatches.add(budget.getSpillFile().writeBatch(batch)));
+        for (Batch batch : batches) {
+// Rows that share a value in memory get their own copies when they are encoded.
+Batches.splitBySize(batch, MAX_SPILLED_BATCH_BYTES).forEach(part -> spilledBatches.add(budget.getSpillFile().writeBatch(part))); }
         batches.clear();
         memory.close();
     }
