@@ -34,16 +34,24 @@ public final class PortRange implements AutoCloseable {
 
     public static PortRange reserve() {
         for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
-            int basePort = ThreadLocalRandom.current().nextInt(FIRST_BLOCK, END_BLOCK) * BLOCK_SIZE;
-            Optional<PortRange> range = tryBind(basePort + PORT_COUNT).map(socket -> new PortRange(basePort, socket));
+            Optional<PortRange> range =
+                    tryReserve(ThreadLocalRandom.current().nextInt(FIRST_BLOCK, END_BLOCK) * BLOCK_SIZE);
             if (range.isPresent()) {
-                if (IntStream.range(basePort, basePort + PORT_COUNT).allMatch(PortRange::isFree)) {
-                    return range.get();
-                }
-                range.get().close();
+                return range.get();
             }
         }
         throw SqlState.INSUFFICIENT_RESOURCES.toException("no range of %d free ports was found", BLOCK_SIZE);
+    }
+
+    /** Reserves the range that starts at {@code basePort}, if it is free. */
+    public static Optional<PortRange> tryReserve(int basePort) {
+        Optional<PortRange> range = tryBind(basePort + PORT_COUNT).map(socket -> new PortRange(basePort, socket));
+        if (range.isPresent()
+                && !IntStream.range(basePort, basePort + PORT_COUNT).allMatch(PortRange::isFree)) {
+            range.get().close();
+            return Optional.empty();
+        }
+        return range;
     }
 
     /** Returns whether a server could listen on this loopback port now. */

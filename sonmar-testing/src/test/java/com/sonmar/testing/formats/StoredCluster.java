@@ -1,0 +1,74 @@
+package com.sonmar.testing.formats;
+
+import static java.util.Objects.requireNonNull;
+import static org.awaitility.Awaitility.await;
+
+import com.sonmar.common.net.PortRange;
+import com.sonmar.localcluster.ClusterOptions;
+import com.sonmar.localcluster.LocalCluster;
+import com.sonmar.metadata.Role;
+import com.sonmar.testing.SqlClient;
+import com.sonmar.testing.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** The cluster whose directory is kept as {@link #FIXTURE}. */
+record StoredCluster(PortRange ports, LocalCluster processes) implements AutoCloseable {
+    static final Path FIXTURE = Path.of("src/test/resources/stored-cluster-v1.zip");
+
+    /** The shard records hold the log nodes' addresses, so the ports are fixed. No other test uses them. */
+    private static final int BASE_PORT = 6900;
+
+    static StoredCluster start(Path directory, String offloadInterval) {
+        PortRange ports = await().atMost(Duration.ofMinutes(10))
+                .until(() -> PortRange.tryReserve(BASE_PORT), Optional::isPresent)
+                .orElseThrow();
+        ClusterOptions options = new ClusterOptions()
+                .setBasePort(BASE_PORT)
+                .setHeapBytes(4L << 30)
+                .setNodeCount(Role.METADATA, 1)
+                .putSetting("log.shards", "2")
+                .putSetting("log.segment-size", "1MiB")
+                .putSetting("tiering.interval", "24h")
+                .putSetting("tiering.offload-interval", offloadInterval);
+        return new StoredCluster(ports, LocalCluster.startOwned(directory, options));
+    }
+
+    /** Copies the nodes' data directories from one cluster directory to another. */
+    static void copyData(Path source, Path target) throws IOException {
+        for (String name : listDataFiles(source)) {
+            Path file = target.resolve(name);
+            Files.createDirectories(requireNonNull(file.getParent()));
+            Files.copy(source.resolve(name), file);
+        }
+    }
+
+    static List<String> listDataFiles(Path directory) throws IOException {
+        try (Stream<Path> paths = Files.walk(directory.resolve("data"))) {
+            return Stream.concat(
+                            Stream.of("cluster.json"),
+                            paths.filter(Files::isRegularFile)
+                                    .map(file -> directory.relativize(file).toString()))
+                    .toList();
+        }
+    }
+
+    SqlClient openClient(String userName) throws SQLException {
+        return new SqlClient(DriverManager.getConnection(
+                processes.getNode(TestCluster.FIRST_GATEWAY).getJdbcUrl().replace("user=sonmar", "user=" + userName)));
+    }
+
+    @Override
+    public void close() {
+        try (ports) {
+            processes.close();
+        }
+    }
+}
