@@ -32,7 +32,7 @@ class SqlFuzzTest {
     private static final Pattern TOKEN = Pattern.compile("'[^']*'|[\\w.]+|[-+*/<>=~!@#%^&|?:]+|\\S");
     /** Constructs whose result can depend on the order of the rows, on the last digit of a floating-point sum, or on the server. */
     private static final Pattern UNSPECIFIED_RESULT = Pattern.compile(
-            "(?i)\\b(limit|offset|fetch|rows|distinct on|array \\(|row_number|ntile|lag|lead|\\w+_value|\\w+_agg|random|now|user|\\w+_user|current_\\w+|local\\w+|version|pg_\\w+|jsonb.*group by|distinct.*jsonb|(gcd|lcm) \\( (regr_|corr|covar_|stddev|var)\\w*|explain|tablesample)(?!\\w)");
+            "(?i)\\b(limit|offset|fetch|rows|distinct on|array \\(|row_number|ntile|lag|lead|\\w+_value|\\w+_agg|random|now|user|\\w+_user|current_\\w+|local\\w+|version|pg_\\w+|jsonb.*group by|distinct.*jsonb|(?<!round \\( )(regr_|corr|covar_)\\w* \\([^)]*\\) :: numeric|explain|tablesample)(?!\\w)");
 
     /** PostgreSQL 15 loses rows of these queries, because its DISTINCT overlooks that a grouping set makes a constant NULL. */
     private static final Pattern DISTINCT_GROUPED_CONSTANT =

@@ -47,7 +47,7 @@ final class ScanScheduler implements AutoCloseable {
     private static final int CORES_PER_THREAD_BESIDE_HITS = 6;
     private static final int MIN_THREAD_COUNT = 3;
 
-    private final Set<RankedStep> runningSteps = ConcurrentHashMap.newKeySet();
+    private final Set<RunningStep> runningSteps = ConcurrentHashMap.newKeySet();
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("scan-timer").daemon().factory());
     private final AtomicLong nextSequence = new AtomicLong();
@@ -143,7 +143,7 @@ final class ScanScheduler implements AutoCloseable {
                 usedNanos.addAndGet(System.nanoTime() - startNanos);
             };
             if (usedNanos.get() < INLINE_NANOS && isInlineRunning.compareAndSet(false, true)) {
-                timedStep.run();
+                new RunningStep(isForCache).run(timedStep);
                 isInlineRunning.set(false);
                 return;
             }
@@ -175,13 +175,52 @@ final class ScanScheduler implements AutoCloseable {
         }
     }
 
+    private final class RunningStep {
+        private final boolean isForCache;
+        private final long startNanos = System.nanoTime();
+        private long sliceStartNanos = startNanos;
+        private long sliceStartCpuNanos = readCpuNanos();
+
+        RunningStep(boolean isForCache) {
+            this.isForCache = isForCache;
+        }
+
+        void run(Runnable step) {
+            runningSteps.add(this);
+            try {
+                Cancellation.runWithListener(step, this::pauseAfterSlice);
+            } finally {
+                runningSteps.remove(this);
+            }
+        }
+
+        /** It sleeps rather than waits for a permit, because the step may hold a lock that other steps need. */
+        private void pauseAfterSlice() {
+            long sliceNanos = System.nanoTime() - sliceStartNanos;
+            if (isForCache || sliceNanos <= OVERLONG_STEP_TIME.toNanos()) {
+                return;
+            }
+            long pauseNanos = (readCpuNanos() - sliceStartCpuNanos) * overlongCount / threadCount - sliceNanos;
+            if (pauseNanos > 0) {
+                pausedCount.incrementAndGet();
+                LockSupport.parkNanos(pauseNanos);
+                pausedCount.decrementAndGet(); } else {
+// On a virtual thread, the step would otherwise delay the replies that show the worker to be alive.
+Thread.yield(); }
+            sliceStartNanos = System.nanoTime();
+            sliceStartCpuNanos = readCpuNanos();
+        }
+
+        /** A virtual thread has no CPU clock. */
+        private static long readCpuNanos() {
+            return Thread.currentThread().isVirtual() ? System.nanoTime() : THREADS.getCurrentThreadCpuTime();
+        }
+    }
+
     private final class RankedStep extends FutureTask<Boolean> implements Comparable<RankedStep> {
         private final long rank;
         private final long sequence = nextSequence.getAndIncrement();
         private final boolean isForCache;
-        private long startNanos;
-        private long sliceStartNanos;
-        private long sliceStartCpuNanos;
 
         RankedStep(Runnable step, long rank, boolean isForCache) {
             super(step, true);
@@ -191,29 +230,7 @@ final class ScanScheduler implements AutoCloseable {
 
         @Override
         public void run() {
-            startNanos = System.nanoTime();
-            sliceStartNanos = startNanos;
-            sliceStartCpuNanos = THREADS.getCurrentThreadCpuTime();
-            runningSteps.add(this);
-            Cancellation.runWithListener(super::run, this::pauseAfterSlice);
-            runningSteps.remove(this);
-        }
-
-        /** It sleeps rather than waits for a permit, because the step may hold a lock that other steps need. */
-        private void pauseAfterSlice() {
-            long sliceNanos = System.nanoTime() - sliceStartNanos;
-            if (isForCache || sliceNanos <= OVERLONG_STEP_TIME.toNanos()) {
-                return;
-            }
-            long cpuNanos = THREADS.getCurrentThreadCpuTime();
-            long pauseNanos = (cpuNanos - sliceStartCpuNanos) * overlongCount / threadCount - sliceNanos;
-            if (pauseNanos > 0) {
-                pausedCount.incrementAndGet();
-                LockSupport.parkNanos(pauseNanos);
-                pausedCount.decrementAndGet();
-            }
-            sliceStartNanos = System.nanoTime();
-            sliceStartCpuNanos = cpuNanos;
+            new RunningStep(isForCache).run(super::run);
         }
 
         @Override

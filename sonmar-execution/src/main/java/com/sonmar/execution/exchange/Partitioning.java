@@ -21,7 +21,7 @@ public record Partitioning(
     public static final long NEVER_INLINE = -1;
 
     /** A gateway merges or sorts this much in about the time that a second stage takes to start. */
-    private static final long DEFAULT_MAX_INLINE_BYTES = 16 << 20;
+    private static final long DEFAULT_MAX_INLINE_BYTES = 4 << 20;
 
     public Partitioning(List<DataType> types, List<Integer> keyColumns) {
         this(types, keyColumns, DEFAULT_MAX_INLINE_BYTES, false, null);

@@ -25,8 +25,8 @@ public final class Cancellation {
         Futures.checkInterrupted();
         if (CHECK_LISTENER.isBound()) {
             CHECK_LISTENER.get().run();
-        } else if (Thread.currentThread().isVirtual()
-                && ThreadLocalRandom.current().nextInt(MEAN_CHECKS_PER_YIELD) == 0) {
+        }
+        if (Thread.currentThread().isVirtual() && ThreadLocalRandom.current().nextInt(MEAN_CHECKS_PER_YIELD) == 0) {
             Thread.yield();
         }
     }

@@ -16,7 +16,7 @@ public final class SpillBuffer implements AutoCloseable {
 
     private static final long MAX_SPILLED_BATCH_BYTES = 8 << 20;
 
-private final MemoryBudget budget;
+    private final MemoryBudget budget;
     private final MemoryBudget.Reservation memory;
     private final List<SpillFile.Extent> spilledBatches = new ArrayList<>();
     private final List<Batch> batches = new ArrayList<>();
@@ -37,8 +37,10 @@ private final MemoryBudget budget;
     /** Moves all rows to disk. The budget must be able to spill. */
     public synchronized void spillRows() {
         for (Batch batch : batches) {
-// Rows that share a value in memory get their own copies when they are encoded.
-Batches.splitBySize(batch, MAX_SPILLED_BATCH_BYTES).forEach(part -> spilledBatches.add(budget.getSpillFile().writeBatch(part))); }
+            // Rows that share a value in memory get their own copies when they are encoded.
+            Batches.splitBySize(batch, MAX_SPILLED_BATCH_BYTES)
+                    .forEach(part -> spilledBatches.add(budget.getSpillFile().writeBatch(part)));
+        }
         batches.clear();
         memory.close();
     }

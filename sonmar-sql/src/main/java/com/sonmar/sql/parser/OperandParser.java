@@ -387,6 +387,10 @@ final class OperandParser {
                 star || (!distinct && tokens.isAt(")")) ? List.of() : expressions.parseExpressionList();
 
         List<QueryNode.SortItem> orderBy = arguments.isEmpty() ? List.of() : queries.parseOrderBy();
+        if (distinct && !orderBy.isEmpty()) {
+            // A literal in ORDER BY is pinned, and has to equal its argument.
+            arguments = arguments.stream().map(shape::pinLiteral).toList();
+        }
         tokens.expect(")");
         boolean withinGroup = orderBy.isEmpty() && !distinct && tokens.acceptSequence("within", "group", "(");
         if (withinGroup) {
