@@ -37,8 +37,21 @@ CPU milliseconds at scale factor 3. The changes were measured together, so a row
 Packing a batch's count and sum into one word, striped to avoid store forwarding, showed no gain on query 1 (729 ms before, 740 after),
 although those loops were 45% of its profile. The load average had nearly doubled in between, so it needs a quiet machine to decide.
 
+## On an idle machine
+
+Three runs of scale factor 10 on 8 vCPUs, each on newer code, had geometric means of 0.89, 0.85 and 0.86 times DuckDB's wall time. The
+expected loss against the busy machine's 0.95 did not occur.
+
+| Query | Change | Before | After |
+| --- | --- | --- | --- |
+| 10 | Later group keys are compared instead of hashed while the first key determines them, and threads' tables with disjoint groups are not merged. Measured together. | 1,095 ms | 742 ms |
+| 11 | The gateway partitions its merge from 65,536 groups instead of 262,144. Not kept. | 185 ms | 155 ms |
+| 11 | States stay on the workers from 4 MiB instead of 16 | 185 ms | 119 ms |
+
+Query 2 took 271, 228 and 453 ms. The third run was the first with the workers on G1 and with the 4 MiB limit; the cause was not isolated.
+
 ## What remains slow
 
 - An outer join that builds its preserved side reads the other side twice (query 13).
-- Grouping by many text columns that a key determines hashes and copies each of them (queries 10 and 16).
+- The join order fetches a table of up to 200,000 rows before it knows that they are too wide to keep (query 2).
 - A broadcast index is built on one thread, and independent build sides are evaluated one after another.

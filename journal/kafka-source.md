@@ -38,3 +38,9 @@ the two versions below did not run alternately.
   210,000, 218,000 and 215,000 events/s to 331,000, 340,000 and 318,000.
 - In one profile of a gateway over both Kafka formats, 30% was decoding, 29% garbage collection in the test's small heap, 10%
   compilation and 8% the consumer. Nothing was changed after it. Debezium events are parsed into trees; streaming them is the next step.
+
+## Credentials
+
+They were stored with the other options, and so in every catalog backup. Encrypting them needs a cluster key that a restore must bring
+along, and still passes the password through SQL text. Kafka's own file provider lets an option name any file on the gateway. So an option
+names a file in one directory, as a whole value: a reference inside a JAAS configuration would not stop a literal password beside it.

@@ -28,10 +28,14 @@ Hand-written comparisons cover what their author thought of. They all passed whi
 - The workers' crash was first blamed on concurrent broadcast joins. It did not occur with the cache off.
 - The oracle can be wrong. Over the rows 1, 1, 2 with `ORDER BY x ROWS BETWEEN 1 FOLLOWING AND 3 FOLLOWING EXCLUDE TIES`,
   PostgreSQL 15 gives the first row the `array_agg` `{2}` but a `first_value` of NULL. The generator now avoids that case.
+- Nor does it keep the NULL row of `SELECT DISTINCT 'a' FROM t GROUP BY ROLLUP (1)`. Both cases have tests with fixed results.
 
-## Open differences
+## Long fuzz runs
 
-The fuzz run with seed 7 has eight. Five valid statements get an error other than `0A000`: `lcm` of numerics,
-`generate_subscripts` with three arguments, `numeric('2', 1)`, `s.name` as a cast, and an `ORDER BY` of an input column outside a
-parenthesized query with `LIMIT`. Two have another type: a `name` literal, and `- - -9223372036854775808`. One has another value:
-`format_type(1700, 12)`, whose modifier is invalid.
+Seeds of 300,000 compared statements first gave 8 and 12 differences, then 1 to 4, then 0 or 1. Every edit of the corpus changes all
+mutations, so each round found new kinds, about 25 in all. Most were valid oddities that got an error other than `0A000`. One returned
+wrong rows: PostgreSQL attaches the `ORDER BY` of `(SELECT ... LIMIT 2) ORDER BY x` to the inner query, and so sorts before it limits.
+Another seed can still find a difference.
+
+Three documented differences are not compared: that `DISTINCT`, the last digit of an unrounded `regr_*` result as a numeric, and a
+refused value of more than 4 MiB.

@@ -204,9 +204,11 @@ final class ScanScheduler implements AutoCloseable {
             if (pauseNanos > 0) {
                 pausedCount.incrementAndGet();
                 LockSupport.parkNanos(pauseNanos);
-                pausedCount.decrementAndGet(); } else {
-// On a virtual thread, the step would otherwise delay the replies that show the worker to be alive.
-Thread.yield(); }
+                pausedCount.decrementAndGet();
+            } else {
+                // On a virtual thread, the step would otherwise delay the replies that show the worker to be alive.
+                Thread.yield();
+            }
             sliceStartNanos = System.nanoTime();
             sliceStartCpuNanos = readCpuNanos();
         }
