@@ -53,6 +53,7 @@ public final class ObjectStore implements AutoCloseable {
     private static final int MAX_ATTEMPT_COUNT = 20;
     private static final long MAX_BACKOFF_MILLIS = 1000;
     private static final int MAX_CONNECTION_COUNT = 256;
+    private static final int MIN_CONNECTIONS_PER_ENDPOINT = 32;
     private static final Duration SOCKET_TIMEOUT = Duration.ofSeconds(10);
     private static final int NOT_FOUND = 404;
     private static final int RANGE_NOT_SATISFIABLE = 416;
@@ -68,8 +69,10 @@ public final class ObjectStore implements AutoCloseable {
         if (endpoints.isEmpty()) {
             throw SqlState.CONFIG_FILE_ERROR.toException("the setting %s is empty", ArchiveSettings.ENDPOINTS.key());
         }
+        // Requests accumulate on a slow endpoint, and each further connection costs it a TLS handshake.
+        int connectionCount = Math.max(MIN_CONNECTIONS_PER_ENDPOINT, MAX_CONNECTION_COUNT / endpoints.size());
         clients = endpoints.stream()
-                .map(endpoint -> createClient(endpoint, settings))
+                .map(endpoint -> createClient(endpoint, connectionCount, settings))
                 .toList();
         bucket = settings.get(ArchiveSettings.BUCKET);
         rootLocation = "s3://" + bucket + "/";
@@ -77,9 +80,10 @@ public final class ObjectStore implements AutoCloseable {
     }
 
     /** Credentials, region and defaults are all explicit, so that the SDK never probes an instance metadata service. */
-    private static S3Client createClient(URI endpoint, Settings settings) {
+    private static S3Client createClient(URI endpoint, int connectionCount, Settings settings) {
         Apache5HttpClient.Builder http = Apache5HttpClient.builder()
-                .maxConnections(MAX_CONNECTION_COUNT)
+                .maxConnections(connectionCount)
+                .connectionTimeout(SOCKET_TIMEOUT)
                 .socketTimeout(SOCKET_TIMEOUT)
                 .expectContinueEnabled(false);
         ClusterTls.load(settings)
