@@ -128,7 +128,7 @@ class LargeQueryTest {
     }
 
     @Test
-    void repeatedRunawayAggregationKillsNoNode() throws SQLException {
+    void repeatedOversizedAggregationKillsNoNode() throws SQLException {
         try (SqlClient client = new SqlClient(cluster.openConnection())) {
             client.execute(
                     "CREATE TABLE numbers AS SELECT n, repeat(md5(n::text), 4) label FROM generate_series(1, 15000) n");
@@ -179,11 +179,11 @@ class LargeQueryTest {
     }
 
     @Test
-    void runawayCrossJoinHoldsOnlyItsUsersSlot() throws Exception {
-        try (SqlClient runaway = connectAs("analyst");
+    void longCrossJoinHoldsOnlyItsUsersSlot() throws Exception {
+        try (SqlClient longQuery = connectAs("analyst");
                 SqlClient sameUser = connectAs("analyst");
                 SqlClient otherUser = connectAs("other");
-                Statement statement = runaway.connection().createStatement()) {
+                Statement statement = longQuery.connection().createStatement()) {
             FutureTask<Boolean> product = new FutureTask<>(() ->
                     statement.execute("SELECT max(md5((a.id + b)::text)) FROM items a, generate_series(1, 9000) b"));
             Thread.startVirtualThread(product);
