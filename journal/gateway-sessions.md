@@ -32,7 +32,7 @@ query's whole result to be held as well.
 ## Cancellation
 
 Blocking calls are canceled by interrupting the connection's virtual thread. An interrupt closes a socket on which a
-virtual thread is blocked, which would turn a canceled COPY or a slow reader into a lost connection. `Cancellation`
+virtual thread is blocked, which would turn a canceled COPY or a slow reader into a lost connection. `ConnectionCanceler`
 defers the interrupt until the socket call returns.
 
 ## What is refused

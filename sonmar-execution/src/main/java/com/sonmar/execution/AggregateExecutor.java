@@ -54,7 +54,7 @@ final class AggregateExecutor {
     }
 
     /** Returns the groups, ordered by key. */
-    Relation executeAggregate(Relation input, List<Expression> keys, List<AggregateCall> calls) {
+    PipelineRelation executeAggregate(PipelineRelation input, List<Expression> keys, List<AggregateCall> calls) {
         // The aggregates that share a pass have one distinct argument; the empty list stands for none.
         Map<List<Expression>, List<AggregateCall>> passes = new LinkedHashMap<>();
         for (AggregateCall call : calls) {
@@ -64,7 +64,7 @@ final class AggregateExecutor {
         if (passes.isEmpty()) {
             passes.put(List.of(), List.of());
         }
-        List<Relation> passResults = Lists.mapConcurrently(
+        List<PipelineRelation> passResults = Lists.mapConcurrently(
                 List.copyOf(passes.entrySet()),
                 pass -> pass.getKey().isEmpty()
                         ? mergePartials(input, keys, pass.getValue(), null)
@@ -86,9 +86,9 @@ final class AggregateExecutor {
      *
      * @param resultIndexes the results to return, which are numbered across all {@code passes}
      */
-    Relation mergePasses(List<Relation> passes, int keyCount, List<Integer> resultIndexes) {
-        List<Relation> padded = new ArrayList<>();
-        for (Relation pass : passes) {
+    PipelineRelation mergePasses(List<PipelineRelation> passes, int keyCount, List<Integer> resultIndexes) {
+        List<PipelineRelation> padded = new ArrayList<>();
+        for (PipelineRelation pass : passes) {
             int passIndex = padded.size();
             padded.add(pass.withoutOrder()
                     .mapBranches(branch -> branch.withOutputs(concatenatePasses(
@@ -103,7 +103,7 @@ final class AggregateExecutor {
         List<Expression> columns =
                 ColumnMapping.createReferences(padded.getFirst().getTypes(), 0);
         return mergePartials(
-                Relation.concatenate(padded),
+                PipelineRelation.concatenate(padded),
                 columns.subList(0, keyCount),
                 columns.stream()
                         .skip(keyCount)
@@ -114,7 +114,7 @@ final class AggregateExecutor {
     }
 
     /** Returns the columns of {@code pass} as the keys of {@code branch} and NULL results. */
-    private static List<Expression> createNulls(Relation pass, Pipeline branch, int keyCount) {
+    private static List<Expression> createNulls(PipelineRelation pass, Pipeline branch, int keyCount) {
         return Lists.concatenate(
                 branch.outputs().subList(0, keyCount),
                 pass.getTypes().stream()
@@ -124,16 +124,17 @@ final class AggregateExecutor {
     }
 
     /** Like {@link #mergePasses}, for passes that all have the same groups, so that sorting aligns their rows. */
-    private Relation combinePasses(List<Relation> passes, int keyCount, List<Integer> resultIndexes) {
+    private PipelineRelation combinePasses(List<PipelineRelation> passes, int keyCount, List<Integer> resultIndexes) {
         if (runner.estimateSourceRowCount(passes.getFirst()) > MAX_SORTED_GROUP_COUNT) {
             return mergePasses(passes, keyCount, resultIndexes);
         }
         List<Batch> results = passes.stream().map(this::collectGroups).toList();
-        return Relation.of(
+        return PipelineRelation.of(
                 new Batch(
                         concatenatePasses(results.stream().map(Batch::columns).toList(), keyCount, resultIndexes),
                         results.getFirst().rowCount()),
-                concatenatePasses(passes.stream().map(Relation::getTypes).toList(), keyCount, resultIndexes));
+                concatenatePasses(
+                        passes.stream().map(PipelineRelation::getTypes).toList(), keyCount, resultIndexes));
     }
 
     private static <T> List<T> concatenatePasses(
@@ -147,8 +148,8 @@ final class AggregateExecutor {
     }
 
     /** Like {@link #executeAggregate}, but may omit the groups beyond {@code limit}. */
-    Relation executeLimitedAggregate(
-            Relation input, List<Expression> keys, List<AggregateCall> calls, FragmentOutput.GroupLimit limit) {
+    PipelineRelation executeLimitedAggregate(
+            PipelineRelation input, List<Expression> keys, List<AggregateCall> calls, FragmentOutput.GroupLimit limit) {
         return input.branches().size() == 1
                         && calls.stream()
                                 .allMatch(call -> findGroupedArgument(call).isEmpty())
@@ -157,13 +158,13 @@ final class AggregateExecutor {
     }
 
     /** Returns each distinct value of {@code keys} with its row count. */
-    Relation countRows(Relation input, List<Expression> keys) {
+    PipelineRelation countRows(PipelineRelation input, List<Expression> keys) {
         return mergePartials(input, keys, List.of(COUNT_ROWS), null);
     }
 
     /** Returns the keys and then the results of {@code calls}, ordered by key. */
-    private Relation mergePartials(
-            Relation input,
+    private PipelineRelation mergePartials(
+            PipelineRelation input,
             List<Expression> keys,
             List<AggregateCall> calls,
             FragmentOutput.@Nullable GroupLimit limit) {
@@ -188,7 +189,7 @@ final class AggregateExecutor {
         List<Expression> outputs = sums.combineResults(ColumnMapping.createReferences(types, 0));
         List<Expression> order =
                 keys.isEmpty() ? List.of(new Expression.Constant(Value.ofBigint(0))) : outputs.subList(0, keys.size());
-        return Relation.of(new Pipeline(
+        return PipelineRelation.of(new Pipeline(
                 source,
                 List.of(),
                 outputs,
@@ -205,7 +206,7 @@ final class AggregateExecutor {
                 groups.getRowCount());
     }
 
-    private Batch collectGroups(Relation groups) {
+    private Batch collectGroups(PipelineRelation groups) {
         return runner.collectRows(groups, TopNBuffer.UNLIMITED);
     }
 
@@ -221,7 +222,7 @@ final class AggregateExecutor {
     }
 
     /** Lets a sum read a narrow decimal rather than its cast to the unconstrained type, which is boxed. */
-    private AggregateCall narrowArgument(Relation input, AggregateCall call) {
+    private AggregateCall narrowArgument(PipelineRelation input, AggregateCall call) {
         AggregateFunction function = AggregateFunction.forCall(call);
         if ((function != AggregateFunction.SUM && function != AggregateFunction.AVG)
                 || !call.arguments().getFirst().type().equals(DataType.NUMERIC)) {
@@ -243,10 +244,10 @@ final class AggregateExecutor {
                 call.function(), List.of(Expressions.cast(argument, narrowType)), false, call.filter(), call.type());
     }
 
-    private Relation aggregateDistinctValues(
-            Relation input, List<Expression> keys, Expression argument, List<AggregateCall> calls) {
+    private PipelineRelation aggregateDistinctValues(
+            PipelineRelation input, List<Expression> keys, Expression argument, List<AggregateCall> calls) {
         List<Expression> extendedKeys = Lists.concatenate(keys, List.of(argument));
-        Relation valueCounts = countRows(input, extendedKeys);
+        PipelineRelation valueCounts = countRows(input, extendedKeys);
         List<DataType> types = ColumnMapping.getTypes(extendedKeys);
         List<Expression> references = ColumnMapping.createReferences(types, 0);
         List<AggregateCall> distinctCalls = new ArrayList<>();
@@ -257,7 +258,7 @@ final class AggregateExecutor {
                 distinctCalls.add(new AggregateCall(call.function(), arguments, false, null, call.type()));
             }
         }
-        Relation groups = mergePartials(valueCounts, references.subList(0, keys.size()), distinctCalls, null);
+        PipelineRelation groups = mergePartials(valueCounts, references.subList(0, keys.size()), distinctCalls, null);
         if (distinctCalls.size() == calls.size()) {
             return groups;
         }
@@ -265,7 +266,7 @@ final class AggregateExecutor {
             List<AggregateCall> callsInPassOrder = calls.stream()
                     .sorted(Comparator.comparing(AggregateExecutor::isOrderedSet))
                     .toList();
-            Relation percentiles =
+            PipelineRelation percentiles =
                     streamPercentiles(valueCounts, keys, callsInPassOrder.subList(distinctCalls.size(), calls.size()));
             return mergePasses(
                     List.of(groups, percentiles),
@@ -280,10 +281,11 @@ final class AggregateExecutor {
                 columns.add(keys.size() + index, Percentiles.computeResults(calls.get(index), sortedCounts));
             }
         }
-        return Relation.of(new Batch(columns, sortedGroups.rowCount()), getResultTypes(keys, calls));
+        return PipelineRelation.of(new Batch(columns, sortedGroups.rowCount()), getResultTypes(keys, calls));
     }
 
-    private Relation streamPercentiles(Relation valueCounts, List<Expression> keys, List<AggregateCall> calls) {
+    private PipelineRelation streamPercentiles(
+            PipelineRelation valueCounts, List<Expression> keys, List<AggregateCall> calls) {
         SortedGroups groups =
                 new SortedGroups(valueCounts.getTypes(), RowSorter.createAscendingKeys(keys.size()), budget);
         SpillBuffer results = new SpillBuffer(budget);
@@ -296,7 +298,7 @@ final class AggregateExecutor {
                     Batches.sliceColumns(rows, 0, keys.size()).select(starts, starts.length),
                     new Batch(percentiles, starts.length)));
         });
-        return Relation.of(results, getResultTypes(keys, calls));
+        return PipelineRelation.of(results, getResultTypes(keys, calls));
     }
 
     /** Returns the expression by which {@code call} must group, if any. It is NULL where the filter rejects a row. */

@@ -47,7 +47,7 @@ final class ApplyExecutor {
         this.node = node;
     }
 
-    Relation execute() {
+    PipelineRelation execute() {
         return node.bindings().isEmpty() ? executeUncorrelated() : executeCorrelated();
     }
 
@@ -58,7 +58,7 @@ final class ApplyExecutor {
     }
 
     /** Filters the output of an uncorrelated scalar subquery. Its value becomes a constant, which can reach the scans. */
-    Relation executeFiltered(Expression predicate) {
+    PipelineRelation executeFiltered(Expression predicate) {
         List<DataType> types = node.subquery().getOutputTypes();
         PlanNode inlined = null;
         try {
@@ -82,14 +82,14 @@ final class ApplyExecutor {
     }
 
     /** The subquery runs beside the input. Its error counts only if some input row needs its value. */
-    private Relation executeUncorrelated() {
+    private PipelineRelation executeUncorrelated() {
         AtomicReference<@Nullable SonmarException> failure = new AtomicReference<>();
-        List<Supplier<Relation>> tasks = List.of(() -> plans.executeNode(node.input()), () -> {
+        List<Supplier<PipelineRelation>> tasks = List.of(() -> plans.executeNode(node.input()), () -> {
             try {
 
                 Batch rows = plans.collectRows(plans.preparePlan(
                         isUncorrelatedScalar(node) ? limitRows(node.subquery(), 2) : node.subquery()));
-                return Relation.of(rows, node.subquery().getOutputTypes());
+                return PipelineRelation.of(rows, node.subquery().getOutputTypes());
             } catch (SonmarException error) {
                 if (!isDataError(error)) {
                     throw error;
@@ -98,7 +98,7 @@ final class ApplyExecutor {
                 return createEmptyRelation(node.subquery().getOutputTypes());
             }
         });
-        List<Relation> sides = Plans.containsNode(node.subquery(), PlanNode.Scan.class::isInstance)
+        List<PipelineRelation> sides = Plans.containsNode(node.subquery(), PlanNode.Scan.class::isInstance)
                 ? Lists.mapConcurrently(tasks, Supplier::get)
                 : tasks.stream().map(Supplier::get).toList();
         PlanNode input = new PlanNode.Evaluated(sides.getFirst());
@@ -120,7 +120,7 @@ final class ApplyExecutor {
         return plans.executeNode(new PlanNode.Join(node.joinType(), input, rows, node.condition()));
     }
 
-    private Relation executeCorrelated() {
+    private PipelineRelation executeCorrelated() {
         PlanNode input = new PlanNode.Evaluated(plans.executeNode(node.input()));
         List<Expression> keys = new ArrayList<>();
         List<PlanNode.Binding> domainBindings = new ArrayList<>();
@@ -234,8 +234,8 @@ final class ApplyExecutor {
         return new PlanNode.Limit(plan, new Expression.Constant(Value.ofBigint(count)), NO_LIMIT);
     }
 
-    private static Relation createEmptyRelation(List<DataType> types) {
-        return Relation.of(Batch.concatenate(types, List.of()), types);
+    private static PipelineRelation createEmptyRelation(List<DataType> types) {
+        return PipelineRelation.of(Batch.concatenate(types, List.of()), types);
     }
 
     private static List<Expression> toConstants(Batch rows, List<DataType> types, int row) {

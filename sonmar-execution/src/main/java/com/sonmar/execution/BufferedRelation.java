@@ -7,8 +7,9 @@ import java.util.List;
 /** The rows of a relation and their order keys, computed but not yet sorted. */
 record BufferedRelation(RowLayout layout, SpillBuffer rows) {
     /** Returns the same relation, read from the buffer. */
-    Relation toRelation() {
+    PipelineRelation toRelation() {
         List<DataType> types = layout.getTypes();
-        return Relation.of(layout.createPipeline(new Source.Local(rows::readRows, types.size(), rows.getRowCount())));
+        return PipelineRelation.of(
+                layout.createPipeline(new Source.Local(rows::readRows, types.size(), rows.getRowCount())));
     }
 }

@@ -38,11 +38,11 @@ final class CollectingAggregateExecutor {
         return CollectingAggregate.find(call.function()) != null;
     }
 
-    Relation execute(AggregateExecutor aggregates) {
+    PipelineRelation execute(AggregateExecutor aggregates) {
         List<AggregateCall> mergeableCalls =
                 node.aggregates().stream().filter(call -> !isCollecting(call)).toList();
         List<AggregateCall> callsInPassOrder = new ArrayList<>(mergeableCalls);
-        List<Relation> passes = new ArrayList<>(
+        List<PipelineRelation> passes = new ArrayList<>(
                 List.of(plans.executeNode(new PlanNode.Aggregate(input, node.groupKeys(), mergeableCalls))));
         for (AggregateCall call : node.aggregates()) {
             if (CollectingAggregate.find(call.function()) instanceof CollectingAggregate aggregate) {
@@ -57,7 +57,7 @@ final class CollectingAggregateExecutor {
     }
 
     /** Returns the keys and the result of each group that has a row for {@code call}. */
-    private Relation runPass(CollectingAggregate aggregate, AggregateCall call) {
+    private PipelineRelation runPass(CollectingAggregate aggregate, AggregateCall call) {
         PlanNode selected = call.filter() == null ? input : new PlanNode.Filter(input, call.filter());
         List<Expression> expressions = Lists.concatenate(node.groupKeys(), call.arguments());
         PlanNode unsorted = call.distinct() || aggregate == CollectingAggregate.MODE
@@ -76,7 +76,7 @@ final class CollectingAggregateExecutor {
                 runner.streamRows(plans.executeNode(new PlanNode.Sort(unsorted, Lists.concatenate(groupKeys, order)))),
                 rows -> results.addRows(computeResults(aggregate, call, rows, groups.findStarts(rows), order)));
         List<DataType> types = Lists.concatenate(ColumnMapping.getTypes(node.groupKeys()), List.of(call.type()));
-        return Relation.of(results, types);
+        return PipelineRelation.of(results, types);
     }
 
     private Batch computeResults(

@@ -18,11 +18,11 @@ import java.util.List;
  * scale, so the CASE is boxed, whereas each part sums 64-bit integers; adding the parts gives PostgreSQL's scale too.
  */
 final class ConditionalSums {
-    private final Relation input;
+    private final PipelineRelation input;
     private final List<AggregateCall> parts = new ArrayList<>();
     private final List<Integer> partCounts = new ArrayList<>();
 
-    ConditionalSums(Relation relation, List<AggregateCall> calls, EvaluationContext context) {
+    ConditionalSums(PipelineRelation relation, List<AggregateCall> calls, EvaluationContext context) {
         Pipeline branch = relation.branches().getFirst();
         List<Expression> outputs = new ArrayList<>(branch.outputs());
         for (AggregateCall call : calls) {
@@ -48,11 +48,11 @@ final class ConditionalSums {
             }
             partCounts.add(Math.max(1, arguments.size()));
         }
-        input = outputs.size() == branch.outputs().size() ? relation : Relation.of(branch.withOutputs(outputs));
+        input = outputs.size() == branch.outputs().size() ? relation : PipelineRelation.of(branch.withOutputs(outputs));
     }
 
     /** Returns the relation with the arguments of the parts as further columns. */
-    Relation getInput() {
+    PipelineRelation getInput() {
         return input;
     }
 

@@ -44,9 +44,9 @@ final class ExpansionStream implements BatchStream {
                 .toList();
     }
 
-    static Relation createRelation(
+    static PipelineRelation createRelation(
             PlanNode.Expansion node,
-            Relation input,
+            PipelineRelation input,
             PipelineRunner runner,
             TableFunctionResolver resolver,
             EvaluationContext context) {
@@ -57,7 +57,7 @@ final class ExpansionStream implements BatchStream {
                 () -> inputRows.readRows().flatMap(rows -> new ExpansionStream(node, rows, resolver, context)),
                 types.size(),
                 ESTIMATED_ROWS_PER_INPUT_ROW * inputRows.getRowCount());
-        return Relation.of(Pipeline.createLocal(source, types));
+        return PipelineRelation.of(Pipeline.createLocal(source, types));
     }
 
     @Override

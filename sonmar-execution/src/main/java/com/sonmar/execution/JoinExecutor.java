@@ -59,7 +59,8 @@ final class JoinExecutor {
         this.usesEstimates = usesEstimates;
     }
 
-    Relation executeJoin(JoinType joinType, Relation left, Relation right, Expression condition) {
+    PipelineRelation executeJoin(
+            JoinType joinType, PipelineRelation left, PipelineRelation right, Expression condition) {
         boolean isSubquery = joinType == JoinType.SEMI || joinType == JoinType.ANTI || joinType == JoinType.SINGLE;
         if (isSubquery && condition.equals(Expressions.TRUE)) {
             // Two rows decide an uncorrelated subquery. A scalar joins as INNER, so that it can prune the scan.
@@ -70,9 +71,14 @@ final class JoinExecutor {
         return executeJoin(joinType, left, right, condition, isSmaller(left, right));
     }
 
-    Relation executeJoin(JoinType joinType, Relation left, Relation right, Expression condition, boolean buildsLeft) {
-        Relation buildSide = buildsLeft ? left : right;
-        Relation probe = buildsLeft ? right : left;
+    PipelineRelation executeJoin(
+            JoinType joinType,
+            PipelineRelation left,
+            PipelineRelation right,
+            Expression condition,
+            boolean buildsLeft) {
+        PipelineRelation buildSide = buildsLeft ? left : right;
+        PipelineRelation probe = buildsLeft ? right : left;
         List<Comparison> keys = usesEstimates && partitionLevel <= HashPartitioner.MAX_LEVEL
                 ? BroadcastJoin.findKeys(condition, left.getTypes().size())
                 : List.of();
@@ -111,14 +117,14 @@ final class JoinExecutor {
         }
         if (joinType != JoinType.INNER) {
             // A leading constant key makes NULL-extended rows sort last even if the probe side sorts NULL first.
-            probe = Relation.concatenate(List.of(probe));
+            probe = PipelineRelation.concatenate(List.of(probe));
         }
         return new Sides(probe, build, buildSide.getTypes(), buildsLeft, condition).join(joinType);
     }
 
     /** Leaves a large build side on the workers, partitioned by {@code keys}. Otherwise it fills {@code buffered}, and returns null. */
     private @Nullable Shuffle evaluateBuildSide(
-            Relation side, BufferedRelation buffered, List<Expression> keys, boolean allowsKeyFilter) {
+            PipelineRelation side, BufferedRelation buffered, List<Expression> keys, boolean allowsKeyFilter) {
         RowLayout layout = buffered.layout();
         int columnCount = layout.getTypes().size();
         List<Expression> columns = new ArrayList<>(ColumnMapping.createReferences(layout.getTypes(), 0));
@@ -142,9 +148,9 @@ final class JoinExecutor {
                 rows -> buffered.rows().addRows(Batches.sliceColumns(rows, 0, columnCount)));
     }
 
-    private boolean isSmaller(Relation left, Relation right) {
+    private boolean isSmaller(PipelineRelation left, PipelineRelation right) {
         if (left.isLocal() != right.isLocal()) {
-            Relation local = left.isLocal() ? left : right;
+            PipelineRelation local = left.isLocal() ? left : right;
             if (!usesEstimates || runner.estimateRowCount(local) <= PREFERRED_LOCAL_ROW_COUNT) {
                 return left.isLocal();
             }
@@ -164,13 +170,18 @@ final class JoinExecutor {
 
     /** The two sides of one join, after the build side has been evaluated. */
     private final class Sides {
-        private final Relation probe;
+        private final PipelineRelation probe;
         private final Batch build;
         private final List<DataType> buildTypes;
         private final boolean buildsLeft;
         private final Expression condition;
 
-        Sides(Relation probe, Batch build, List<DataType> buildTypes, boolean buildsLeft, Expression condition) {
+        Sides(
+                PipelineRelation probe,
+                Batch build,
+                List<DataType> buildTypes,
+                boolean buildsLeft,
+                Expression condition) {
             this.probe = probe;
             this.build = build;
             this.buildTypes = buildTypes;
@@ -178,17 +189,19 @@ final class JoinExecutor {
             this.condition = condition;
         }
 
-        Relation join(JoinType joinType) {
+        PipelineRelation join(JoinType joinType) {
             return switch (joinType) {
                 case INNER -> probeRows(JoinType.INNER);
                 case LEFT -> buildsLeft ? addUnmatchedRows(JoinType.INNER, countMatches()) : probeRows(JoinType.LEFT);
                 case RIGHT -> buildsLeft ? probeRows(JoinType.LEFT) : addUnmatchedRows(JoinType.INNER, countMatches());
                 case FULL -> addUnmatchedRows(JoinType.LEFT, countMatches());
                 case SEMI ->
-                    buildsLeft ? Relation.of(selectBuildRows(countMatches(), count -> count > 0)) : probeRows(joinType);
+                    buildsLeft
+                            ? PipelineRelation.of(selectBuildRows(countMatches(), count -> count > 0))
+                            : probeRows(joinType);
                 case ANTI ->
                     buildsLeft
-                            ? Relation.of(selectBuildRows(countMatches(), count -> count == 0))
+                            ? PipelineRelation.of(selectBuildRows(countMatches(), count -> count == 0))
                             : probeRows(joinType);
                 case SINGLE -> {
                     if (!buildsLeft) {
@@ -203,7 +216,7 @@ final class JoinExecutor {
             };
         }
 
-        private Relation probeRows(JoinType probeType) {
+        private PipelineRelation probeRows(JoinType probeType) {
             Batch numberedBuild = Batches.appendRowNumbers(build, 0);
             return probe.mapBranches(branch -> {
                 int firstColumn = branch.getColumnCount();
@@ -224,8 +237,8 @@ final class JoinExecutor {
                 Expression buildRow = getBuildOrder(probe.branches().get(index)).value();
                 branches.add(joined.get(index).withOutputs(List.of(buildRow)));
             }
-            Relation counts = aggregateExecutor.countRows(
-                    new Relation(branches), ColumnMapping.createReferences(List.of(DataType.BIGINT), 0));
+            PipelineRelation counts = aggregateExecutor.countRows(
+                    new PipelineRelation(branches), ColumnMapping.createReferences(List.of(DataType.BIGINT), 0));
             long[] matchCounts = new long[build.rowCount()];
             runner.readRows(counts, Pipeline::outputs, rows -> {
                 long[] buildRows = ((LongVector) rows.getColumn(0)).values();
@@ -236,7 +249,7 @@ final class JoinExecutor {
             return matchCounts;
         }
 
-        private Relation addUnmatchedRows(JoinType probeType, long[] matchCounts) {
+        private PipelineRelation addUnmatchedRows(JoinType probeType, long[] matchCounts) {
             Pipeline unmatched = selectBuildRows(matchCounts, count -> count == 0);
             List<Expression> nulls = probe.getTypes().stream()
                     .<Expression>map(type -> new Expression.Constant(Value.ofNull(type)))
@@ -244,7 +257,7 @@ final class JoinExecutor {
             Pipeline extended = unmatched
                     .withOutputs(arrangeSides(nulls, unmatched.outputs()))
                     .withOrder(arrangeSides(probe.getNullOrder(), unmatched.order()));
-            return new Relation(Lists.concatenate(probeRows(probeType).branches(), List.of(extended)));
+            return new PipelineRelation(Lists.concatenate(probeRows(probeType).branches(), List.of(extended)));
         }
 
         /** Returns the build rows whose match count satisfies {@code isSelected}, ordered by their row numbers. */

@@ -60,12 +60,12 @@ final class JoinOrderer {
 
     /** {@code sample} holds all rows that pass the input's filters, if it is small. */
     private record Input(
-            Relation relation,
+            PipelineRelation relation,
             long sourceRowCount,
             @Nullable Batch sample) {}
 
     /** The join of {@code inputs}, whose outputs are {@code columns}. */
-    private record Part(Relation relation, BitSet inputs, List<Integer> columns, double rowCount) {
+    private record Part(PipelineRelation relation, BitSet inputs, List<Integer> columns, double rowCount) {
         Part {
             // The order keys are among the outputs, so a large build side needs no sort.
             relation = rowCount > MAX_SORTED_ROW_COUNT ? relation.withoutOrder() : relation;
@@ -95,7 +95,7 @@ final class JoinOrderer {
         return join.joinType() == JoinType.INNER && (isInnerJoin(join.left()) || isInnerJoin(join.right()));
     }
 
-    Relation execute() {
+    PipelineRelation execute() {
         List<Input> evaluated = evaluateInputs();
         List<Edge> edges = createEdges(evaluated);
         List<OrderKey> order = new ArrayList<>();
@@ -151,7 +151,7 @@ final class JoinOrderer {
 
     /** The largest input stays unevaluated, so that its workers join and aggregate it. */
     private List<Input> evaluateInputs() {
-        List<Relation> relations = plans.executeJoinSides(inputs);
+        List<PipelineRelation> relations = plans.executeJoinSides(inputs);
         List<Long> rowCounts = relations.stream().map(runner::estimateRowCount).toList();
         int largest = IntStream.range(0, relations.size())
                 .boxed()
@@ -161,7 +161,7 @@ final class JoinOrderer {
                 .orElseThrow();
         return Lists.mapConcurrently(
                 IntStream.range(0, relations.size()).boxed().toList(), index -> {
-                    Relation relation = relations.get(index);
+                    PipelineRelation relation = relations.get(index);
                     if ((index == largest && !relation.isLocal())
                             || rowCounts.get(index) > MAX_SAMPLED_ROW_COUNT
                             || !isBoundedBySources(relation)) {
@@ -172,14 +172,14 @@ final class JoinOrderer {
                         return new Input(relation, rowCounts.get(index), null);
                     }
                     return new Input(
-                            Relation.of(rows, relation.getTypes()),
+                            PipelineRelation.of(rows, relation.getTypes()),
                             Math.max(rows.rowCount(), rowCounts.get(index)),
                             rows);
                 });
     }
 
     /** An outer join inside an input can multiply its rows. */
-    private static boolean isBoundedBySources(Relation relation) {
+    private static boolean isBoundedBySources(PipelineRelation relation) {
         return relation.branches().stream()
                 .allMatch(branch -> !(branch.source() instanceof Source.Streamed)
                         && branch.steps().stream()
@@ -221,7 +221,7 @@ final class JoinOrderer {
             order.add(key.withValue(new Expression.ColumnReference(
                     columns.getLast(), key.value().type())));
         }
-        Relation relation = input.relation()
+        PipelineRelation relation = input.relation()
                 .mapBranches(branch -> branch.withOutputs(Lists.concatenate(
                         branch.outputs(),
                         branch.order().stream().map(OrderKey::value).toList())));
@@ -301,7 +301,7 @@ final class JoinOrderer {
                         / (rowCount - singletonCount + singletonCount * rowCount / input.sourceRowCount());
     }
 
-    private static boolean coversPrimaryKey(Relation relation, List<Integer> columns) {
+    private static boolean coversPrimaryKey(PipelineRelation relation, List<Integer> columns) {
         Pipeline branch = relation.branches().getFirst();
         return relation.branches().size() == 1
                 && branch.source() instanceof Source.Table source
@@ -360,7 +360,7 @@ final class JoinOrderer {
                 && !right.relation().isLocal()
                 && Math.max(left.rowCount(), right.rowCount())
                         > BUILD_SIDE_RATIO * Math.min(left.rowCount(), right.rowCount());
-        Relation joined = choosesBuildSide
+        PipelineRelation joined = choosesBuildSide
                 ? joins.executeJoin(
                         JoinType.INNER,
                         left.relation(),

@@ -96,12 +96,12 @@ public record PartitionExecutor(ExchangeFragment fragment, MemoryBudget budget) 
         }
     }
 
-    private static Relation toRelation(PartitionOperator.JoinSide side, Function<Shuffle, BatchStream> reader) {
+    private static PipelineRelation toRelation(PartitionOperator.JoinSide side, Function<Shuffle, BatchStream> reader) {
         Shuffle rows = side.rows();
         Source.Local source = new Source.Local(
                 () -> reader.apply(rows),
                 rows.types().size(),
                 rows.summary().rowCount() / HashPartitioner.PARTITION_COUNT);
-        return Relation.of(Pipeline.createLocal(source, rows.types()).withOutputs(side.columns()));
+        return PipelineRelation.of(Pipeline.createLocal(source, rows.types()).withOutputs(side.columns()));
     }
 }

@@ -47,10 +47,10 @@ final class PartitionedJoin {
     private final Expression condition;
 
     /** One side, whose columns are its outputs, a constant that is NULL in NULL-extended rows, and its order keys. */
-    private record Side(Relation rows, List<Expression> keys, List<Expression> outputs, List<OrderKey> order) {
-        static Side create(Relation input, List<Expression> keys, int firstColumn) {
-            Relation marked = Relation.concatenate(List.of(input));
-            Relation rows = marked.mapBranches(branch -> branch.withOutputs(Lists.concatenate(
+    private record Side(PipelineRelation rows, List<Expression> keys, List<Expression> outputs, List<OrderKey> order) {
+        static Side create(PipelineRelation input, List<Expression> keys, int firstColumn) {
+            PipelineRelation marked = PipelineRelation.concatenate(List.of(input));
+            PipelineRelation rows = marked.mapBranches(branch -> branch.withOutputs(Lists.concatenate(
                     branch.outputs(),
                     branch.order().stream().map(OrderKey::value).toList())));
             List<Expression> columns = ColumnMapping.createReferences(rows.getTypes(), firstColumn);
@@ -85,8 +85,8 @@ final class PartitionedJoin {
             EvaluationContext context,
             int level,
             JoinType joinType,
-            Relation leftInput,
-            Relation rightInput,
+            PipelineRelation leftInput,
+            PipelineRelation rightInput,
             Expression condition,
             List<Comparison> keys) {
         this.runner = runner;
@@ -102,13 +102,13 @@ final class PartitionedJoin {
                         : column + left.order().size());
     }
 
-    Relation createRelation() {
+    PipelineRelation createRelation() {
         return toRelation(new Source.Streamed(
                 this::readRows, left.getColumnCount() + right.getColumnCount(), estimateRowCount()));
     }
 
     /** Returns the join on workers, which hold the source rows of one side as {@code build}. */
-    Relation createExchange(Shuffle build, boolean buildsLeft) {
+    PipelineRelation createExchange(Shuffle build, boolean buildsLeft) {
         return toRelation(new Source.Exchange(
                 columns -> {
                     BitSet usedColumns = findUsedColumns(columns);
@@ -136,12 +136,12 @@ final class PartitionedJoin {
             PipelineRunner runner,
             int level,
             JoinType joinType,
-            List<Relation> sides,
+            List<PipelineRelation> sides,
             Expression condition,
             List<Integer> columns,
             Consumer<Batch> consumer) {
         AggregateExecutor aggregates = new AggregateExecutor(runner, runner.getContext(), runner.getBudget());
-        Relation joined = new JoinExecutor(runner, aggregates, runner.getContext(), true, level)
+        PipelineRelation joined = new JoinExecutor(runner, aggregates, runner.getContext(), true, level)
                 .executeJoin(
                         joinType,
                         sides.getFirst().withoutOrder(),
@@ -189,9 +189,9 @@ final class PartitionedJoin {
         return Math.max(runner.estimateRowCount(left.rows()), runner.estimateRowCount(right.rows()));
     }
 
-    private Relation toRelation(Source source) {
+    private PipelineRelation toRelation(Source source) {
         boolean outputsRight = joinType.outputsPairs();
-        return Relation.of(new Pipeline(
+        return PipelineRelation.of(new Pipeline(
                 source,
                 List.of(),
                 outputsRight ? Lists.concatenate(left.outputs(), right.outputs()) : left.outputs(),
@@ -280,8 +280,8 @@ final class PartitionedJoin {
             pieceBytes = 0;
         }
 
-        Relation toRelation() {
-            return Relation.of(rows, types);
+        PipelineRelation toRelation() {
+            return PipelineRelation.of(rows, types);
         }
     }
 }

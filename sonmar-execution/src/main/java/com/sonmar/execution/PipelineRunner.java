@@ -73,7 +73,8 @@ final class PipelineRunner {
     }
 
     /** Runs the branches concurrently, and passes their outputs to {@code consumer}, one batch at a time. */
-    void runBranches(Relation relation, Function<Pipeline, FragmentOutput> outputFactory, Consumer<Batch> consumer) {
+    void runBranches(
+            PipelineRelation relation, Function<Pipeline, FragmentOutput> outputFactory, Consumer<Batch> consumer) {
         Object lock = new Object();
         Lists.mapConcurrently(relation.branches(), branch -> {
             runPipeline(branch, outputFactory.apply(branch), null).forEach(batch -> {
@@ -88,7 +89,7 @@ final class PipelineRunner {
 
     /** Like {@link #runBranches}, for a thread-safe {@code consumer}, which several threads call if there are many rows. */
     void runBranchesInParallel(
-            Relation relation, Function<Pipeline, FragmentOutput> outputFactory, Consumer<Batch> consumer) {
+            PipelineRelation relation, Function<Pipeline, FragmentOutput> outputFactory, Consumer<Batch> consumer) {
         Lists.mapConcurrently(relation.branches(), branch -> {
             consumeInParallel(runPipeline(branch, outputFactory.apply(branch), consumer), consumer);
             return branch;
@@ -96,14 +97,15 @@ final class PipelineRunner {
     }
 
     /** Passes the values of some expressions, in no particular order, to a thread-safe {@code consumer}. */
-    void readRows(Relation relation, Function<Pipeline, List<Expression>> expressions, Consumer<Batch> consumer) {
+    void readRows(
+            PipelineRelation relation, Function<Pipeline, List<Expression>> expressions, Consumer<Batch> consumer) {
         runBranchesInParallel(relation, branch -> new FragmentOutput.Rows(expressions.apply(branch)), consumer);
     }
 
     /** Leaves the output of the branches on the workers if it is large. Otherwise it acts like {@link #runBranchesInParallel}, and returns null. */
     @Nullable
     Shuffle shuffleBranches(
-            Relation relation,
+            PipelineRelation relation,
             Function<Pipeline, FragmentOutput> outputFactory,
             Partitioning partitioning,
             Consumer<Batch> consumer) {
@@ -137,12 +139,12 @@ final class PipelineRunner {
     }
 
     /** Returns the first {@code limit} rows of {@code relation}, in its order. They have to fit in memory. */
-    Batch collectRows(Relation relation, long limit) {
+    Batch collectRows(PipelineRelation relation, long limit) {
         return retainSortedRows(fillBuffer(relation, limit), relation.getTypes().size());
     }
 
     /** Returns the rows of {@code relation} in its order, in bounded memory. */
-    BatchStream streamRows(Relation relation) {
+    BatchStream streamRows(PipelineRelation relation) {
         int columnCount = relation.getTypes().size();
         return fillBuffer(relation, TopNBuffer.UNLIMITED)
                 .takeSortedRows()
@@ -162,7 +164,7 @@ final class PipelineRunner {
 
     /** Returns all rows of {@code relation} in its order, or null if they are too large to broadcast. */
     @Nullable
-    Batch tryCollectRows(Relation relation) {
+    Batch tryCollectRows(PipelineRelation relation) {
         RowLayout layout = RowLayout.create(relation);
         try (SpillBuffer rows = new SpillBuffer(budget)) {
             readRows(relation, layout::getExpressions, rows::addRows);
@@ -175,14 +177,14 @@ final class PipelineRunner {
     }
 
     /** Returns {@code relation} with further steps on the gateway. Only the columns that they read are transferred. */
-    Relation moveToGateway(Relation relation) {
+    PipelineRelation moveToGateway(PipelineRelation relation) {
         RowLayout layout = RowLayout.create(relation);
         Source.RowProducer producer = (columns, consumer) -> readRows(
                 relation,
                 branch ->
                         columns.stream().map(layout.getExpressions(branch)::get).toList(),
                 consumer);
-        return Relation.of(layout.createPipeline(
+        return PipelineRelation.of(layout.createPipeline(
                 new Source.Streamed(producer, layout.getTypes().size(), estimateRowCount(relation))));
     }
 
@@ -211,7 +213,7 @@ final class PipelineRunner {
         }
     }
 
-    private TopNBuffer fillBuffer(Relation relation, long limit) {
+    private TopNBuffer fillBuffer(PipelineRelation relation, long limit) {
         RowLayout layout = RowLayout.create(relation);
         TopNBuffer buffer = new TopNBuffer(layout.getTypes(), layout.keys(), limit, budget);
         if (limit > 0) {
@@ -235,12 +237,12 @@ final class PipelineRunner {
     }
 
     /** Estimates the rows that the sources of {@code relation} supply. */
-    long estimateRowCount(Relation relation) {
+    long estimateRowCount(PipelineRelation relation) {
         return estimateRowCount(relation, this::deriveBounds);
     }
 
     /** Estimates the fraction of a scan's rows that pass its filters and semi-joins, by running them on a sample. */
-    OptionalDouble sampleSelectivity(Relation relation) {
+    OptionalDouble sampleSelectivity(PipelineRelation relation) {
         Pipeline branch = relation.branches().getFirst();
         if (relation.branches().size() > 1
                 || !(branch.source() instanceof Source.Table)
@@ -272,12 +274,12 @@ final class PipelineRunner {
         }
     }
 
-    /** Like {@link #estimateRowCount(Relation)}, but cheaper, because it plans no files. */
-    long estimateSourceRowCount(Relation relation) {
+    /** Like {@link #estimateRowCount(PipelineRelation)}, but cheaper, because it plans no files. */
+    long estimateSourceRowCount(PipelineRelation relation) {
         return estimateRowCount(relation, (_, _) -> ScanBounds.ALL);
     }
 
-    private long estimateRowCount(Relation relation, BiFunction<Pipeline, Source.Table, ScanBounds> bounds) {
+    private long estimateRowCount(PipelineRelation relation, BiFunction<Pipeline, Source.Table, ScanBounds> bounds) {
         double rowCount = 0;
         for (Pipeline branch : relation.branches()) {
             rowCount += switch (branch.source()) {

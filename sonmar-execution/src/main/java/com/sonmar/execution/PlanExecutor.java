@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Executes the plan of one query on a gateway.
  *
- * <p>Each node becomes a {@link Relation}. Scans, filters, projections, sorts and the probe sides of joins only extend
+ * <p>Each node becomes a {@link PipelineRelation}. Scans, filters, projections, sorts and the probe sides of joins only extend
  * its pipelines. An aggregation, a limit, the build side of a join and the end of the plan run them, as fragments
  * where they read a table. Every relation carries a total order, so the rows and their order depend only on the plan
  * and the cut.
@@ -81,16 +81,16 @@ public final class PlanExecutor {
                 executeNode(subplans.preparePlan(Plans.rewriteExpressions(plan, randomCalls::numberCallSites))));
     }
 
-    private Relation executeNode(PlanNode plan) {
+    private PipelineRelation executeNode(PlanNode plan) {
         return executeNode(plan, RowOrder.REQUIRED);
     }
 
-    private Relation executeNode(PlanNode plan, RowOrder order) {
+    private PipelineRelation executeNode(PlanNode plan, RowOrder order) {
         return switch (plan) {
-            case PlanNode.Scan scan -> Relation.of(Pipeline.createScan(scan));
-            case PlanNode.Values values -> Relation.of(evaluateValues(values), values.types());
+            case PlanNode.Scan scan -> PipelineRelation.of(Pipeline.createScan(scan));
+            case PlanNode.Values values -> PipelineRelation.of(evaluateValues(values), values.types());
             case PlanNode.TableFunction function ->
-                Relation.of(Pipeline.createLocal(
+                PipelineRelation.of(Pipeline.createLocal(
                         TableFunctions.createSource(function, tableFunctions, context), function.types()));
             case PlanNode.Filter(PlanNode.Apply apply, Expression predicate)
             when ApplyExecutor.isUncorrelatedScalar(apply) ->
@@ -117,9 +117,9 @@ public final class PlanExecutor {
             case PlanNode.Recursion recursion -> new RecursionExecutor(subplans, context, budget, recursion).execute();
             case PlanNode.WorkingTable table ->
                 throw new IllegalArgumentException("no recursion has the ID " + table.id());
-            case PlanNode.Evaluated evaluated -> (Relation) evaluated.rows();
+            case PlanNode.Evaluated evaluated -> (PipelineRelation) evaluated.rows();
             case PlanNode.Limit limit -> executeLimit(limit);
-            case PlanNode.UnionAll union -> Relation.concatenate(executeInputs(union.inputs(), order));
+            case PlanNode.UnionAll union -> PipelineRelation.concatenate(executeInputs(union.inputs(), order));
             case PlanNode.Explain explain ->
                 executeNode(new PlanExplainer(fragmentRunner, context)
                         .explainPlan(
@@ -139,40 +139,40 @@ public final class PlanExecutor {
                                 join)
                         .execute();
             case PlanNode.Join join -> {
-                List<Relation> sides = executeJoinSides(List.of(join.left(), join.right()), order);
+                List<PipelineRelation> sides = executeJoinSides(List.of(join.left(), join.right()), order);
                 yield new JoinExecutor(runner, aggregateExecutor, context, !randomCalls.hasCalls(), 0)
                         .executeJoin(join.joinType(), sides.getFirst(), sides.getLast(), join.condition());
             }
         };
     }
 
-    private List<Relation> executeInputs(List<PlanNode> inputs, RowOrder order) {
-        Function<PlanNode, Relation> executor = input -> executeNode(input, order);
+    private List<PipelineRelation> executeInputs(List<PlanNode> inputs, RowOrder order) {
+        Function<PlanNode, PipelineRelation> executor = input -> executeNode(input, order);
         return inputs.stream().filter(PlanExecutor::runsFragments).count() > 1
                 ? Lists.mapConcurrently(inputs, executor)
                 : inputs.stream().map(executor).toList();
     }
 
     /** Drops an irrelevant order if at least two sides are large, because one of those will be built. */
-    private List<Relation> executeJoinSides(List<PlanNode> inputs, RowOrder order) {
-        List<Relation> sides = executeInputs(inputs, order);
+    private List<PipelineRelation> executeJoinSides(List<PlanNode> inputs, RowOrder order) {
+        List<PipelineRelation> sides = executeInputs(inputs, order);
         return order == RowOrder.IRRELEVANT
                         && sides.stream()
                                         .filter(side ->
                                                 runner.estimateSourceRowCount(side) > JoinExecutor.LARGE_SIDE_ROW_COUNT)
                                         .count()
                                 > 1
-                ? sides.stream().map(Relation::withoutOrder).toList()
+                ? sides.stream().map(PipelineRelation::withoutOrder).toList()
                 : sides;
     }
 
-    private Relation executeFilterInput(PlanNode.Filter filter, RowOrder order) {
+    private PipelineRelation executeFilterInput(PlanNode.Filter filter, RowOrder order) {
         WindowLimit limit = randomCalls.hasCalls() ? null : WindowLimit.matchFilter(filter);
         return limit == null ? executeNode(filter.input(), order) : executeWindow(limit.window(), limit);
     }
 
-    private Relation executeWindow(PlanNode.Window window, @Nullable WindowLimit limit) {
-        Relation input = executeNode(new PlanNode.Sort(window.input(), window.getSortKeys()));
+    private PipelineRelation executeWindow(PlanNode.Window window, @Nullable WindowLimit limit) {
+        PipelineRelation input = executeNode(new PlanNode.Sort(window.input(), window.getSortKeys()));
         RowLayout layout = RowLayout.create(input);
         BufferedRelation buffered = new BufferedRelation(layout, new SpillBuffer(budget));
         // The values of random() depend on the order keys, which must therefore not depend on where the window runs.
@@ -190,7 +190,7 @@ public final class PlanExecutor {
             buffered.rows().close();
             SpillBuffer results = new SpillBuffer(budget);
             WindowEvaluator.evaluateStream(window, sortedRows, context, budget, results::addRows);
-            return Relation.of(results, window.getOutputTypes());
+            return PipelineRelation.of(results, window.getOutputTypes());
         }
         PlanNode.Window overLayout = new PlanNode.Window(
                 new PlanNode.Values(rows.types(), List.of()),
@@ -200,12 +200,12 @@ public final class PlanExecutor {
         List<Expression> columns = Plans.getColumns(overLayout);
         Pipeline sorted = layout.createPipeline(
                 Source.Exchange.of(new PartitionOperator.Window(rows, layout.keys(), overLayout), columns.size()));
-        return Relation.of(sorted.withOutputs(
+        return PipelineRelation.of(sorted.withOutputs(
                 Lists.concatenate(sorted.outputs(), columns.subList(rows.types().size(), columns.size()))));
     }
 
-    private Relation executeAggregate(PlanNode.Aggregate node) {
-        Relation groups = aggregateExecutor.executeAggregate(
+    private PipelineRelation executeAggregate(PlanNode.Aggregate node) {
+        PipelineRelation groups = aggregateExecutor.executeAggregate(
                 checkInlinedSize(
                         node,
                         executeNode(node.input(), randomCalls.hasCalls() ? RowOrder.REQUIRED : RowOrder.IRRELEVANT)),
@@ -215,27 +215,27 @@ public final class PlanExecutor {
     }
 
     /** Only a row number identifies a group for random(). */
-    private Relation numberGroups(Relation groups) {
+    private PipelineRelation numberGroups(PipelineRelation groups) {
         return randomCalls.hasCalls()
-                ? Relation.of(runner.collectRows(groups, TopNBuffer.UNLIMITED), groups.getTypes())
+                ? PipelineRelation.of(runner.collectRows(groups, TopNBuffer.UNLIMITED), groups.getTypes())
                 : groups;
     }
 
-    private Relation executeLimit(PlanNode.Limit node) {
+    private PipelineRelation executeLimit(PlanNode.Limit node) {
         long offset = evaluateRowCount(node.offset(), 0, "OFFSET", SqlState.INVALID_ROW_COUNT_IN_RESULT_OFFSET_CLAUSE);
         long count = evaluateRowCount(
                 node.count(), TopNBuffer.UNLIMITED, "LIMIT", SqlState.INVALID_ROW_COUNT_IN_LIMIT_CLAUSE);
         List<DataType> types = node.getOutputTypes();
         if (count == 0) {
-            return Relation.of(Batch.concatenate(types, List.of()), types);
+            return PipelineRelation.of(Batch.concatenate(types, List.of()), types);
         }
         long endRow = LongMath.saturatedAdd(offset, count);
         Batch rows = runner.collectRows(executeFirstRows(node.input(), null, endRow), endRow);
-        return Relation.of(rows.slice((int) Math.min(offset, rows.rowCount()), rows.rowCount()), types);
+        return PipelineRelation.of(rows.slice((int) Math.min(offset, rows.rowCount()), rows.rowCount()), types);
     }
 
     /** Executes a plan of which only the first {@code count} rows by {@code key}, or else by its own order, are needed. */
-    private Relation executeFirstRows(PlanNode plan, @Nullable SortKey key, long count) {
+    private PipelineRelation executeFirstRows(PlanNode plan, @Nullable SortKey key, long count) {
         if (key != null
                 && plan instanceof PlanNode.Aggregate(PlanNode input, List<Expression> keys, List<AggregateCall> calls)
                 && key.column() >= keys.size()
@@ -290,7 +290,7 @@ public final class PlanExecutor {
     }
 
     /** Applies the size limit to all expressions of {@code node} together, while they still share their inlined parts. */
-    private static Relation checkInlinedSize(PlanNode node, Relation input) {
+    private static PipelineRelation checkInlinedSize(PlanNode node, PipelineRelation input) {
         Expression all = Expressions.and(Plans.getExpressions(node));
         input.branches()
                 .forEach(branch -> Plans.checkExpressionSize(Expressions.substituteColumns(all, branch.outputs())));
@@ -334,12 +334,12 @@ public final class PlanExecutor {
         }
 
         @Override
-        public Relation executeNode(PlanNode plan) {
+        public PipelineRelation executeNode(PlanNode plan) {
             return PlanExecutor.this.executeNode(plan, order);
         }
 
         @Override
-        public List<Relation> executeJoinSides(List<PlanNode> plans) {
+        public List<PipelineRelation> executeJoinSides(List<PlanNode> plans) {
             return PlanExecutor.this.executeJoinSides(plans, order);
         }
 

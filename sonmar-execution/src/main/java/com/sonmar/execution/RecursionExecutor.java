@@ -37,9 +37,9 @@ final class RecursionExecutor {
         seenRows = new GroupIndex(ColumnMapping.getTypes(node.distinctKeys()));
     }
 
-    Relation execute() {
+    PipelineRelation execute() {
         List<DataType> types = node.getOutputTypes();
-        return Relation.of(
+        return PipelineRelation.of(
                 Pipeline.createLocal(new Source.Local(this::openStream, types.size(), ESTIMATED_ROW_COUNT), types));
     }
 

@@ -17,7 +17,7 @@ import java.util.List;
  * @param hiddenKeys the indexes of the order keys that have a column of their own
  */
 record RowLayout(Pipeline firstBranch, List<Integer> hiddenKeys, List<SortKey> keys) {
-    static RowLayout create(Relation relation) {
+    static RowLayout create(PipelineRelation relation) {
         Pipeline first = relation.branches().getFirst();
         List<Integer> hiddenKeys = new ArrayList<>();
         List<SortKey> keys = new ArrayList<>();
@@ -73,7 +73,7 @@ record RowLayout(Pipeline firstBranch, List<Integer> hiddenKeys, List<SortKey> k
     }
 
     /** Returns the output that equals the order key at {@code keyIndex} in every branch, or -1. */
-    private static int findOutputColumn(Relation relation, int keyIndex) {
+    private static int findOutputColumn(PipelineRelation relation, int keyIndex) {
         Pipeline first = relation.branches().getFirst();
         int column = first.outputs().indexOf(first.order().get(keyIndex).value());
         boolean isShared = column >= 0

@@ -24,7 +24,7 @@ final class SemiJoins {
     }
 
     /** {@code right} is the join's right side. If it scans many rows, it stays last, where the other side can prune it. */
-    static PlanNode rewriteJoin(PlanNode.Join join, Relation right, PipelineRunner runner) {
+    static PlanNode rewriteJoin(PlanNode.Join join, PipelineRelation right, PipelineRunner runner) {
         PlanNode rows = new PlanNode.Evaluated(right);
         if (right.branches().stream().anyMatch(branch -> branch.source() instanceof Source.Table)
                 && runner.estimateSourceRowCount(right) > JoinOrderer.MAX_SAMPLED_ROW_COUNT) {

@@ -15,11 +15,11 @@ final class SharedResults {
 
     private static final class Entry {
         private final ReentrantLock lock = new ReentrantLock();
-        private @Nullable Relation rows;
+        private @Nullable PipelineRelation rows;
     }
 
     /** A failure is not shared, because it may be the cancellation of one caller only. */
-    Relation getOrEvaluate(PlanNode plan, Supplier<Relation> evaluator) {
+    PipelineRelation getOrEvaluate(PlanNode plan, Supplier<PipelineRelation> evaluator) {
         if (Plans.containsNode(plan, PlanNode.Evaluated.class::isInstance)) {
             return evaluator.get();
         }

@@ -8,10 +8,10 @@ import java.util.List;
 /** What an operator needs to run the plans that it derives from its inputs. */
 interface SubplanRunner {
     /** Returns the rows of {@code plan}, whose constants are folded, as pipelines. */
-    Relation executeNode(PlanNode plan);
+    PipelineRelation executeNode(PlanNode plan);
 
     /** Executes the inputs of a join, concurrently if they wait for workers. */
-    List<Relation> executeJoinSides(List<PlanNode> plans);
+    List<PipelineRelation> executeJoinSides(List<PlanNode> plans);
 
     /** Folds the constants of {@code plan} and pushes its predicates down. */
     PlanNode preparePlan(PlanNode plan);
@@ -21,6 +21,6 @@ interface SubplanRunner {
 
     /** Returns a leaf that outputs {@code rows}. */
     static PlanNode createLeaf(Batch rows, List<DataType> types) {
-        return new PlanNode.Evaluated(Relation.of(rows, types));
+        return new PlanNode.Evaluated(PipelineRelation.of(rows, types));
     }
 }

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /** This process's copy of the catalog's history. From its first use on, watches keep it current. */
 final class CatalogCache {
-    private final Session session;
+    private final ZooKeeperSession session;
     private final BackgroundTaskSet listeners;
     private final ReentrantLock refreshLock = new ReentrantLock();
     private final AtomicBoolean watching = new AtomicBoolean();
@@ -39,7 +39,7 @@ final class CatalogCache {
         ALL_CHANGES
     }
 
-    CatalogCache(Session session) {
+    CatalogCache(ZooKeeperSession session) {
         this.session = session;
         this.listeners = session.createListenerGroup();
     }
@@ -72,7 +72,7 @@ final class CatalogCache {
     /** Refreshes the copy with a linearizable read. */
     CatalogHistory readHistory(ZooKeeper zooKeeper, Scope scope) throws KeeperException, InterruptedException {
         startWatching();
-        Session.synchronize(zooKeeper);
+        ZooKeeperSession.synchronize(zooKeeper);
         return refresh(zooKeeper, scope, null);
     }
 
@@ -143,7 +143,7 @@ final class CatalogCache {
                     versions.removeAll(changes.keySet());
                 }
             }
-            changes.putAll(Session.readChildren(zooKeeper, Znodes.CATALOG, versions, CatalogChange.class));
+            changes.putAll(ZooKeeperSession.readChildren(zooKeeper, Znodes.CATALOG, versions, CatalogChange.class));
             CatalogHistory refreshed = new CatalogHistory(changes, horizon);
             publish(refreshed);
             return refreshed;

@@ -65,7 +65,7 @@ final class CatalogCommit {
     }
 
     /** Returns the new catalog. Throws SQLSTATE 40003 if the outcome is unknown; any other error changed nothing. */
-    Catalog execute(Session session) {
+    Catalog execute(ZooKeeperSession session) {
         try {
             CatalogHistory committed = session.run("change the catalog", this::attemptCommit);
             cache.adoptCommit(committed);

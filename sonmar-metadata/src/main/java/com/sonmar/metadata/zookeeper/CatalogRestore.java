@@ -16,7 +16,7 @@ final class CatalogRestore {
 
     /** Throws SQLSTATE 55000 unless the ensemble has no catalog, no log and no node that would create either. */
     static void checkUnused(ZooKeeper zooKeeper) throws KeeperException, InterruptedException {
-        Session.synchronize(zooKeeper);
+        ZooKeeperSession.synchronize(zooKeeper);
         for (Role role : DATA_ROLES) {
             if (!zooKeeper
                     .getChildren(ZooKeeperMembership.getRolePath(role), false)

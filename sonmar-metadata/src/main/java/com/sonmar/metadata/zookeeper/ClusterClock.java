@@ -47,7 +47,7 @@ final class ClusterClock implements InstantSource {
     }
 
     /** Polls the servers now, blocking, and then periodically until {@code session} is closed. */
-    ClusterClock startPolling(Session session) {
+    ClusterClock startPolling(ZooKeeperSession session) {
         pollServers();
         session.startTask("cluster-clock", task -> {
             Futures.sleep(POLL_INTERVAL);

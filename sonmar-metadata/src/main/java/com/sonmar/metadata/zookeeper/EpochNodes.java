@@ -16,13 +16,13 @@ final class EpochNodes {
 
     /** Runs an operation, and again after a lost connection. */
     interface Runner {
-        <T> T run(String description, Session.Operation<T> operation);
+        <T> T run(String description, ZooKeeperSession.Operation<T> operation);
     }
 
     EpochNodes(Runner runner) {
         this.runner = runner;
         synchronization = new SharedRead<>(() -> runner.run("read the shards' epochs", zooKeeper -> {
-            Session.synchronize(zooKeeper);
+            ZooKeeperSession.synchronize(zooKeeper);
             return true;
         }));
     }

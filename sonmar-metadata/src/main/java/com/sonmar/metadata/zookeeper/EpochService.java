@@ -53,7 +53,7 @@ final class EpochService implements AutoCloseable {
         }
     }
 
-    private <T> T runOperation(String description, Session.Operation<T> operation) {
+    private <T> T runOperation(String description, ZooKeeperSession.Operation<T> operation) {
         long startNanos = System.nanoTime();
         String obstacle = "it is not part of a quorum";
         while (System.nanoTime() - startNanos < REQUEST_TIMEOUT.toNanos()) {

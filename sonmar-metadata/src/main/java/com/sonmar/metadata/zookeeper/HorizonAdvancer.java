@@ -12,11 +12,11 @@ import org.apache.zookeeper.data.Stat;
  * checks the node. So each conflict lowers the candidate, and pins cannot starve the advance.
  */
 final class HorizonAdvancer {
-    private final Session session;
+    private final ZooKeeperSession session;
     private final InstantSource clock;
     private final Duration retention;
 
-    HorizonAdvancer(Session session, InstantSource clock, Duration retention) {
+    HorizonAdvancer(ZooKeeperSession session, InstantSource clock, Duration retention) {
         this.clock = clock;
         this.session = session;
         this.retention = retention;
@@ -43,7 +43,7 @@ final class HorizonAdvancer {
     }
 
     private long findOldestNeededVersion(ZooKeeper zooKeeper) throws KeeperException, InterruptedException {
-        Session.synchronize(zooKeeper);
+        ZooKeeperSession.synchronize(zooKeeper);
         // A pin that moves up is atomically recorded as ended, so reading in this order misses none.
         long oldest = Math.min(CatalogCache.readLatestVersion(zooKeeper, null), findOldestPin(zooKeeper));
         return Math.min(oldest, findOldestEndedPin(zooKeeper));

@@ -46,7 +46,7 @@ final class PinNodes {
     /** See {@link PinRegistry#endAbandonedPins}. It fails with a conflict if a pin has changed since before the barrier. */
     static void endAbandonedPins(ZooKeeper zooKeeper, Runnable writeBarrier, InstantSource clock)
             throws KeeperException, InterruptedException {
-        Session.synchronize(zooKeeper);
+        ZooKeeperSession.synchronize(zooKeeper);
         // The parent's version counts these calls, because a pin that is ended and stored again restarts its own
         // version.
         Stat parentStat = new Stat();

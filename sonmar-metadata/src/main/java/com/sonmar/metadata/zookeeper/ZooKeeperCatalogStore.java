@@ -30,10 +30,10 @@ import org.jspecify.annotations.Nullable;
 final class ZooKeeperCatalogStore implements CatalogStore {
     private static final int MAX_DELETES_PER_MULTI = 1000;
 
-    private final Session session;
+    private final ZooKeeperSession session;
     private final CatalogCache cache;
 
-    ZooKeeperCatalogStore(Session session) {
+    ZooKeeperCatalogStore(ZooKeeperSession session) {
         this.session = session;
         this.cache = new CatalogCache(session);
     }

@@ -22,7 +22,7 @@ import java.util.function.Consumer;
 final class ZooKeeperEpochStore implements EpochStore {
     private static final Duration HEDGE_DELAY = Duration.ofMillis(250);
 
-    private final Session session;
+    private final ZooKeeperSession session;
     private final EpochNodes nodes;
     private final List<NodeAddress> servers;
     private final RpcClient rpcClient;
@@ -30,7 +30,7 @@ final class ZooKeeperEpochStore implements EpochStore {
     /** Whether a request has outlasted the delay since the last reply through the session. Later ones skip the delay. */
     private volatile boolean isSessionSilent;
 
-    ZooKeeperEpochStore(Session session, List<NodeAddress> servers, RpcClient rpcClient) {
+    ZooKeeperEpochStore(ZooKeeperSession session, List<NodeAddress> servers, RpcClient rpcClient) {
         this.session = session;
         this.servers = servers;
         this.rpcClient = rpcClient;

@@ -25,13 +25,13 @@ import org.jspecify.annotations.Nullable;
  * only the members that are new to it.
  */
 final class ZooKeeperMembership implements Membership {
-    private final Session session;
+    private final ZooKeeperSession session;
     private final Map<Role, RoleView> views = new ConcurrentHashMap<>();
 
     private final ReentrantLock registrationLock = new ReentrantLock();
     private volatile boolean isUnregistered;
 
-    ZooKeeperMembership(Session session) {
+    ZooKeeperMembership(ZooKeeperSession session) {
         this.session = session;
     }
 
@@ -69,7 +69,8 @@ final class ZooKeeperMembership implements Membership {
                     }
                     return;
                 }
-                List<Op> operations = new ArrayList<>(Session.claimEphemeral(zooKeeper, path, Znodes.encode(self)));
+                List<Op> operations =
+                        new ArrayList<>(ZooKeeperSession.claimEphemeral(zooKeeper, path, Znodes.encode(self)));
                 if (!operations.isEmpty()) {
                     zooKeeper.getChildren(parent, false).stream()
                             .filter(other -> other.startsWith(prefix))
@@ -130,7 +131,7 @@ final class ZooKeeperMembership implements Membership {
                 Set<String> children = new HashSet<>(zooKeeper.getChildren(path, watcher));
                 membersByChild.keySet().retainAll(children);
                 children.removeAll(membersByChild.keySet());
-                membersByChild.putAll(Session.readChildren(zooKeeper, path, children, Member.class));
+                membersByChild.putAll(ZooKeeperSession.readChildren(zooKeeper, path, children, Member.class));
                 List<Member> current = membersByChild.values().stream()
                         .sorted(Comparator.comparing(Member::name))
                         .toList();

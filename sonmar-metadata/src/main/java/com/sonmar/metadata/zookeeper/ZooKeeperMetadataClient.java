@@ -29,7 +29,7 @@ import org.apache.zookeeper.ZooKeeper;
 
 /** The metadata stores over one ZooKeeper session. */
 public final class ZooKeeperMetadataClient implements MetadataClient, AutoCloseable {
-    private final Session session;
+    private final ZooKeeperSession session;
     private final Member self;
     private final ClusterInfo clusterInfo;
     private final CatalogStore catalogStore;
@@ -39,7 +39,7 @@ public final class ZooKeeperMetadataClient implements MetadataClient, AutoClosea
     private final EpochStore epochStore;
     private final Supplier<InstantSource> clock;
 
-    private ZooKeeperMetadataClient(Session session, Member self, Settings settings, RpcClient rpcClient) {
+    private ZooKeeperMetadataClient(ZooKeeperSession session, Member self, Settings settings, RpcClient rpcClient) {
         this.session = session;
         this.self = self;
         int shardCount = settings.get(MetadataSettings.SHARD_COUNT);
@@ -63,7 +63,8 @@ public final class ZooKeeperMetadataClient implements MetadataClient, AutoClosea
 
     /** Waits for a quorum without a timeout. The first client of a new cluster creates its metadata. */
     public static ZooKeeperMetadataClient connect(Member self, Settings settings, RpcClient rpcClient) {
-        Session session = new Session(Ensemble.fromSettings(settings).getConnectString(), settings);
+        ZooKeeperSession session =
+                new ZooKeeperSession(Ensemble.fromSettings(settings).getConnectString(), settings);
         try {
             session.waitUntilConnected();
             return new ZooKeeperMetadataClient(session, self, settings, rpcClient);
@@ -147,7 +148,7 @@ public final class ZooKeeperMetadataClient implements MetadataClient, AutoClosea
         session.close();
     }
 
-    Session getSession() {
+    ZooKeeperSession getSession() {
         return session;
     }
 

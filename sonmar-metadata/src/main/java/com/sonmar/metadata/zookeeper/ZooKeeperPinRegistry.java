@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class ZooKeeperPinRegistry implements PinRegistry {
     private static final long NO_PIN = Long.MAX_VALUE;
 
-    private final Session session;
+    private final ZooKeeperSession session;
     private final String owner;
     private final InstantSource clock;
     private final HorizonAdvancer advancer;
@@ -47,7 +47,7 @@ final class ZooKeeperPinRegistry implements PinRegistry {
 
     private record ConfirmedPin(long version, long sessionId) {}
 
-    ZooKeeperPinRegistry(Session session, Member self, InstantSource clock, Duration retention) {
+    ZooKeeperPinRegistry(ZooKeeperSession session, Member self, InstantSource clock, Duration retention) {
         this.clock = clock;
         this.session = session;
         this.owner = self.name() + "@" + self.incarnation();
@@ -111,8 +111,9 @@ final class ZooKeeperPinRegistry implements PinRegistry {
     @Override
     public List<Holder> readHolders() {
         return session.run("list the pins", zooKeeper -> {
-            Session.synchronize(zooKeeper);
-            return Session.readChildren(zooKeeper, Znodes.PINS, zooKeeper.getChildren(Znodes.PINS, false), Long.class)
+            ZooKeeperSession.synchronize(zooKeeper);
+            return ZooKeeperSession.readChildren(
+                            zooKeeper, Znodes.PINS, zooKeeper.getChildren(Znodes.PINS, false), Long.class)
                     .entrySet()
                     .stream()
                     .map(pin ->
@@ -170,7 +171,8 @@ final class ZooKeeperPinRegistry implements PinRegistry {
                                 Znodes.encode(new Horizon(horizon.version(), version)),
                                 horizonStat.getVersion())
                         : Op.check(Znodes.HORIZON, horizonStat.getVersion()));
-        operations.addAll(Session.claimEphemeral(zooKeeper, Znodes.getPath(Znodes.PIN_LEASES, owner), Znodes.NO_DATA));
+        operations.addAll(
+                ZooKeeperSession.claimEphemeral(zooKeeper, Znodes.getPath(Znodes.PIN_LEASES, owner), Znodes.NO_DATA));
         if (stored != null) {
             operations.add(
                     version == NO_PIN

@@ -7,7 +7,7 @@ import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.data.Stat;
 
 /** One node per register, whose data version is the register's version. */
-record ZooKeeperRegisterStore(Session session) implements RegisterStore {
+record ZooKeeperRegisterStore(ZooKeeperSession session) implements RegisterStore {
     @Override
     public void createRegister(String name, Object value) {
         createNode(Znodes.REGISTERS, Znodes.NO_DATA);
@@ -17,7 +17,7 @@ record ZooKeeperRegisterStore(Session session) implements RegisterStore {
     @Override
     public <T> Optional<Versioned<T>> readRegister(String name, Class<T> type) {
         return session.run("read register " + name, zooKeeper -> {
-            Session.synchronize(zooKeeper);
+            ZooKeeperSession.synchronize(zooKeeper);
             Stat stat = zooKeeper.exists(getPath(name), false);
             if (stat == null) {
                 return Optional.empty();

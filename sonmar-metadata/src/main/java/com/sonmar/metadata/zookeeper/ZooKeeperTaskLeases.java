@@ -25,14 +25,14 @@ import org.apache.zookeeper.data.Stat;
 final class ZooKeeperTaskLeases implements TaskLeases {
     private static final Pattern TASK_NAME = Pattern.compile("[A-Za-z0-9-]+");
 
-    private final Session session;
+    private final ZooKeeperSession session;
     private final Member self;
     private final Map<String, String> closedTaskNamesByLeaseId = new ConcurrentHashMap<>();
     private final BackgroundTask releaseTask;
 
     private record Holder(String leaseId, Member member) {}
 
-    ZooKeeperTaskLeases(Session session, Member self) {
+    ZooKeeperTaskLeases(ZooKeeperSession session, Member self) {
         this.session = session;
         this.self = self;
         this.releaseTask = session.startTask("lease-release", _ -> releaseClosedLeases());
@@ -63,7 +63,7 @@ final class ZooKeeperTaskLeases implements TaskLeases {
     public Set<String> readLeaseIds() {
         releaseClosedLeases();
         return session.run("list the task leases", zooKeeper -> {
-            Session.synchronize(zooKeeper);
+            ZooKeeperSession.synchronize(zooKeeper);
             return Set.copyOf(zooKeeper.getChildren(Znodes.TASK_LEASES, false));
         });
     }
@@ -114,7 +114,7 @@ final class ZooKeeperTaskLeases implements TaskLeases {
     private void releaseClosedLeases() {
         closedTaskNamesByLeaseId.forEach((leaseId, taskName) -> {
             session.runUpdate("release the lease of " + taskName, zooKeeper -> {
-                Session.synchronize(zooKeeper);
+                ZooKeeperSession.synchronize(zooKeeper);
                 if (zooKeeper.exists(Znodes.getPath(Znodes.TASK_LEASES, leaseId), false) != null) {
                     zooKeeper.multi(createRelease(taskName, leaseId));
                 }

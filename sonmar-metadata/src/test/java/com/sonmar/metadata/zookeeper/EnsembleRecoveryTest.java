@@ -152,9 +152,9 @@ class EnsembleRecoveryTest {
             ensemble.startAllServers();
             ensemble.connect("first").getCatalogStore().addContentVersion();
             ensemble.stopServer(0);
-            Session session = ensemble.connect("second").getSession();
+            ZooKeeperSession session = ensemble.connect("second").getSession();
             for (int count = 0; count <= ZKDatabase.DEFAULT_COMMIT_LOG_COUNT; count++) {
-                session.runUpdate("write", Session::synchronize);
+                session.runUpdate("write", ZooKeeperSession::synchronize);
             }
             long missedZxid = session.run(
                     "read", zooKeeper -> zooKeeper.exists(Znodes.SYNC, false).getMzxid());

@@ -129,7 +129,7 @@ class PinRegistryTest extends SingleServerTest {
     private static void checkPin(ZooKeeperMetadataClient reader, long version) {
         try (Pin pin = reader.getPinRegistry().acquire(version)) {
             Horizon stored = reader.getSession().run("read the horizon", zooKeeper -> {
-                Session.synchronize(zooKeeper);
+                ZooKeeperSession.synchronize(zooKeeper);
                 return Horizon.read(zooKeeper, null, null);
             });
             assertThat(stored.version()).isLessThanOrEqualTo(pin.getVersion());

@@ -12,22 +12,22 @@ import java.util.List;
 import java.util.function.UnaryOperator;
 
 /** The rows of one or more pipelines, whose outputs and order keys have equal types. */
-record Relation(List<Pipeline> branches) implements PlanNode.Evaluated.Rows {
-    static Relation of(Pipeline pipeline) {
-        return new Relation(List.of(pipeline));
+record PipelineRelation(List<Pipeline> branches) implements PlanNode.Evaluated.Rows {
+    static PipelineRelation of(Pipeline pipeline) {
+        return new PipelineRelation(List.of(pipeline));
     }
 
     /** Returns the rows of {@code batch}, in its order. */
-    static Relation of(Batch batch, List<DataType> types) {
+    static PipelineRelation of(Batch batch, List<DataType> types) {
         return of(Pipeline.createLocal(Source.Local.of(batch), types));
     }
 
-    static Relation of(SpillBuffer rows, List<DataType> types) {
+    static PipelineRelation of(SpillBuffer rows, List<DataType> types) {
         return of(Pipeline.createLocal(new Source.Local(rows::readRows, types.size(), rows.getRowCount()), types));
     }
 
     /** Returns the inputs one after another: ordered by the input's index, and then by that input's own keys. */
-    static Relation concatenate(List<Relation> inputs) {
+    static PipelineRelation concatenate(List<PipelineRelation> inputs) {
         // Rows of different inputs differ in the first key, so inputs share the keys of equal type and direction.
         List<OrderKey> sharedKeys = new ArrayList<>();
         List<List<Integer>> keyIndexes = inputs.stream()
@@ -44,7 +44,7 @@ record Relation(List<Pipeline> branches) implements PlanNode.Evaluated.Rows {
                 branches.add(branch.withOrder(order));
             }
         }
-        return new Relation(branches);
+        return new PipelineRelation(branches);
     }
 
     /** Extends {@code sequence} until {@code keys} is a subsequence of it, and returns their indexes. */
@@ -77,11 +77,11 @@ record Relation(List<Pipeline> branches) implements PlanNode.Evaluated.Rows {
     }
 
     /** Returns the rows for a consumer whose result does not depend on their order. */
-    Relation withoutOrder() {
+    PipelineRelation withoutOrder() {
         return mapBranches(branch -> branch.withOrder(List.of()));
     }
 
-    Relation mapBranches(UnaryOperator<Pipeline> mapper) {
-        return new Relation(branches.stream().map(mapper).toList());
+    PipelineRelation mapBranches(UnaryOperator<Pipeline> mapper) {
+        return new PipelineRelation(branches.stream().map(mapper).toList());
     }
 }

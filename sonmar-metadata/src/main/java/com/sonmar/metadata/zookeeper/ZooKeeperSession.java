@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * A ZooKeeper session that Curator replaces when it expires. Curator's retries are off, because repeating a single
  * write after a lost reply reports a conflict with itself; {@link #run} repeats a whole read-modify-write instead.
  */
-final class Session implements AutoCloseable {
+final class ZooKeeperSession implements AutoCloseable {
     private static final Duration RECONNECT_DELAY = Duration.ofMillis(50);
     /** The default of 1 MB fails the listing of about 100,000 catalog versions, without which none can be removed. */
     private static final int MAX_REPLY_BYTES = 256 << 20;
@@ -50,7 +50,7 @@ final class Session implements AutoCloseable {
         void apply(ZooKeeper zooKeeper) throws KeeperException, InterruptedException;
     }
 
-    Session(String connectString, Settings settings) {
+    ZooKeeperSession(String connectString, Settings settings) {
         requestTimeout = settings.get(MetadataSettings.REQUEST_TIMEOUT);
         int sessionMillis =
                 Math.toIntExact(settings.get(MetadataSettings.SESSION_TIMEOUT).toMillis());
