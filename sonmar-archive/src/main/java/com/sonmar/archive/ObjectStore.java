@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
+import software.amazon.awssdk.awscore.exception.AwsServiceException;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.ResponseInputStream;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
@@ -205,10 +206,14 @@ public final class ObjectStore implements AutoCloseable {
                 return request.send();
             } catch (SdkException | IOException e) {
                 int status = e instanceof SdkServiceException response ? response.statusCode() : 0;
-                boolean isPermanent = status >= 300 && status < 500 && !TRANSIENT_CLIENT_STATUSES.contains(status);
+                // S3 reports a stalled upload with status 400.
+                boolean isPermanent = status >= 300
+                        && status < 500
+                        && !TRANSIENT_CLIENT_STATUSES.contains(status)
+                        && !hasErrorCode(e, "RequestTimeout");
                 if (isPermanent || attempt == MAX_ATTEMPT_COUNT || System.nanoTime() - deadline > 0) {
                     throw new SonmarException(
-                            toSqlState(status),
+                            hasErrorCode(e, "NoSuchBucket") ? SqlState.IO_ERROR : toSqlState(status),
                             "could not %s %s in the object store (attempts: %d): %s"
                                     .formatted(operation, location, attempt, e.getMessage()),
                             e);
@@ -222,6 +227,11 @@ public final class ObjectStore implements AutoCloseable {
     /** Returns whether {@code failure} reports a corrupt or missing object, which a retry does not repair. */
     public static boolean isDamage(SonmarException failure) {
         return failure.getState() == SqlState.DATA_CORRUPTED || failure.getState() == SqlState.UNDEFINED_FILE;
+    }
+
+    private static boolean hasErrorCode(Exception failure, String errorCode) {
+        return failure instanceof AwsServiceException response
+                && errorCode.equals(response.awsErrorDetails().errorCode());
     }
 
     private static SqlState toSqlState(int httpStatus) {

@@ -4,13 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.settings.Settings;
 import com.sonmar.objectstore.Faults;
+import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -45,6 +51,32 @@ class ObjectStoreTest {
         }
         locations.subList(0, 20).forEach(store::delete);
         assertThat(store.list(store.toLocation("a/"))).containsExactlyInAnyOrderElementsOf(locations.subList(20, 40));
+    }
+
+    @Test
+    void retriesARequestTimeoutAndReportsAMissingBucketAsAnOutage() throws IOException {
+        AtomicInteger requestCount = new AtomicInteger();
+        HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        server.createContext("/", exchange -> {
+            try (exchange) {
+                exchange.getRequestBody().readAllBytes();
+                boolean isFirst = requestCount.incrementAndGet() == 1;
+                byte[] body = "<Error><Code>%s</Code></Error>"
+                        .formatted(isFirst ? "RequestTimeout" : "NoSuchBucket")
+                        .getBytes(StandardCharsets.UTF_8);
+                exchange.sendResponseHeaders(isFirst ? 400 : 404, body.length);
+                exchange.getResponseBody().write(body);
+            }
+        });
+        server.start();
+        String endpoint = "http://127.0.0.1:" + server.getAddress().getPort();
+        try (ObjectStore store = new ObjectStore(new Settings(Map.of("object-store.endpoints", endpoint)))) {
+            assertThatThrownBy(() -> store.write(store.toLocation("key"), new byte[1]))
+                    .hasFieldOrPropertyWithValue("state", SqlState.IO_ERROR);
+            assertThat(requestCount).hasValue(2);
+        } finally {
+            server.stop(0);
+        }
     }
 
     @Test
