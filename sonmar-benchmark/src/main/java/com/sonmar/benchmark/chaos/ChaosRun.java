@@ -7,6 +7,7 @@ import com.sonmar.benchmark.chaos.history.History;
 import com.sonmar.benchmark.chaos.history.Interval;
 import com.sonmar.benchmark.chaos.workload.Gateway;
 import com.sonmar.benchmark.chaos.workload.Workload;
+import com.sonmar.benchmark.data.Micros;
 import com.sonmar.benchmark.load.Console;
 import com.sonmar.benchmark.target.GatewayAccess;
 import com.sonmar.benchmark.target.TemporaryCluster;
@@ -78,8 +79,8 @@ final class ChaosRun {
             long deadlineNanos = System.nanoTime() + duration.toNanos();
             while (countFaults() < maxFaultCount && System.nanoTime() - deadlineNanos < 0) {
                 List<Fault> faults = runner.drawRound();
-                long startMicros = Interval.getNowMicros();
-                console.printProgress("%s %s", Interval.toInstant(startMicros), faults);
+                long startMicros = Micros.readClock();
+                console.printProgress("%s %s", Micros.toInstant(startMicros), faults);
                 try {
                     runner.runRound(faults);
                 } finally {

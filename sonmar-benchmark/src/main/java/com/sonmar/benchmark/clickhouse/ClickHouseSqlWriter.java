@@ -194,9 +194,7 @@ final class ClickHouseSqlWriter {
                             ? "quantileDD(0.01, 0.95)(toFloat64(" + money + "))"
                             : "quantileDDMerge(0.01, 0.95)(amount_sketch)";
             };
-            boolean isCount =
-                    measure == Measure.ROW_COUNT || measure == Measure.WEB_COUNT || measure == Measure.CUSTOMERS;
-            return hasKeys || isCount || measure == Measure.P95_AMOUNT
+            return hasKeys || measure.isCount() || measure == Measure.P95_AMOUNT
                     ? value
                     : "if(%s = 0, NULL, %s)".formatted(count, value);
         }

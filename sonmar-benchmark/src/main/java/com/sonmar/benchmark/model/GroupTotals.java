@@ -53,9 +53,7 @@ final class GroupTotals {
     /** Returns a cell of an {@link Answer}, or an {@link AllowedRange}. */
     Object getCell(Measure measure) {
         if (rowCount == 0) {
-            boolean isCount =
-                    measure == Measure.ROW_COUNT || measure == Measure.WEB_COUNT || measure == Measure.CUSTOMERS;
-            return isCount ? BigDecimal.ZERO : Answer.NULL;
+            return measure.isCount() ? BigDecimal.ZERO : Answer.NULL;
         }
         return switch (measure) {
             case ROW_COUNT -> BigDecimal.valueOf(rowCount);

@@ -20,6 +20,11 @@ public enum Measure {
         this.sqlFormat = sqlFormat;
     }
 
+    /** Returns whether the aggregate of no rows is 0 rather than NULL. */
+    public boolean isCount() {
+        return this == ROW_COUNT || this == WEB_COUNT || this == CUSTOMERS;
+    }
+
     String toSql(Table table) {
         return sqlFormat.formatted(table.getMoneyField().getColumnName()) + " AS " + name().toLowerCase(Locale.ROOT);
     }

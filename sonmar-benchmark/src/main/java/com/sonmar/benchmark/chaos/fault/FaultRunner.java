@@ -1,8 +1,8 @@
 package com.sonmar.benchmark.chaos.fault;
 
-import com.sonmar.benchmark.chaos.history.Interval;
 import com.sonmar.benchmark.chaos.workload.Waits;
 import com.sonmar.benchmark.chaos.workload.Workload;
+import com.sonmar.benchmark.data.Micros;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.concurrent.TaskGroup;
 import com.sonmar.common.error.SqlState;
@@ -75,7 +75,7 @@ public final class FaultRunner implements AutoCloseable {
 
     public void waitUntilRecovered() {
         Waits.waitUntilEmpty(recoveryTimeout, "unhealthy nodes", this::listUnhealthyNodes);
-        long startMicros = Interval.getNowMicros();
+        long startMicros = Micros.readClock();
         waitUntilServed("after every node was healthy");
         Waits.waitUntilEmpty(
                 recoveryTimeout, "healthy gateways that do not serve", () -> workload.listStalledGateways(startMicros));
@@ -151,7 +151,7 @@ public final class FaultRunner implements AutoCloseable {
     }
 
     private void waitUntilServed(String phase) {
-        long startMicros = Interval.getNowMicros();
+        long startMicros = Micros.readClock();
         Waits.waitUntilEmpty(
                 recoveryTimeout, "operations without a success " + phase, () -> workload.listStalledTypes(startMicros));
     }

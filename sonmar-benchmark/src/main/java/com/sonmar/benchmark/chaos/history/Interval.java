@@ -1,22 +1,11 @@
 package com.sonmar.benchmark.chaos.history;
 
-import java.time.Instant;
+import com.sonmar.benchmark.data.Micros;
 
-/** The time from a request to its reply, in microseconds of {@link #getNowMicros}. */
+/** The time from a request to its reply, in microseconds of {@link Micros#readClock}. */
 public record Interval(long startMicros, long endMicros) {
-    private static final long ORIGIN_MICROS = System.currentTimeMillis() * 1000 - System.nanoTime() / 1000;
-
-    /** Returns a monotonic time that is close to the Unix time, so that a history can be compared with node logs. */
-    public static long getNowMicros() {
-        return ORIGIN_MICROS + System.nanoTime() / 1000;
-    }
-
     public static Interval endNow(long startMicros) {
-        return new Interval(startMicros, getNowMicros());
-    }
-
-    public static Instant toInstant(long micros) {
-        return Instant.EPOCH.plusNanos(micros * 1000);
+        return new Interval(startMicros, Micros.readClock());
     }
 
     public boolean precedes(Interval other) {
@@ -25,6 +14,6 @@ public record Interval(long startMicros, long endMicros) {
 
     @Override
     public String toString() {
-        return toInstant(startMicros) + "+" + (endMicros - startMicros) / 1000 + "ms";
+        return Micros.toInstant(startMicros) + "+" + (endMicros - startMicros) / 1000 + "ms";
     }
 }

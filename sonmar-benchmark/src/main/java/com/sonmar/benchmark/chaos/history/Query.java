@@ -1,5 +1,6 @@
 package com.sonmar.benchmark.chaos.history;
 
+import com.sonmar.benchmark.data.Micros;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -72,8 +73,8 @@ public record Query(
     public String toSql() {
         List<String> conditions = new ArrayList<>();
         if (window instanceof Window.Fixed(long startMicros, long endMicros)) {
-            conditions.add("event_time >= '" + Interval.toInstant(startMicros) + "'");
-            conditions.add("event_time < '" + Interval.toInstant(endMicros) + "'");
+            conditions.add("event_time >= '" + Micros.toInstant(startMicros) + "'");
+            conditions.add("event_time < '" + Micros.toInstant(endMicros) + "'");
         } else if (window instanceof Window.Trailing(int seconds)) {
             conditions.add("event_time >= now() - interval '" + seconds + " seconds'");
         }

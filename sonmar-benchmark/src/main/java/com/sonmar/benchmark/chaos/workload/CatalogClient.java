@@ -4,6 +4,7 @@ import static java.util.Map.entry;
 
 import com.sonmar.benchmark.chaos.history.Assertion;
 import com.sonmar.benchmark.chaos.history.Interval;
+import com.sonmar.benchmark.data.Micros;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -123,7 +124,7 @@ final class CatalogClient {
 
     /** Retries {@code sql} until it has a definite reply, records that, and returns the number of attempts. */
     private int assertReply(Random random, String sql, String expected) throws SQLException {
-        long startMicros = Interval.getNowMicros();
+        long startMicros = Micros.readClock();
         List<Gateway> attempts = new ArrayList<>();
         String actual = gateways.sendWithRetries(random, RETRY_TIMEOUT, gateway -> {
             attempts.add(gateway);

@@ -3,6 +3,7 @@ package com.sonmar.benchmark.chaos.workload;
 import com.sonmar.benchmark.chaos.history.Assertion;
 import com.sonmar.benchmark.chaos.history.Interval;
 import com.sonmar.benchmark.chaos.history.Row;
+import com.sonmar.benchmark.data.Micros;
 import com.sonmar.common.concurrent.Futures;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -40,7 +41,7 @@ record CompoundReader(Gateways gateways, Consumer<Assertion> assertions) {
             "SELECT channel, count(*) FROM chaos_events WHERE channel IN (SELECT id FROM chaos_counters WHERE n % 2 = 0) GROUP BY 1");
 
     void runStatement(Random random) throws SQLException {
-        long startMicros = Interval.getNowMicros();
+        long startMicros = Micros.readClock();
         int choice = random.nextInt(IDENTITIES.size() + JOINED_AGGREGATES.size() + 1);
         assertions.accept(gateways.sendOnce(
                 random,

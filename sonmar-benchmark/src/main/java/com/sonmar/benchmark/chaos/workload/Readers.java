@@ -19,6 +19,7 @@ import com.sonmar.benchmark.chaos.history.Rerun;
 import com.sonmar.benchmark.chaos.history.Row;
 import com.sonmar.benchmark.chaos.history.StoredRow;
 import com.sonmar.benchmark.chaos.history.Table;
+import com.sonmar.benchmark.data.Micros;
 import com.sonmar.common.concurrent.Futures;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -89,7 +90,7 @@ final class Readers {
                 Shape.UNORDERED,
                 Shape.INEXACT);
         Integer channel = random.nextInt(3) == 0 ? random.nextInt(Row.CHANNEL_COUNT) : null;
-        long nowMicros = Interval.getNowMicros();
+        long nowMicros = Micros.readClock();
         if (shape == Shape.ROWS) {
             long startMicros = nowMicros - random.nextLong(20 * SECOND_MICROS);
             long lengthMicros = table == Table.EVENTS ? SECOND_MICROS / 10 : 5 * SECOND_MICROS;
@@ -127,12 +128,12 @@ final class Readers {
 
     void rerunQuery(Random random) throws SQLException {
         Map.Entry<Long, Read> earlier =
-                readsByStart.floorEntry(Interval.getNowMicros() - random.nextLong(maxRerunAgeMicros));
+                readsByStart.floorEntry(Micros.readClock() - random.nextLong(maxRerunAgeMicros));
         Read original = requireNonNull(earlier == null ? readsByStart.firstEntry() : earlier)
                 .getValue();
         boolean isCacheEnabled = random.nextBoolean();
         reruns.add(gateways.sendOnce(random, gateway -> {
-            long startMicros = Interval.getNowMicros();
+            long startMicros = Micros.readClock();
             List<String> lines;
             try {
                 lines = gateway.runInSession(statement -> {
@@ -188,7 +189,7 @@ final class Readers {
     }
 
     private static Answer queryOverHttp(Gateway gateway, Query query) throws SQLException {
-        long startMicros = Interval.getNowMicros();
+        long startMicros = Micros.readClock();
         JsonNode reply = gateway.postQuery(query.toSql());
         List<String> lines = Streams.stream(reply.path("rows"))
                 .map(row -> Streams.stream(row).map(JsonNode::asText).collect(Collectors.joining(",")))
@@ -199,7 +200,7 @@ final class Readers {
 
     private static Answer queryOverSql(Gateway gateway, Query query, boolean usesTransaction) throws SQLException {
         return gateway.runInSession(statement -> {
-            long startMicros = Interval.getNowMicros();
+            long startMicros = Micros.readClock();
             if (usesTransaction) {
                 statement.execute("BEGIN ISOLATION LEVEL REPEATABLE READ");
             }

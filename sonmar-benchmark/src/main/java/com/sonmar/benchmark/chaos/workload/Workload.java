@@ -7,6 +7,7 @@ import com.sonmar.benchmark.chaos.history.Operation;
 import com.sonmar.benchmark.chaos.history.Query;
 import com.sonmar.benchmark.chaos.history.StoredRow;
 import com.sonmar.benchmark.chaos.history.Table;
+import com.sonmar.benchmark.data.Micros;
 import com.sonmar.common.concurrent.Futures;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -105,7 +106,7 @@ public final class Workload implements AutoCloseable {
 
     /** Waits until every gateway serves, stops the load, and reads every table before and after it is tiered, compacted and expired. */
     public History finish() throws SQLException {
-        long startMicros = Interval.getNowMicros();
+        long startMicros = Micros.readClock();
         Waits.waitUntilEmpty(
                 options.recoveryTimeout(),
                 "gateways that do not serve at the end",
@@ -153,7 +154,7 @@ public final class Workload implements AutoCloseable {
         Semaphore permits =
                 new Semaphore(type == Operation.Type.MAINTENANCE ? MAX_IN_FLIGHT_PROCEDURES : MAX_IN_FLIGHT_PER_TYPE);
         double meanGapMicros = 1e6 / (options.operationsPerSecond() * type.getShare());
-        long nextStartMicros = Interval.getNowMicros();
+        long nextStartMicros = Micros.readClock();
         while (!isStopped) {
             long startMicros = nextStartMicros;
             Random operationRandom = new Random(typeRandom.nextLong());
@@ -167,7 +168,7 @@ public final class Workload implements AutoCloseable {
                         new Operation(type, Interval.endNow(startMicros), "not sent: too many requests in flight"));
             }
             nextStartMicros += (long) (meanGapMicros * typeRandom.nextDouble(2));
-            Futures.sleep(Duration.ofNanos(1000 * (nextStartMicros - Interval.getNowMicros())));
+            Futures.sleep(Duration.ofNanos(1000 * (nextStartMicros - Micros.readClock())));
         }
     }
 
@@ -231,7 +232,7 @@ public final class Workload implements AutoCloseable {
     }
 
     private Interval callProcedure(Gateway gateway, String procedure, Table table) throws SQLException {
-        long startMicros = Interval.getNowMicros();
+        long startMicros = Micros.readClock();
         gateway.runInSession(
                 statement -> statement.execute("CALL sonmar." + procedure + "('" + table.getSqlName() + "')"));
         Interval call = Interval.endNow(startMicros);

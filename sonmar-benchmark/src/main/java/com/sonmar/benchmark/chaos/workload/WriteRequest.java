@@ -1,10 +1,10 @@
 package com.sonmar.benchmark.chaos.workload;
 
 import com.google.common.collect.Lists;
-import com.sonmar.benchmark.chaos.history.Interval;
 import com.sonmar.benchmark.chaos.history.Row;
 import com.sonmar.benchmark.chaos.history.Table;
 import com.sonmar.benchmark.chaos.history.Write;
+import com.sonmar.benchmark.data.Micros;
 import java.io.StringReader;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -114,7 +114,7 @@ record WriteRequest(
                         format,
                         row.id(),
                         row.writeId(),
-                        Interval.toInstant(row.timeMicros()),
+                        Micros.toInstant(row.timeMicros()),
                         row.channel(),
                         hasInvalidRow && row.equals(rows.getLast()) ? "null" : Long.toString(row.amount())))
                 .collect(Collectors.joining(separator));

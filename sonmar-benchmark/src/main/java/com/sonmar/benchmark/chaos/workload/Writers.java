@@ -7,6 +7,7 @@ import com.sonmar.benchmark.chaos.history.Row;
 import com.sonmar.benchmark.chaos.history.Table;
 import com.sonmar.benchmark.chaos.history.Write;
 import com.sonmar.benchmark.chaos.workload.WriteRequest.Method;
+import com.sonmar.benchmark.data.Micros;
 import com.sonmar.common.concurrent.Futures;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -123,7 +124,7 @@ final class Writers {
         WriteRequest request = new WriteRequest(
                 table, effect, method, rows, hasKey ? keyPrefix + writeId : null, hasInvalidRow, isRolledBack);
         Attempts attempts = new Attempts(request);
-        long startMicros = Interval.getNowMicros();
+        long startMicros = Micros.readClock();
         long rowCount = -1;
         try {
             rowCount = hasKey
@@ -167,7 +168,7 @@ final class Writers {
 
     /** Reuses an idempotency key. The only correct effect is none, which the checkers of the stored rows verify. */
     private void replayWrite(Random random, WriteRequest request, String expectedReply) {
-        long startMicros = Interval.getNowMicros();
+        long startMicros = Micros.readClock();
         try {
             long rowCount = gateways.sendOnce(random, request::send);
             assertions.accept(new Assertion(
@@ -185,7 +186,7 @@ final class Writers {
     private static Row createRow(Random random, long id, long writeId) {
         int draw = random.nextInt(1000);
         Duration maxDelay = draw < 1 ? Duration.ofDays(2) : draw < 50 ? Duration.ofMinutes(2) : Duration.ofMillis(200);
-        long timeMicros = Interval.getNowMicros() - random.nextLong(maxDelay.toNanos() / 1000);
+        long timeMicros = Micros.readClock() - random.nextLong(maxDelay.toNanos() / 1000);
         return new Row(id, writeId, timeMicros, random.nextInt(Row.CHANNEL_COUNT), random.nextInt());
     }
 
@@ -203,7 +204,7 @@ final class Writers {
         @Override
         public Long send(Gateway gateway) throws SQLException {
             try {
-                long startMicros = Interval.getNowMicros();
+                long startMicros = Micros.readClock();
                 long rowCount = request.send(gateway);
                 if (!request.isRolledBack()) {
                     gateway.recordWrite(startMicros);
