@@ -161,7 +161,7 @@ final class ScanScheduler implements AutoCloseable {
         }
     }
 
-    /** Runs a step of the cache's own upkeep, and waits for it. */
+    /** Runs a step of the cache's maintenance, and waits for it. */
     void runCacheStep(Runnable step) {
         runInPool(new RankedStep(step, INLINE_NANOS, true));
     }
