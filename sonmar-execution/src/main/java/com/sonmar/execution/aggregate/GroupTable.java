@@ -130,7 +130,11 @@ public final class GroupTable {
     }
 
     private void lookUpGroups(Batch keys, int[] rowGroups) {
-        if (groupCount == 0 && keyTypes.size() > 1 && keys.rowCount() >= MIN_DEPENDENCY_ROW_COUNT) {
+        // A column that keeps the least value would keep that of a row which turns out to be in another group.
+        if (groupCount == 0
+                && keyTypes.size() > 1
+                && keys.rowCount() >= MIN_DEPENDENCY_ROW_COUNT
+                && keyColumns.stream().allMatch(KeyColumn.FirstValue.class::isInstance)) {
             replaceIndex(1);
         }
         addGroups(keys, rowGroups);
