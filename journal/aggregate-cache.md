@@ -14,7 +14,7 @@ The baseline used about 0.4 core-seconds for each panel at 1% of the data, so 2,
 | One cube for each shape, with varying equalities as dimensions | About 150 cubes of `events`; an estimated 4 µs for each row and pass | Built |
 | Merge cubes that share dimensions | An estimated 2.2x less work, because each cube becomes wider | Not built |
 
-## The cold start
+## The first cold start
 
 One shape alone served 2,400 queries/s at 2.3 ms. The real mix never became warm. The runs below are single runs on 12 cores
 of a machine with a load average of 60 to 200. Several steps changed more than one thing, so their separate gains are unknown.
@@ -48,17 +48,65 @@ for scan threads gave 74 s, but that priority would also let analysts delay dash
 | The gateway's heap does not shrink | Garbage collection was 31% of its CPU |
 | Tiering has a lower thread priority | It competed with the cache's scans |
 | A cube with an oversized slice is rejected | A star join with a group for each row exhausted both workers' heaps |
-| `cache.replica-count`, 1 by default | A second copy is warm after a failure, but doubles memory and upkeep |
+
+## Above 100,000 changes a second
+
+That design took 72 to 337 s to become warm at 100,000 changes/s, and had not become warm at 300,000 after six minutes. The runs
+below are single runs on 20 cores of a shared host with up to 26% of stolen time. Each row includes those above it.
+
+| Step | Changes/s, queries/s | Cold start |
+| --- | --- | --- |
+| Before | 100,000, 1,200 | 225 s |
+| G1 instead of ZGC, [whose heap grew on one thread](worker-latency.md) | 300,000, 2,400 | Over 360 s; scans of long slices ran out of memory and were repeated in halves |
+| A queue of slices, where a scan takes every cube that waits; encoded scan output; partitioned merges | 150,000, 2,400 | 277 s |
+| `FutureRows`; less read-ahead for these scans | 150,000, 2,400 | 94 s |
+| `TopCandidates`; recycled arrays | 150,000, 1,600 | 63 s |
+| Cubes on both workers | 500,000, 1,000 | Over 300 s; garbage collection was 51% of one worker's CPU |
+| A waiting query drops what it has selected | 500,000, 1,000 | Over 360 s; the cache was at its budget |
+| No expiry during a backlog; the edges of past windows are scanned directly; heaps of 22 GiB, from 18 | 500,000, 1,000 | 249 s |
+
+What each step corrected:
+
+- **Each cube had four open-ended slices** for the times after the clock. They are empty when requested, but a scan that ran a minute
+  later found a minute of rows in each, and they overlapped, so none shared a scan. They were the largest waste.
+- **684 waiting queries held about 5 GB of decoded log entries,** through the late rows that each had selected from recent versions.
+- **Nodes expired while their query waited for others,** so the restarted query asked for them again. A query with literal times that
+  had waited also loaded four row blocks of 12 columns, to read two edges of 3.
+- **A scan with an old snapshot rebuilt tails** that the workers had freed; that was 16% of a worker's allocation.
+
+Time for each row in a scan, with a cold compiler: 3 to 7 ns for a cube with tens of groups, 6 to 23 ns with a group for each store, and
+100 to 260 ns for products or sketches by store. All cubes together take about 2.6 µs, so six cubes are half of the cost.
+
+| Option | Estimate | Decision |
+| --- | --- | --- |
+| Roll narrow cubes up from a few wide ones within a scan | Saves 0.7 µs a row | Not built; the next step for the cold start |
+| Answer products and sketches by store from rows that are clustered by store | Saves about 0.5 cores at 1M changes/s, but 11 GB instead of 6 | Not built |
+| Keep every 5-second slice of a window under 16 minutes | One pass over each row instead of two | Built; eviction takes those slices first |
+| Write HyperLogLog states of 65 to 512 values as registers | About 1 GB less at 500,000 changes/s | Built and removed: those counts would no longer be exact |
+| Divide the cache by shard | No worker reads the whole log, but every query fans out, and a top-N merges all groups on the gateway | Not built |
+
+## Changes with a measured gain
+
+| Change | Before | After | Method |
+| --- | --- | --- | --- |
+| A top-N merges only the last answer's leading keys, and proves that no other can pass them | Reading and merging large selections, and choosing the first groups: 20% of the worker's CPU | Under 5% | Profiles at 150,000 changes/s; the second also has recycled arrays |
+| Table definitions in requests are encoded once | Decoding requests: 3.8% of the worker's CPU | 3.4% | The same profiles; within their noise |
+| A cold replica loads and lets a warm one answer; two replicas from three workers on | Minutes without answers after a worker's loss | p99 448 ms over the next 30 s, no error | `bench failover`, 100,000 changes/s, 800 queries/s |
+| Workers drop the rows beyond `DISTINCT ON` or `row_number() <= n` | 2,218 ms | 87 ms | The latest row of each of 300 hosts, in 15M rows |
+
+The gains of the two-dimensional index of key pairs, the radix sort of rows by time, the tiered merge of a node's layers and the
+append-only phase of the percentile sketch were not measured separately.
+
+## Another schema
+
+29 Grafana-style panels ran on 20M rows of web requests with text, float and `jsonb` columns, on 12 cores, while rows arrived. After
+a few refreshes, 23 took 6 to 69 ms. The slowest was `DISTINCT ON`, above. The others were buckets of `now() - ts` (427 ms),
+a join with 2M users (228 ms), a filter that compares with a joined column (146 ms) and an exact percentile (110 ms).
 
 ## What remains
 
-- Compilation took 30 to 55% of the CPU of workers, gateway and tiering in the first 45 s. A scan of one 5-minute slice for 2 cubes
-  took 25 thread-seconds early, and for 12 cubes 4 later.
-- More cores do not help. On 32 idle cores at scale 0.05, with 2,400 queries/s and analysts, the cold start took 144 s. ZGC's minor
-  collections lasted 12 to 36 s, a worker stopped answering, and 969 queries failed. Committing memory is not the cause: it runs at
-  1.5 GiB/s. Once warm, the p99 was 120 ms with the machine 90% busy.
-- All of a table's cubes are on one worker. On 32 cores with analysts, `events` panels had a median of 166 ms and `orders` panels,
-  on the other worker, 15 ms. The queue has not been located. With less load, that worker's profile was 40% queries, 16% garbage
-  collection, 15% upkeep and 5% decoding of requests.
-- Each owner decodes the table's whole log and keeps seconds of it on the heap, which fails at 3M changes/s. Dividing the cache by
-  shard instead of by cube would remove that limit, at the cost of a fan-out for each query.
+- Each worker spends about 60 core-seconds compiling in its first 40 s: 5,300 methods, none above 2% of that. Less inlining
+  (`InlineSmallCode=1000`, `MaxInlineLevel=9`) showed no gain.
+- Cubes are assigned by a hash of their columns, not by size: one worker had 7.7 GB and the other 2.5.
+- A keyed table's cache needs a copy of all its rows on one worker. Loading 60M rows took over five minutes on 8 cores.
+- A hit costs about 1.3 ms on the worker and 1.1 ms on the gateway, spread over parsing, planning, encoding and merging.

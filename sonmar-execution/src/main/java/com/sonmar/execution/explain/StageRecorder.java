@@ -121,7 +121,8 @@ public final class StageRecorder implements FragmentRunner {
                         switch (fragment.output()) {
                             case FragmentOutput.Rows _ -> "send rows";
                             case FragmentOutput.TopN topN -> "keep the first " + topN.count();
-                            default -> "aggregate";
+                            case FragmentOutput.PartitionTopN topN -> "keep the first " + topN.count() + " of each partition";
+default -> "aggregate";
                         })
                 .toString();
     }

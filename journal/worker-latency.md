@@ -1,0 +1,37 @@
+# A worker's collector and threads
+
+## The cold start that no core count shortened
+
+Workers used ZGC. In a cold start its minor cycles lasted 8 to 36 s, the workers used 2.4 of 20 cores each, and their threads were in
+uninterruptible sleep. Wrong guesses were priority inversion with the scan threads, deoptimization and too few carrier threads. An earlier
+test of committing memory had given 1.5 GiB/s, probably on memory that the host had already backed.
+
+The virtual machine returns free pages to its host, so the first touch of a GiB takes up to 5 s. Eight processes do that in parallel at
+nearly the same rate each. ZGC commits its heap as one file, which we infer serializes that cost; G1 and Shenandoah fault pages on the
+threads that use them.
+
+## Collectors and scan threads
+
+Single runs of `bench dashboards --scale 0.1` at 2,400 queries/s, on an idle virtual AMD EPYC with 32 cores. Every sampled answer was right.
+
+| Changes/s | Workers | Analysts | p50 | p99 | Ad hoc queries/s |
+| --- | --- | --- | --- | --- | --- |
+| 200,000 | G1 | 0 | 6 ms | 52 ms | |
+| 200,000 | G1 | 4 | 17 ms | 197 ms | 17 |
+| 200,000 | G1, and a scanner | 4 | 35 ms | 260 ms | 13 |
+| 200,000 | Shenandoah, and a scanner | 4 | 27 ms | 220 ms | 18 |
+| 200,000 | G1; scan threads in `SCHED_IDLE`, all nodes in one session | 4 | 13 ms | 169 ms | 14 |
+| 400,000 | G1, 5 scan threads each, and a scanner with 12 | 4 | 31 ms | 427 ms | 13 |
+| 400,000 | Shenandoah, 5 scan threads each (chosen) | 4 | 13 ms | 125 ms | 10 |
+
+The third run waited 280 core-seconds for its host, and the others at most 70.
+
+Analysts hurt in two ways. Their hash tables survive young collections, so G1 paused each worker for 30 to 70 ms several times a
+second. And their scans occupy every core, where a low priority helps little: Linux groups processes by session before it compares
+priorities, and a woken thread can wait for a tick.
+
+So a worker that is answering from its cache runs scans on a sixth of the cores, and a local cluster gives workers with at least 8 GiB
+generational Shenandoah. That collector cost 1.6 more cores at 200,000 changes/s, so small machines keep G1. So do the hosts of
+`configure`, where it has not been measured.
+
+The remaining slow queries cluster at the first run of each new shape.
