@@ -89,7 +89,7 @@ Time for each row in a scan, with a cold compiler: 3 to 7 ns for a cube with ten
 
 | Change | Before | After | Method |
 | --- | --- | --- | --- |
-| A top-N merges only the last answer's leading keys, and proves that no other can pass them | Reading and merging large selections, and choosing the first groups: 20% of the worker's CPU | Under 5% | Profiles at 150,000 changes/s; the second also has recycled arrays |
+| A top-N merges only the last answer's leading keys, and proves that no other can pass them | Reading and merging large selections, and choosing the first groups: 20% of the worker's CPU | About 5% | Profiles at 150,000 changes/s; the second also has recycled arrays |
 | Table definitions in requests are encoded once | Decoding requests: 3.8% of the worker's CPU | 3.4% | The same profiles; within their noise |
 | A cold replica loads and lets a warm one answer; two replicas from three workers on | Minutes without answers after a worker's loss | p99 448 ms over the next 30 s, no error | `bench failover`, 100,000 changes/s, 800 queries/s |
 | Workers drop the rows beyond `DISTINCT ON` or `row_number() <= n` | 2,218 ms | 87 ms | The latest row of each of 300 hosts, in 15M rows |
