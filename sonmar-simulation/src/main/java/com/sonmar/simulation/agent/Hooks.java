@@ -227,7 +227,8 @@ public final class Hooks {
         ProcessEnvironment process = findProcess();
         if (process != null
                 && Thread.currentThread().isVirtual()
-                && !isInitializingClass()
+                // The test for a native frame spares nearly all stack walks, which would be a third of a seed's cost.
+                && !(JdkInternals.isPinned() && isInitializingClass())
                 && process.drawPreemption()) {
             Thread.yield();
         }
@@ -252,11 +253,8 @@ public final class Hooks {
                 : getProcess().getRandom();
     }
 
-    /** The test for a native frame spares nearly all stack walks, which would be a third of a seed's cost. */
     private static boolean isInitializingClass() {
-        return (!Thread.currentThread().isVirtual() || JdkInternals.isPinned())
-                && StackWalker.getInstance()
-                        .walk(frames ->
-                                frames.anyMatch(frame -> frame.getMethodName().equals("<clinit>")));
+        return StackWalker.getInstance()
+                .walk(frames -> frames.anyMatch(frame -> frame.getMethodName().equals("<clinit>")));
     }
 }

@@ -78,7 +78,7 @@ final class JdkInternals {
         }
     }
 
-    /** Returns whether the current virtual thread has a native frame, as it does in a static initializer. */
+    /** Returns whether the current virtual thread has a native frame, as it does in a static initializer. It has missed one that loads a native library. */
     static boolean isPinned() {
         try {
             return (boolean) IS_PINNED.invokeExact();
