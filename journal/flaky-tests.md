@@ -28,6 +28,7 @@ The suite ran on 8 virtual cores with up to three clusters at once, with a disk 
 | `CommitDuringPlanningTest` never committed after a call | It chose steps by index, and concurrent calls reorder them | A missed step is chosen by name |
 | `FragmentCacheTest` counted a miss in a warm cache | A slice that is scanned at a later cut restarts the query that waits for it, whenever that scan ends | It waits for one refresh of all panels without a miss |
 | `ConcurrentHistoryTest` got no error from a restarted worker without an object store | Rendezvous hashing was balanced over 16 shards, and gave the first four to the other worker | The first 2, 4, 8 and 16 are each balanced. One of 8 workers that leaves now moves 6.6 shards instead of 4.9; one of 4, 5.5 instead of 5.3. |
+| `TpcdsTest` lacked a row of query 75 | While a group table indexed only its first key, a numeric key column took the least value of rows from different groups | That index is used only if every key keeps its first value |
 | `ChaosTest`: 113 of 266 reads succeeded, below its progress limit | Two clusters of cold JVMs, each sized for 32 cores, shared 8 | It runs alone, after the other tests. Its limits are unchanged. |
 
 ### Tokens during a metadata outage
@@ -37,3 +38,10 @@ disconnected gateway stores the pin in the background. That pin arrives when a b
 additional case. For a version that it has not seen, it reads its own: if the log's barriers still match, the two differ only in
 how much is archived. `sonmar.cut_offsets` and `sonmar.save_cut` need the exact version, and fail with `58000`. Asking the other
 gateways for the version was not built, since they may be unreachable too.
+
+### Not solved
+
+- `ChaosTest` fails on 2 cores before its first fault: reads time out under its load, also with `-XX:TieredStopAtLevel=1`.
+- `Thread.yield` is not fair among virtual threads on JDK 25.0.3. With 2 carriers and 4 threads that yielded every 5 ms, 22 of 24
+  new threads had not run after 700 ms; with `parkNanos(1)` instead, 12 of 24. Long computations on virtual threads can therefore
+  stall a node whose carriers they all occupy.
