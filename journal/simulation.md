@@ -70,9 +70,9 @@ The last two are each caught by a scripted scenario. The first version of the se
 
 ## Cost
 
-A quarter of the CPU time went into walking the stack at each lock and random draw, to find a static initializer. A virtual thread
-inside one is pinned, which the JVM reports cheaply, so only a pinned thread is walked now. In a cold JVM on shared cores, 96 seeds fell
-from 482 to 378 CPU seconds. The rest of the profile is flat.
+A quarter of the CPU time went into walking the stack at each lock and random draw, to find a static initializer. Walking only
+if `Continuation.isPinned` was tried and removed: on JDK 25 it returned true in an ordinary virtual thread, and missed
+the initializer of zstd, which made two runs of a seed diverge. The rest of the profile is flat.
 
 A long run also slowed down and filled its heap: half of the ended simulations stayed reachable from the archive's static
 executor, which never learned that a crash had discarded its threads. Without that leak, 3,000 seeds took 2,925 CPU seconds on 8

@@ -227,8 +227,7 @@ public final class Hooks {
         ProcessEnvironment process = findProcess();
         if (process != null
                 && Thread.currentThread().isVirtual()
-                // The test for a native frame spares nearly all stack walks, which would be a third of a seed's cost.
-                && !(JdkInternals.isPinned() && isInitializingClass())
+                && !isInitializingClass()
                 && process.drawPreemption()) {
             Thread.yield();
         }

@@ -16,7 +16,7 @@ final class JdkInternals {
     private static final MethodHandle GET_STATE;
     private static final MethodHandle TERMINATE_THREAD;
     private static final MethodHandle GET_LOCK_OWNER;
-    private static final MethodHandle IS_PINNED;
+
     private static final MethodHandle GET_CONTAINER;
     private static final MethodHandle GET_EXECUTOR_THREADS;
     private static final int BLOCKING_STATE;
@@ -38,13 +38,6 @@ final class JdkInternals {
             Class<?> executorType = Class.forName("java.util.concurrent.ThreadPerTaskExecutor");
             GET_EXECUTOR_THREADS = MethodHandles.privateLookupIn(executorType, MethodHandles.lookup())
                     .findGetter(executorType, "threads", Set.class);
-            Class<?> scopeType = Class.forName("jdk.internal.vm.ContinuationScope");
-            IS_PINNED = lookup.findStatic(
-                            Class.forName("jdk.internal.vm.Continuation"),
-                            "isPinned",
-                            MethodType.methodType(boolean.class, scopeType))
-                    .bindTo(lookup.findStaticVarHandle(type, "VTHREAD_SCOPE", scopeType)
-                            .get());
             GET_LOCK_OWNER = MethodHandles.privateLookupIn(ReentrantLock.class, MethodHandles.lookup())
                     .findVirtual(ReentrantLock.class, "getOwner", MethodType.methodType(Thread.class));
         } catch (ReflectiveOperationException e) {
@@ -73,15 +66,6 @@ final class JdkInternals {
     static Executor getScheduler(Thread virtualThread) {
         try {
             return (Executor) GET_SCHEDULER.invoke(virtualThread);
-        } catch (Throwable e) {
-            throw new IllegalStateException(e);
-        }
-    }
-
-    /** Returns whether the current virtual thread has a native frame, as it does in a static initializer. It has missed one that loads a native library. */
-    static boolean isPinned() {
-        try {
-            return (boolean) IS_PINNED.invokeExact();
         } catch (Throwable e) {
             throw new IllegalStateException(e);
         }

@@ -28,8 +28,6 @@ public final class SimulationAgent {
                         "java.util.concurrent",
                         agentModule,
                         "java.util.concurrent.locks",
-                        agentModule,
-                        "jdk.internal.vm",
                         agentModule),
                 Set.of(),
                 Map.of());
