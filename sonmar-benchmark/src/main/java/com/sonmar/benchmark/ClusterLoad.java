@@ -171,7 +171,8 @@ public final class ClusterLoad implements AutoCloseable {
             AnalystLoad analysts =
                     new AnalystLoad(client, dataset, querySeed, part.getShare(options.analystCount), interval);
             try (analysts) {
-                dashboards.refreshDashboards(refreshStart, interval, DashboardRun.computeHourShiftSeconds(interval));
+                dashboards.refreshDashboards(
+                        refreshStart, interval, DashboardRun.computeHourShiftSeconds(interval), part);
             }
             ingest.waitUntilAcknowledged(
                     interval.endMicros(), interval.endMicros() + Micros.fromDuration(options.timeout));

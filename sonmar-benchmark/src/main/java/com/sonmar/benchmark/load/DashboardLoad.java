@@ -103,7 +103,12 @@ public final class DashboardLoad {
 
     /** Sends what is due from {@code startMicros} to the end of {@code interval}, and waits for every reply or timeout. */
     public void refreshDashboards(long startMicros, MeasuredInterval interval, long hourShiftSeconds) {
-        long nextShapeTime = startMicros + NEW_SHAPE_MICROS;
+        refreshDashboards(startMicros, interval, hourShiftSeconds, LoadPart.WHOLE);
+    }
+
+    /** Sends only the share of {@code part} of the new shapes. */
+    public void refreshDashboards(long startMicros, MeasuredInterval interval, long hourShiftSeconds, LoadPart part) {
+        long nextShapeTime = startMicros + (part.index() + 1) * NEW_SHAPE_MICROS;
         ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
         try {
             for (long refresh = 0; !dashboards.isEmpty(); refresh++) {
@@ -116,7 +121,7 @@ public final class DashboardLoad {
                         panel -> random.nextInt(NEW_LITERAL_PERIOD) == 0 ? generator.changeLiterals(panel) : panel);
                 if (dueTime >= nextShapeTime) {
                     dashboard.set(random.nextInt(dashboard.size()), generator.inventShape());
-                    nextShapeTime += NEW_SHAPE_MICROS;
+                    nextShapeTime += part.count() * NEW_SHAPE_MICROS;
                 }
                 Micros.sleepUntil(dueTime);
                 boolean isMeasured = interval.containsTime(dueTime);
