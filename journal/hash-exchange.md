@@ -48,6 +48,9 @@ expected loss against the busy machine's 0.95 did not occur.
 | 11 | The gateway partitions its merge from 65,536 groups instead of 262,144. Not kept. | 185 ms | 155 ms |
 | 11 | States stay on the workers from 4 MiB instead of 16 | 185 ms | 119 ms |
 
+The first version of that comparison gave wrong groups for floating-point and unconstrained `numeric` keys: their column kept the least
+value of a row that then proved to be in another group. TPC-DS query 75 showed it in one run; generated queries have too few rows.
+
 Query 2 took 271, 228 and 453 ms. The third run was the first with the workers on G1 and with the 4 MiB limit; the cause was not isolated.
 
 ## What remains slow

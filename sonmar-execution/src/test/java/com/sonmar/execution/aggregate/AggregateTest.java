@@ -78,6 +78,18 @@ class AggregateTest {
     }
 
     @Test
+    void keepsFloatingPointKeysOfGroupsThatShareFirstKey() {
+        List<DataType> types = List.of(DataType.BIGINT, DataType.BIGINT, DataType.DOUBLE, DataType.BIGINT);
+        List<List<Object>> rows = LongStream.range(0, 1000)
+                .mapToObj(id -> List.<Object>of(id / 2, id, 1000.0 - id, 1L))
+                .toList();
+        GroupTable table = new GroupTable(types.subList(0, 3), List.of(createAggregate("count")));
+        table.mergeStates(toBatch(types, rows));
+
+        assertThat(toRows(List.of(table.getResults()))).containsExactlyInAnyOrderElementsOf(rows);
+    }
+
+    @Test
     void subtractsStatesOfCountsAndSums() {
         Expression value = new Expression.ColumnReference(0, DataType.BIGINT);
         PartialAggregator aggregator = new PartialAggregator(
