@@ -121,7 +121,12 @@ final class ApplyExecutor {
     }
 
     private PipelineRelation executeCorrelated() {
-        PlanNode input = new PlanNode.Evaluated(plans.executeNode(node.input()));
+        List<Expression> inputColumns = Plans.getColumns(node.input());
+        List<Expression> rowTags = findRowTags();
+        PlanNode input = new PlanNode.Evaluated(plans.executeNode(
+                rowTags.isEmpty()
+                        ? node.input()
+                        : new PlanNode.Project(node.input(), Lists.concatenate(inputColumns, rowTags))));
         List<Expression> keys = new ArrayList<>();
         List<PlanNode.Binding> domainBindings = new ArrayList<>();
         Set<Integer> joinColumns = new LinkedHashSet<>();
@@ -131,14 +136,17 @@ final class ApplyExecutor {
                     binding.parameter(), new Expression.ColumnReference(Lists.addIfAbsent(keys, value), value.type())));
             joinColumns.add(Lists.addIfAbsent(keys, toIdentity(value)));
         }
+        for (Expression tag : ColumnMapping.createReferences(ColumnMapping.getTypes(rowTags), inputColumns.size())) {
+            joinColumns.add(Lists.addIfAbsent(keys, toIdentity(tag)));
+        }
         Batch values =
                 plans.collectRows(new PlanNode.Aggregate(new PlanNode.Filter(input, node.guard()), keys, List.of()));
         Batch domain = Batches.appendRowNumbers(values, 0);
         List<DataType> domainTypes = Lists.concatenate(ColumnMapping.getTypes(keys), List.of(DataType.BIGINT));
         PlanNode matches = evaluateSubquery(domain, domainTypes, domainBindings);
 
-        List<Expression> inputColumns = Plans.getColumns(input);
-        List<Expression> matchColumns = ColumnMapping.createReferences(matches.getOutputTypes(), inputColumns.size());
+        List<Expression> matchColumns = ColumnMapping.createReferences(
+                matches.getOutputTypes(), input.getOutputTypes().size());
         List<Expression> conjuncts = new ArrayList<>();
         for (int column : joinColumns) {
             conjuncts.addAll(compareKeys(keys.get(column), matchColumns.get(column), values.getColumn(column)));
@@ -155,6 +163,11 @@ final class ApplyExecutor {
                 ColumnPruner.pruneColumns(plans.preparePlan(matches)),
                 Expressions.and(conjuncts));
         return plans.executeNode(node.joinType().outputsPairs() ? new PlanNode.Project(join, outputs) : join);
+    }
+
+    /** A subquery that calls {@code random()} runs for each input row, which another such call tells from the equal ones. */
+    private List<Expression> findRowTags() {
+        return RandomCalls.findCall(node.subquery()).stream().toList();
     }
 
     /** Returns a plan that outputs the domain's columns and then the subquery's. */

@@ -7,7 +7,9 @@ import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.execution.plan.Plans;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 
 /** Gives {@code random()}, which hashes its arguments with the cut, a call site and a row identity to hash. */
@@ -61,6 +63,19 @@ final class RandomCalls {
                                         && isRepeated.test(plan)
                                 ? appendArguments(call, List.of(new Expression.Constant(Value.ofBigint(runIndex))))
                                 : node));
+    }
+
+    static Optional<Expression> findCall(PlanNode plan) {
+        List<Expression> calls = new ArrayList<>();
+        Plans.rewriteExpressions(
+                plan,
+                expression -> Expressions.rewrite(expression, node -> {
+                    if (node instanceof Expression.Call call && call.function().equals(FUNCTION)) {
+                        calls.add(call);
+                    }
+                    return node;
+                }));
+        return calls.stream().findFirst();
     }
 
     private static List<Expression> getIdentity(List<OrderKey> order) {

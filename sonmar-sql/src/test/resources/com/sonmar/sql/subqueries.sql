@@ -96,3 +96,5 @@ WITH RECURSIVE r(n, x) AS (SELECT 1, random() UNION ALL SELECT n + 1, (SELECT ma
 SELECT count(DISTINCT (SELECT event_id FROM events WHERE event_id > -g ORDER BY random() LIMIT 1)) > 1 FROM generate_series(1, 100) g
 SELECT count(DISTINCT (SELECT random() FROM events WHERE event_id > -g LIMIT 1)) FROM generate_series(1, 9) g
 SELECT count(DISTINCT (SELECT sum(random()) FROM generate_series(g, g + 2))) FROM generate_series(1, 9) g
+SELECT count(DISTINCT (SELECT random() + x)) FROM (SELECT g % 2 AS x FROM generate_series(1, 20) g) t;
+SELECT count(*), count(DISTINCT r) FROM (SELECT g % 2 AS x FROM generate_series(1, 20) g) t, LATERAL (SELECT random() AS r FROM generate_series(x, 2)) s;

@@ -121,8 +121,9 @@ public final class StageRecorder implements FragmentRunner {
                         switch (fragment.output()) {
                             case FragmentOutput.Rows _ -> "send rows";
                             case FragmentOutput.TopN topN -> "keep the first " + topN.count();
-                            case FragmentOutput.PartitionTopN topN -> "keep the first " + topN.count() + " of each partition";
-default -> "aggregate";
+                            case FragmentOutput.PartitionTopN topN ->
+                                "keep the first " + topN.count() + " of each partition";
+                            default -> "aggregate";
                         })
                 .toString();
     }
