@@ -231,6 +231,7 @@ public final class ObjectStore implements AutoCloseable {
 
     private static boolean hasErrorCode(Exception failure, String errorCode) {
         return failure instanceof AwsServiceException response
+                && response.awsErrorDetails() != null
                 && errorCode.equals(response.awsErrorDetails().errorCode());
     }
 
