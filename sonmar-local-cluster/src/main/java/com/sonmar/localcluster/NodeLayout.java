@@ -25,6 +25,9 @@ public record NodeLayout(String name, Role role, String zone, String host, int f
      */
     private static final String SCANNER_SESSION_TIMEOUT = "40s";
 
+    /** A scanner has no aggregate cache, and runs the scans of every worker's cache at once. */
+    private static final String SCANNER_QUERY_HEAP_FRACTION = "0.55";
+
     static final String OBJECT_STORE_ENDPOINTS_KEY = "object-store.endpoints";
 
     public int getHttpPort() {
@@ -60,6 +63,7 @@ public record NodeLayout(String name, Role role, String zone, String host, int f
         }
         if (role == Role.SCANNER) {
             values.put(MetadataSettings.SESSION_TIMEOUT.key(), SCANNER_SESSION_TIMEOUT);
+            values.put("query.heap-fraction", SCANNER_QUERY_HEAP_FRACTION);
         }
         values.putAll(settings);
         return values;
