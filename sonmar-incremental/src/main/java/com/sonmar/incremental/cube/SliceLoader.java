@@ -2,6 +2,7 @@ package com.sonmar.incremental.cube;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
@@ -20,6 +21,7 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +49,7 @@ final class SliceLoader {
     private final Semaphore changes = new Semaphore(0);
     private @Nullable ReadContext scanContext;
     private int runningCount;
+    private int readAheadCount;
     private boolean isDispatching;
 
     enum Urgency {
@@ -99,25 +102,32 @@ final class SliceLoader {
         }
     }
 
-    /** Returns the time until another scan may be due, or null if no slice remains. Half of the scans are reserved for slices that queries wait for. */
+    /** Returns the time until another scan may be due, or null if no slice remains. */
     private synchronized @Nullable Duration startDueScans() {
-        while (!neededSlices.isEmpty() || !readAheadSlices.isEmpty()) {
-            boolean isNeeded = !neededSlices.isEmpty();
-            if (runningCount >= (isNeeded ? MAX_SCAN_COUNT : MAX_SCAN_COUNT / 2)) {
-                return READ_AHEAD_DELAY;
-            }
-            SequencedMap<Slice, QueuedSlice> queue = isNeeded ? neededSlices : readAheadSlices;
-            Duration delay = (isNeeded ? NEEDED_DELAY : READ_AHEAD_DELAY)
-                    .minusNanos(
-                            System.nanoTime() - queue.firstEntry().getValue().queuedNanos());
-            if (delay.isPositive()) {
-                return delay;
-            }
-            startScan(takeRequests(queue));
+        Duration neededDelay =
+                startDueScans(neededSlices, NEEDED_DELAY, () -> runningCount - readAheadCount < MAX_SCAN_COUNT);
+        // One read-ahead scan runs beside any backlog, so that warm panels do not come to wait behind a new shape.
+        Duration readAheadDelay = startDueScans(
+                readAheadSlices, READ_AHEAD_DELAY, () -> readAheadCount == 0 || runningCount < MAX_SCAN_COUNT / 2);
+        if (!neededSlices.isEmpty() || !readAheadSlices.isEmpty()) {
+            return Comparators.min(neededDelay, readAheadDelay);
         }
         scanContext = null;
         isDispatching = false;
         return null;
+    }
+
+    private Duration startDueScans(
+            SequencedMap<Slice, QueuedSlice> queue, Duration queueDelay, BooleanSupplier hasCapacity) {
+        while (!queue.isEmpty() && hasCapacity.getAsBoolean()) {
+            Duration delay = queueDelay.minusNanos(
+                    System.nanoTime() - queue.firstEntry().getValue().queuedNanos());
+            if (delay.isPositive()) {
+                return delay;
+            }
+            startScan(takeRequests(queue), queueDelay.equals(READ_AHEAD_DELAY));
+        }
+        return READ_AHEAD_DELAY;
     }
 
     /** The slices of one scan are disjoint, and have the same size limits. */
@@ -156,9 +166,10 @@ final class SliceLoader {
         return scannedBytes == null ? UNKNOWN_OUTPUT_BYTES : Math.max(MIN_OUTPUT_BYTES, scannedBytes);
     }
 
-    private void startScan(List<SliceRequest> requests) {
+    private void startScan(List<SliceRequest> requests, boolean isReadAhead) {
         ReadContext context = requireNonNull(scanContext);
         runningCount++;
+        readAheadCount += isReadAhead ? 1 : 0;
         Thread.startVirtualThread(() -> {
             try {
                 runScan(context, requests);
@@ -167,6 +178,7 @@ final class SliceLoader {
             }
             synchronized (this) {
                 runningCount--;
+                readAheadCount -= isReadAhead ? 1 : 0;
                 changes.release();
             }
         });
