@@ -4,7 +4,6 @@ import com.sonmar.metadata.Role;
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -14,7 +13,6 @@ import java.util.regex.Pattern;
 final class JvmOptions {
     private static final long MIB = 1 << 20;
     private static final long MIN_HEAP_MIB = 128;
-    private static final long MIN_SHENANDOAH_HEAP_MIB = 8192;
 
     /** The rest is for off-heap memory, the page cache and clients. */
     private static final double HEAP_SHARE_OF_MEMORY = 0.55;
@@ -51,12 +49,6 @@ final class JvmOptions {
             options.add("-XX:ActiveProcessorCount=" + Math.max(2, coreCount / Math.max(1, roleNodeCount)));
             // After a restart, the other JVMs' compilers would starve scans of a much lower priority.
             options.add("-XX:JavaPriority1_To_OSPriority=2");
-        } else if (role == Role.WORKER && computeHeapMib(cluster, role) >= MIN_SHENANDOAH_HEAP_MIB && hasShenandoah()) {
-            // Beside analysts, G1 pauses a worker for 30 to 70 ms several times a second; see
-            // journal/worker-latency.md.
-            Collections.replaceAll(options, "-XX:+UseG1GC", "-XX:+UseShenandoahGC");
-            options.addAll(
-                    List.of("-XX:ShenandoahGCMode=generational", "-XX:ConcGCThreads=" + Math.max(2, coreCount / 8)));
         }
         // The last value of an option wins, but the JVM refuses two collectors.
         if (overrides.stream().anyMatch(COLLECTOR_OPTION.asMatchPredicate())) {
@@ -80,11 +72,6 @@ final class JvmOptions {
         // The metadata role needs the optimizing compiler for TLS.
         options.add("-XX:TieredStopAtLevel=4");
         return options;
-    }
-
-    /** Oracle's JDK lacks that collector. */
-    private static boolean hasShenandoah() {
-        return !System.getProperty("java.vendor").startsWith("Oracle");
     }
 
     private static long computeHeapMib(ClusterSpec cluster, Role role) {
