@@ -186,12 +186,15 @@ public final class FragmentCache implements AutoCloseable {
                 .flatMap(state -> state.cubes.listEntries().stream())
                 .toList();
         long remainingBytes =
-                entries.stream().mapToLong(TableCubes.Entry::sizeInBytes).sum();
+                entries.stream().mapToLong(TableCubes.Entry::sizeInBytes).sum()
+                        + tables.values().stream()
+                                .mapToLong(state -> state.cubes.estimateFeedBytes())
+                                .sum();
         if (remainingBytes > budgetBytes) {
             Iterator<TableCubes.Entry> oldest = entries.stream()
                     .sorted(Comparator.comparingLong(TableCubes.Entry::lastUseNanos))
                     .iterator();
-            while (remainingBytes > budgetBytes) {
+            while (remainingBytes > budgetBytes && oldest.hasNext()) {
                 TableCubes.Entry entry = oldest.next();
                 entry.evict().run();
                 remainingBytes -= entry.sizeInBytes();

@@ -11,6 +11,7 @@ import com.sonmar.incremental.time.SliceLevels;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +29,10 @@ final class NodeSizeLimits {
     private static final long LARGE_MERGE_BYTES = Math.min(256 << 20, MAX_TABLE_BYTES / 2);
     private static final double MIN_COMPRESSION_RATIO = 1.8;
 
+    private static final int MAX_MEMORY_FAILURE_COUNT = 8;
+
     private final boolean hasLookup;
+    private final AtomicInteger memoryFailureCount = new AtomicInteger();
     private final Cache<Slice, Boolean> oversizedSlices =
             Caffeine.newBuilder().expireAfterAccess(Duration.ofMinutes(10)).build();
     private final Map<Long, Long> scannedBytesByLength = new ConcurrentHashMap<>();
@@ -70,7 +74,16 @@ final class NodeSizeLimits {
         return scannedBytesByLength.get(roundLength(slice));
     }
 
+    /** Returns the failure of a node. Other scans may have held the memory, so only many such failures in a row reject the cube. */
+    SonmarException recordFailure(SonmarException failure) {
+        return failure.getState() == SqlState.OUT_OF_MEMORY
+                        && memoryFailureCount.incrementAndGet() <= MAX_MEMORY_FAILURE_COUNT
+                ? OutdatedCuts.createError("a scan has to be repeated, because " + failure.getMessage())
+                : failure;
+    }
+
     void recordScan(Slice slice, long outputBytes) {
+        memoryFailureCount.set(0);
         scannedBytesByLength.merge(roundLength(slice), outputBytes, Math::max);
     }
 

@@ -49,7 +49,8 @@ record SharedScan(TableSource source, Version version) {
                 Futures.sleep(MEMORY_RETRY_DELAY);
                 scanRequests(requests, retryCount - 1);
             } else if (!Cube.isCausedByDefinition(failure) || groups.size() == 1) {
-                requests.forEach(request -> request.base().completeExceptionally(failure));
+                requests.forEach(request -> request.base()
+                        .completeExceptionally(request.cube().getSizeLimits().recordFailure(failure)));
             } else {
                 Lists.partition(groups, Math.ceilDiv(groups.size(), 2))
                         .forEach(half ->

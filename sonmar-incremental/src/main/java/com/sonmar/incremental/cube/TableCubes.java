@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -167,6 +168,12 @@ public final class TableCubes {
             }));
             tasks.awaitCompletion();
         }
+    }
+
+    public long estimateFeedBytes() {
+        return feed instanceof CompletableFuture<TableFeed> started && started.state() == Future.State.SUCCESS
+                ? started.resultNow().estimateSizeInBytes()
+                : 0;
     }
 
     public List<Entry> listEntries() {

@@ -39,6 +39,7 @@ public final class TableFeed {
     private static final int HEAP_TO_HISTORY_RATIO = 4;
 
     private static final long MAX_CLOCK_LEAD_MICROS = TimeUnit.MINUTES.toMicros(1);
+    private static final int MAX_BACKLOG_ENTRY_COUNT = 2000;
     /** By this age, every cube has read its columns of a version. */
     private static final long DECODED_NANOS = Duration.ofMillis(600).toNanos();
 
@@ -109,6 +110,10 @@ public final class TableFeed {
         return versions.getLast();
     }
 
+    public long estimateSizeInBytes() {
+        return (totalBytes.get() - versions.getFirst().getTotalBytes()) * HEAP_TO_HISTORY_RATIO;
+    }
+
     public Version getNewestVersion() {
         return versions.getLast();
     }
@@ -134,13 +139,15 @@ public final class TableFeed {
         return time > nowMicros && time < nowMicros + MAX_CLOCK_LEAD_MICROS ? time : nowMicros;
     }
 
-    /** Applies the changes since {@code startNanos} without keeping them, if they are too old for any query. Returns the positions reached. */
+    /** Applies the changes after {@code positions} without keeping them, if they are many or {@code startNanos} is long ago. Returns the positions reached. */
     private List<Long> skipBacklog(List<Long> positions, long startNanos) {
-        if (System.nanoTime() - startNanos < HISTORY_NANOS / 2) {
-            return positions;
-        }
         long passStartNanos = System.nanoTime();
         List<Long> committed = log.readCommittedPositions();
+        if (passStartNanos - startNanos < HISTORY_NANOS / 2
+                && IntStream.range(0, shards.size())
+                        .allMatch(shard -> committed.get(shard) - positions.get(shard) <= MAX_BACKLOG_ENTRY_COUNT)) {
+            return positions;
+        }
         forEachShard(shards.size(), shard -> shards.get(shard).skipTo(committed.get(shard)));
         return skipBacklog(committed, passStartNanos);
     }
@@ -190,8 +197,8 @@ public final class TableFeed {
     }
 
     private void addBytes(long byteCount) {
-        if ((totalBytes.addAndGet(byteCount) - versions.getFirst().getTotalBytes()) * HEAP_TO_HISTORY_RATIO
-                > budgetBytes) {
+        totalBytes.addAndGet(byteCount);
+        if (estimateSizeInBytes() > budgetBytes) {
             throw SqlState.OUT_OF_MEMORY.toException(
                     "the recent changes of table %s exceed the cache's %d bytes", table.name(), budgetBytes);
         }
