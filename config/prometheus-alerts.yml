@@ -33,6 +33,11 @@ groups:
         for: 5m
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk free."}
+      - alert: SonmarIdempotencyKeysNearlyFull
+        expr: sonmar_log_idempotency_usage > 0.7
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "Idempotency keys on {{ $labels.instance }} use {{ $value | humanizePercentage }} of their memory."}
       - alert: SonmarWorkerSpilling
         expr: sonmar_worker_spilled_bytes > 0
         for: 15m

@@ -61,6 +61,7 @@ public final class LogServer {
     private volatile long writableNodeCount;
     private volatile long walBytes;
     private volatile long ledShardCount;
+    private volatile double idempotencyUsage;
     private boolean isStopped;
 
     /** Replays the write-ahead log, blocking. */
@@ -122,6 +123,7 @@ public final class LogServer {
         Gauge.builder("sonmar.log.disk.writable", () -> isWritable ? 1 : 0).register(context.meters());
         Gauge.builder("sonmar.log.writable.nodes", () -> writableNodeCount).register(context.meters());
         Gauge.builder("sonmar.log.led.shards", () -> ledShardCount).register(context.meters());
+        Gauge.builder("sonmar.log.idempotency.usage", () -> idempotencyUsage).register(context.meters());
     }
 
     /**
@@ -252,6 +254,10 @@ public final class LogServer {
                 .count();
         walBytes = context.wal().getUsedBytes();
         ledShardCount = shards.values().stream().filter(Shard::isLeader).count();
+        idempotencyUsage = shards.values().stream()
+                .mapToDouble(Shard::getIdempotencyUsage)
+                .max()
+                .orElse(0);
     }
 
     private void refreshIfStale(int index) {

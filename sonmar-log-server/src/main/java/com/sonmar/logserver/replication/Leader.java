@@ -167,6 +167,10 @@ final class Leader {
         return null;
     }
 
+    double getIdempotencyUsage() {
+        return (double) getHistory().getKeyedRecordBytes() / context.options().maxKeyedRecordBytes();
+    }
+
     private ClientProtocol.AppendRefused createRefusal(RefusalReason reason, String message) {
         return new ClientProtocol.AppendRefused(reason, "log shard " + record.shard() + ": " + message);
     }

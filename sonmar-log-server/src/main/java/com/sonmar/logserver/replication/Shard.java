@@ -158,6 +158,11 @@ public final class Shard {
         return leader != null;
     }
 
+    /** Returns the used fraction of the memory for idempotency keys, or 0 unless this node is the leader. */
+    public double getIdempotencyUsage() {
+        return leader == null ? 0 : leader.getIdempotencyUsage();
+    }
+
     /** Adds this node's confirmation of the open epoch to {@code reply}, if it can give one. */
     public void confirmCut(ClientProtocol.CutReply reply) {
         if (leader != null && leader.isServing()) {
