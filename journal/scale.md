@@ -63,3 +63,53 @@ scan curves were measured before that was fixed.
 - **`sonmar.cut_offsets` and `sonmar.tiering` take tens of seconds at this rate.** Workers waited for log reads in their tails. The
   suspect is that the tail of every table, idle ones too, makes the log node read the whole shard to filter it. An index of each table's
   positions on the log node would avoid that.
+
+## Second attempt: dashboards with the redesigned cache
+
+The budget was 122 core-hours, which is half an hour of this cluster. It gave no valid dashboard figure. The bottlenecks follow in the order
+met. No change was measured alone, and there was no budget to repeat a run.
+
+**One object-store node collapsed under TLS handshakes.** It had one core. When the caches started, its requests slowed, so each of 17
+nodes opened up to 256 connections to it and abandoned each handshake after the SDK's 3.1 s. It reached 9,573 threads with 64% of its CPU in
+the collector, and served nothing; tiering needs every endpoint, so it stopped too. The connections are now divided among the endpoints, and a
+handshake gets 10 s. The next run had no such failure, but it had no one-core hosts either.
+
+**At 3M changes/s, workers of 8 cores were saturated.** Failed scans and the growing tail confound this run. But the workers stayed at 5.4 to 6.7
+cores after the load fell to 64 queries/s, and the busiest takes 5.2 at half the rate. Merging rows into cubes took 20% to 46% of the CPU, the
+collector 18% to 33%, and scans and row blocks 19% to 31%. One heap held 77,000 log entries: the feed keeps up to 16 s of versions, outside
+the cache's budget. The keyed table's workers took only 2.4 to 3.9 cores at 300,000 changes/s.
+
+**The load generator sent ten times the stated rate of new shapes.** Each of its ten parts invented one every 10 s. The first guess for p99s of 2 s at
+1.5M changes/s was that 40 analysts starved the cache's scans. A scanner's profile showed the opposite: 87% was `SlicedAggregateCollector`. A new
+shape scans its whole window, once for each replica, so the cost grew as the window filled, and the mean scan went from 0.5 s to 8 s within a minute.
+The parts now share the new shapes. The overload also showed that:
+
+- warm panels' read-ahead waited behind the new shapes' scans, so all panels timed out and not only the new ones;
+- queued scans went on for more than 40 s after their last query had gone.
+
+**A cold start exhausted the scanners' query memory.** Eight workers run up to eight scans each, and a scan that waits for admission keeps its hash
+tables. About 60 scans a second failed at the limit of 4.6 GB. With a 27 GiB heap and `query.heap-fraction=0.55`, none did. `configure` now gives scanners
+that fraction; their default heap is still 55% of the host.
+
+**One such failure cost a whole cube.** A query waits for all its slices and then reports the failed one, which rejects the cube. That happened to 16
+cubes, up to 100 s after the last failure, when their other slices had loaded.
+
+**A cold start is then limited by the transfer of partial states.** Scanners sent 90 MB/s each at half of their CPU, and three workers received 150 MB/s each.
+Dividing a cube's keys among workers would spread this, as it would the maintenance.
+
+**Idempotency keys stopped all writes.** 48 producers sent a request every 25 ms, or as soon as the last one ended, each to all 16 shards. After 517,000
+entries a shard, leaders refused keys at their limit of 89 MB. At 64 bytes a key that is only 33 MB. `ChainHistory` adds up the records of all retained
+epochs, a checkpoint repeats the earlier ones, and two failovers had just added epochs; that is the suspect for the factor of 2.7. Nothing showed the
+usage, and the cause was visible only in the producers' errors. There is now a gauge and an alert. A long `bench load` still needs larger log heaps or a
+shorter `log.idempotency-retention`. Per-producer sequence numbers would need constant memory.
+
+**A log node took 14 to 19 s to start** with those keys. Restarting a zone every 9 s, without waiting for `/health`, cost 30 s without a quorum.
+
+**A burst of late rows killed two workers.** The producers caught up at 3M changes/s with rows one to two minutes old. A heap went from 9 to 22 GB in a
+minute, and the feed's limit did not fire. `cache.heap-fraction` was 0.66; the default was not tried. The suspects are what the budget does not count: the
+feed's versions, and a node's older states, each of which has its own base once late rows have rewritten it. Not fixed.
+
+**`bench chaos` had not finished 100 s after its load ended.** Two of its gateways' hosts were gone, and its operations waited for connections. Half of the
+closing totals failed with I/O errors, probably on pooled connections to gateways that had been restarted.
+
+The main mistake was to start at full size. The object store, the new shapes and the idempotency keys would all have shown on a tenth of the cores.
