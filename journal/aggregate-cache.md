@@ -64,6 +64,7 @@ below are single runs on 20 cores of a shared host with up to 26% of stolen time
 | Cubes on both workers | 500,000, 1,000 | Over 300 s; garbage collection was 51% of one worker's CPU |
 | A waiting query drops what it has selected | 500,000, 1,000 | Over 360 s; the cache was at its budget |
 | No expiry during a backlog; the edges of past windows are scanned directly; heaps of 22 GiB, from 18 | 500,000, 1,000 | 249 s |
+| 32 cores, heaps of 28 GiB, and the corrections for a cluster below | 1,000,000, 2,400 | Over 420 s; one worker's cache was at its budget with 14.8 GB, and the other had 8.9 |
 
 What each step corrected:
 
@@ -96,6 +97,16 @@ Time for each row in a scan, with a cold compiler: 3 to 7 ns for a cube with ten
 
 The gains of the two-dimensional index of key pairs, the radix sort of rows by time, the tiered merge of a node's layers and the
 append-only phase of the percentile sketch were not measured separately.
+
+## Overload on a cluster
+
+[The runs at 1.5M changes/s](scale.md) showed three faults. The corrections were not measured at that rate.
+
+| Fault | Correction |
+| --- | --- |
+| A new shape's scans filled the queue, so the read-ahead of warm panels fell behind | Read-ahead has a scan slot of its own |
+| One scan that lacked memory because of other queries made the worker reject its cube, whose panels then scanned 800M rows each | The cube is kept, and the query restarts |
+| Rows that arrived minutes late accumulated in the feed, and two workers ran out of heap | The feed counts in the cache's budget, and skips a backlog that exceeds it |
 
 ## Another schema
 

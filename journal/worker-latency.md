@@ -12,7 +12,7 @@ threads that use them.
 
 ## Collectors and scan threads
 
-Single runs of `bench dashboards --scale 0.1` at 2,400 queries/s, on an idle virtual AMD EPYC with 32 cores. Every sampled answer was right.
+Single runs of `bench dashboards --scale 0.1` at 2,400 queries/s, on an idle virtual AMD EPYC with 32 cores. No checked answer was wrong.
 
 | Changes/s | Workers | Analysts | p50 | p99 | Ad hoc queries/s |
 | --- | --- | --- | --- | --- | --- |
@@ -22,16 +22,21 @@ Single runs of `bench dashboards --scale 0.1` at 2,400 queries/s, on an idle vir
 | 200,000 | Shenandoah, and a scanner | 4 | 27 ms | 220 ms | 18 |
 | 200,000 | G1; scan threads in `SCHED_IDLE`, all nodes in one session | 4 | 13 ms | 169 ms | 14 |
 | 400,000 | G1, 5 scan threads each, and a scanner with 12 | 4 | 31 ms | 427 ms | 13 |
-| 400,000 | Shenandoah, 5 scan threads each (chosen) | 4 | 13 ms | 125 ms | 10 |
+| 400,000 | Shenandoah, 5 scan threads each | 4 | 13 ms | 125 ms | 10 |
+| 200,000 | G1, 5 scan threads each (chosen) | 4 | 10 ms | 118 ms | 10 |
+| 400,000 | G1, 5 scan threads each; answers not checked | 4 | 15 ms | 311 ms | 7 |
+| 200,000 | ZGC with a committed heap of 15 GiB, 5 scan threads each | 4 | 12 ms | 89 ms | 12 |
 
-The third run waited 280 core-seconds for its host, and the others at most 70.
+The third run waited 280 core-seconds for its host, the chosen one 122, the last one 7, and the others at most 70.
 
 Analysts hurt in two ways. Their hash tables survive young collections, so G1 paused each worker for 30 to 70 ms several times a
 second. And their scans occupy every core, where a low priority helps little: Linux groups processes by session before it compares
 priorities, and a woken thread can wait for a tick.
 
-So a worker that is answering from its cache runs scans on a sixth of the cores, and a local cluster gives workers with at least 8 GiB
-generational Shenandoah. That collector cost 1.6 more cores at 200,000 changes/s, so small machines keep G1. So do the hosts of
-`configure`, where it has not been measured.
+So a worker that is answering from its cache runs scans on a sixth of the cores.
+
+Generational Shenandoah had the best p99, for 1.6 more cores at 200,000 changes/s, and became the default of large local workers. That
+was wrong: in the first cold start at 1M changes/s, a worker on Temurin 25.0.3 crashed with SIGSEGV in `ShenandoahMark`. Workers use G1.
+ZGC with a committed heap is the next candidate: it has one run, on the quietest host, and none with a nearly full heap.
 
 The remaining slow queries cluster at the first run of each new shape.
