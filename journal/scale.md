@@ -92,7 +92,7 @@ tables. About 60 scans a second failed at the limit of 4.6 GB. With a 27 GiB hea
 that fraction; their default heap is still 55% of the host.
 
 **One such failure cost a whole cube.** A query waits for all its slices and then reports the failed one, which rejects the cube. That happened to 16
-cubes, up to 100 s after the last failure, when their other slices had loaded.
+cubes, up to 100 s after the last failure, when their other slices had loaded. The cube is now kept, which no cluster run has tested.
 
 **A cold start is then limited by the transfer of partial states.** Scanners sent 90 MB/s each at half of their CPU, and three workers received 150 MB/s each.
 Dividing a cube's keys among workers would spread this, as it would the maintenance.
@@ -107,9 +107,16 @@ shorter `log.idempotency-retention`. Per-producer sequence numbers would need co
 
 **A burst of late rows killed two workers.** The producers caught up at 3M changes/s with rows one to two minutes old. A heap went from 9 to 22 GB in a
 minute, and the feed's limit did not fire. `cache.heap-fraction` was 0.66; the default was not tried. The suspects are what the budget does not count: the
-feed's versions, and a node's older states, each of which has its own base once late rows have rewritten it. Not fixed.
+feed's versions, and a node's older states, each of which has its own base once late rows have rewritten it. The budget now counts the feed;
+the burst was not repeated.
 
 **`bench chaos` had not finished 100 s after its load ended.** Two of its gateways' hosts were gone, and its operations waited for connections. Half of the
 closing totals failed with I/O errors, probably on pooled connections to gateways that had been restarted.
 
 The main mistake was to start at full size. The object store, the new shapes and the idempotency keys would all have shown on a tenth of the cores.
+
+A last run of 22 core-hours took 750,000 changes/s on 75 cores, with the stated rate of new shapes, one cache replica, and read-ahead that no longer waits
+for new shapes. It held for all 11 minutes, and missed the target with p99 572 ms. Three of four workers took 5.1 to 5.8 of 8 cores and the fourth 3.0, since
+cubes are assigned by hash. On a busy one, queries took 40% of the CPU, a third of it to aggregate rows that no node held yet; maintenance took 14%, the
+edges' seconds 11% and the collector 8%. Key lookups had p99 348 ms too, which suggests queueing for cores rather than one slow class. The generator also
+moved 5,900 requests after a gateway's health check had failed; the cause was not found.
