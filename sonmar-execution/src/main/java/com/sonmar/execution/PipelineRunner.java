@@ -25,6 +25,7 @@ import com.sonmar.execution.plan.SortKey;
 import com.sonmar.execution.sort.TopNBuffer;
 import com.sonmar.functions.expression.EvaluationContext;
 import com.sonmar.functions.expression.Expression;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalDouble;
@@ -76,23 +77,41 @@ final class PipelineRunner {
     void runBranches(
             PipelineRelation relation, Function<Pipeline, FragmentOutput> outputFactory, Consumer<Batch> consumer) {
         Object lock = new Object();
-        Lists.mapConcurrently(relation.branches(), branch -> {
-            runPipeline(branch, outputFactory.apply(branch), null).forEach(batch -> {
-                Cancellation.checkInterrupted();
-                synchronized (lock) {
-                    consumer.accept(batch);
-                }
-            });
-            return branch;
-        });
+        forEachBranch(
+                relation,
+                branch -> runPipeline(branch, outputFactory.apply(branch), null).forEach(batch -> {
+                    Cancellation.checkInterrupted();
+                    synchronized (lock) {
+                        consumer.accept(batch);
+                    }
+                }));
     }
 
     /** Like {@link #runBranches}, for a thread-safe {@code consumer}, which several threads call if there are many rows. */
     void runBranchesInParallel(
             PipelineRelation relation, Function<Pipeline, FragmentOutput> outputFactory, Consumer<Batch> consumer) {
-        Lists.mapConcurrently(relation.branches(), branch -> {
-            consumeInParallel(runPipeline(branch, outputFactory.apply(branch), consumer), consumer);
-            return branch;
+        forEachBranch(
+                relation,
+                branch -> consumeInParallel(runPipeline(branch, outputFactory.apply(branch), consumer), consumer));
+    }
+
+    /** Branches with a streamed source run one at a time, because each sizes its partitions for the query's whole memory limit. */
+    private static void forEachBranch(PipelineRelation relation, Consumer<Pipeline> action) {
+        List<List<Pipeline>> sequences = new ArrayList<>();
+        List<Pipeline> streamedBranches = new ArrayList<>();
+        for (Pipeline branch : relation.branches()) {
+            if (branch.source() instanceof Source.Streamed) {
+                streamedBranches.add(branch);
+            } else {
+                sequences.add(List.of(branch));
+            }
+        }
+        if (!streamedBranches.isEmpty()) {
+            sequences.add(streamedBranches);
+        }
+        Lists.mapConcurrently(sequences, sequence -> {
+            sequence.forEach(action);
+            return sequence;
         });
     }
 
