@@ -29,6 +29,7 @@ The suite ran on 8 virtual cores with up to three clusters at once, with a disk 
 | `FragmentCacheTest` counted a miss in a warm cache | A slice that is scanned at a later cut restarts the query that waits for it, whenever that scan ends | It waits for one refresh of all panels without a miss |
 | `ConcurrentHistoryTest` got no error from a restarted worker without an object store | Rendezvous hashing was balanced over 16 shards, and gave the first four to the other worker | The first 2, 4, 8 and 16 are each balanced. One of 8 workers that leaves now moves 6.6 shards instead of 4.9; one of 4, 5.5 instead of 5.3. |
 | `TpcdsTest` lacked a row of query 75 | While a group table indexed only its first key, a numeric key column took the least value of rows from different groups | That index is used only if every key keeps its first value |
+| `SpillTest.joinsBuildSidesThatFitOnlyOneByOne`: 18 of 60 runs failed on a busy machine | Up to 32 partitioned joins of a union ran at once, each sized for a quarter of the memory limit | They run one at a time; 0 of 60 failed. |
 | `ChaosTest`: 113 of 266 reads succeeded, below its progress limit | Two clusters of cold JVMs, each sized for 32 cores, shared 8 | It runs alone, after the other tests. Its limits are unchanged. |
 
 ### Tokens during a metadata outage
@@ -41,6 +42,7 @@ gateways for the version was not built, since they may be unreachable too.
 
 ### Not solved
 
+- When one thread of a spilling query fails, the interrupt closes the shared spill file. Another thread can then report `57014` before the real error arrives.
 - `ChaosTest` fails on 2 cores before its first fault: reads time out under its load, also with `-XX:TieredStopAtLevel=1`.
 - `Thread.yield` is not fair among virtual threads on JDK 25.0.3. With 2 carriers and 4 threads that yielded every 5 ms, 22 of 24
   new threads had not run after 700 ms; with `parkNanos(1)` instead, 12 of 24. Long computations on virtual threads can therefore
