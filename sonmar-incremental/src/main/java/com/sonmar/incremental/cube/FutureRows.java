@@ -11,7 +11,6 @@ import com.sonmar.incremental.time.Slice;
 import com.sonmar.incremental.time.SliceLevels;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -76,13 +75,8 @@ final class FutureRows {
         SliceNode<List<TimeRows>> current = node;
         if (current == null) {
             Slice slice = createSlice(context.getHeadSlice());
-            Version version = context.getScanVersion();
-            current = new SliceNode<>(
-                    slice,
-                    new RowLayers(table, columns, slice),
-                    version,
-                    CompletableFuture.supplyAsync(
-                            () -> scanRows(context.source(), slice, version), Thread::startVirtualThread));
+            current = new RowLayers(table, columns, slice)
+                    .loadNode(context.getScanVersion(), version -> scanRows(context.source(), slice, version));
             node = current;
         }
         return current;

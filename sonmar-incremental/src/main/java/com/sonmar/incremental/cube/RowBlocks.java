@@ -17,7 +17,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.Semaphore;
@@ -135,13 +134,8 @@ final class RowBlocks {
 
         Block(Slice slice, List<Integer> columns, ReadContext context) {
             this.columns = columns;
-            Version version = context.getScanVersion();
-            node = new SliceNode<>(
-                    slice,
-                    new RowLayers(table, columns, slice),
-                    version,
-                    CompletableFuture.supplyAsync(
-                            () -> scanRows(context.source(), slice, version), Thread::startVirtualThread));
+            node = new RowLayers(table, columns, slice)
+                    .loadNode(context.getScanVersion(), version -> scanRows(context.source(), slice, version));
         }
 
         private List<TimeRows> scanRows(TableSource source, Slice slice, Version version) {
