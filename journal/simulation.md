@@ -81,7 +81,7 @@ virtual cores. The build runs 320. Seeds beyond the first hundred keep finding s
 | Seed | Finding |
 | --- | --- |
 | 442 | A clock that was set back during a manifest list's upload failed the commit with an internal error. The snapshot's time is now taken afterwards. |
-| 1144 | A false alarm. An insert was retried after `DROP TABLE` and `CREATE TABLE`, and P2 added up both tables. Scoping keys by table name was rejected: reloading a new table with the same keys would silently write nothing. |
+| 1144 | A false alarm. An insert was retried after `DROP TABLE` and `CREATE TABLE`, and P2 added up both tables. Scoping keys by table name was rejected: reloading a new table with the same keys would silently write nothing. The first correction counted each table separately, which an independent reader found too broad. A row may be in a second table only if its insert overlaps the replacement or truncation of its table. |
 
 ## Review of the fault test against the documents
 

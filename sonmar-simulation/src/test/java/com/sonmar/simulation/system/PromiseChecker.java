@@ -105,13 +105,27 @@ final class PromiseChecker {
         }
     }
 
-    private void checkRowsAreCountedOnce() {
+    /** An idempotency key belongs to one table, so a retry also writes to each table that replaces it during {@code insert}. */
+    private void checkTableCount(Write insert, List<Multiset<Long>> amountsByTable) {
+        long maxTableCount = 1
+                + history.writes.stream()
+                        .filter(write ->
+                                write.kind() == Kind.CLEAR && write.table().equals(insert.table()))
+                        .filter(clear ->
+                                clear.startNanos() <= insert.endNanos() && insert.startNanos() <= clear.endNanos())
+                        .count();
+        for (Long amount : insert.values()) {
+            long tableCount = amountsByTable.stream()
+                    .filter(amounts -> amounts.contains(amount))
+                    .count();
+            require(tableCount <= maxTableCount, "the log has a row of %s in %s tables", insert, tableCount);
+        }
+    }
 
+    private void checkRowsAreCountedOnce() {
         Map<Long, Read> lastReadsByTable = new HashMap<>();
         history.listFreshReads()
                 .forEach(read -> lastReadsByTable.put(read.getDefinition().id(), read));
-        // An idempotency key belongs to one table, so a retry after DROP TABLE and CREATE TABLE also writes to the new
-        // one.
         List<Multiset<Long>> amountsByTable = lastReadsByTable.values().stream()
                 .<Multiset<Long>>map(read -> log
                         .listChanges(read.getDefinition(), read.result().cut())
@@ -130,6 +144,9 @@ final class PromiseChecker {
                     "the log has a row of %s more than %s times",
                     write,
                     maxCount);
+            if (write.kind() == Kind.INSERT) {
+                checkTableCount(write, amountsByTable);
+            }
         }
         for (Read read : history.reads) {
             List<List<Long>> rows = read.result().rows();

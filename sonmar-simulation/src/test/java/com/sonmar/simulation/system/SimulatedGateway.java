@@ -49,7 +49,7 @@ final class SimulatedGateway implements AutoCloseable {
     /**
      * The result of a query whose columns are all integers.
      *
-     * @param catalog the version that {@code cut} names, or the last that a gateway without metadata knows
+     * @param catalog the version that {@code cut} names or, in a rerun, the last that a gateway without metadata knows
      */
     record QueryResult(List<List<Long>> rows, Cut cut, Catalog catalog) {}
 
@@ -108,7 +108,11 @@ final class SimulatedGateway implements AutoCloseable {
                         ((StatementResult.Rows) session.parse(sql).getFirst().execute(List.of())).batches()) {
             Cut cut = Cut.parseToken(session.getLastCutToken());
             long knownVersion = services.catalogStore().getCached().getVersion();
-            Catalog catalog = services.catalogStore().getVersion(Math.min(cut.catalogVersion(), knownVersion));
+            Catalog catalog = services.catalogStore()
+                    .getVersion(
+                            sessionSettings.containsKey("sonmar.cut")
+                                    ? Math.min(cut.catalogVersion(), knownVersion)
+                                    : cut.catalogVersion());
             List<List<Long>> rows = new ArrayList<>();
             for (Batch batch : batches.readAll()) {
                 rows.addAll(toRows(batch));

@@ -145,14 +145,16 @@ class NodeLifecycleTest {
                     return true;
                 });
                 await().atMost(Duration.ofMinutes(1))
-                        .until(() -> probe.readMetric(Role.LOG, "sonmar_log_writable_nodes") == 0);
+                        .until(() -> probe.readMetric(Role.LOG, "sonmar_log_writable_nodes") == 0
+                                && probe.readMetric(Role.LOG, "sonmar_log_disk_writable") == 0);
 
                 client.assertFails("53100", "INSERT INTO events VALUES (3)");
                 assertThat(client.queryValue("SELECT sum(id) FROM events")).isEqualTo("1");
             }
             // A leader learns the state of the other disks from heartbeats.
             await().atMost(Duration.ofMinutes(1))
-                    .until(() -> probe.readMetric(Role.LOG, "sonmar_log_writable_nodes") == 3 * 3);
+                    .until(() -> probe.readMetric(Role.LOG, "sonmar_log_writable_nodes") == 3 * 3
+                            && probe.readMetric(Role.LOG, "sonmar_log_disk_writable") == 3);
 
             client.execute("INSERT INTO events VALUES (4)");
             assertThat(client.queryRows("SELECT id FROM events WHERE id <> 2 ORDER BY id"))
