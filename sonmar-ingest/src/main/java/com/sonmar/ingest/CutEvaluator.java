@@ -50,15 +50,12 @@ final class CutEvaluator implements AutoCloseable {
     static boolean isConstant(PlanNode plan) {
         return switch (plan) {
             case PlanNode.Values values ->
-                values.rows().stream().flatMap(List::stream).noneMatch(CutEvaluator::usesCut);
+                values.rows().stream().flatMap(List::stream).noneMatch(FunctionResolver::dependsOnStatement);
             case PlanNode.Project project ->
-                isConstant(project.input()) && project.expressions().stream().noneMatch(CutEvaluator::usesCut);
+                isConstant(project.input())
+                        && project.expressions().stream().noneMatch(FunctionResolver::dependsOnStatement);
             default -> false;
         };
-    }
-
-    private static boolean usesCut(Expression expression) {
-        return !(expression instanceof Expression.Constant) && FunctionResolver.usesCut(expression);
     }
 
     Cut getCut() {
@@ -136,7 +133,7 @@ final class CutEvaluator implements AutoCloseable {
             return evaluateExpressions(
                     project.expressions(),
                     evaluateRowList(project.input()),
-                    isConstant(plan) ? new EvaluationContext(0, timeZone, "") : getEvaluationContext());
+                    isConstant(plan) ? EvaluationContext.withoutCut(timeZone) : getEvaluationContext());
         }
         return rowLists.evaluateRows((PlanNode.Values) plan, timeZone, this::getEvaluationContext);
     }

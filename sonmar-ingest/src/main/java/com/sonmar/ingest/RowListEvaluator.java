@@ -32,7 +32,7 @@ final class RowListEvaluator {
 
     /** Calls {@code cutContext} only if a value depends on the cut. */
     Batch evaluateRows(PlanNode.Values values, String timeZone, Supplier<EvaluationContext> cutContext) {
-        EvaluationContext constantContext = new EvaluationContext(0, timeZone, "");
+        EvaluationContext constantContext = EvaluationContext.withoutCut(timeZone);
         VectorBuilder[] builders = new VectorBuilder[values.types().size()];
         Arrays.setAll(
                 builders,
@@ -54,9 +54,11 @@ final class RowListEvaluator {
             return value.object();
         }
         if (!(expression instanceof Expression.Cast cast)
-                || (Casts.usesContext(cast.operand().type(), cast.type()) && FunctionResolver.usesCut(cast))) {
+                || (Casts.parsesDateTime(cast.operand().type(), cast.type())
+                        && FunctionResolver.dependsOnStatement(cast))) {
             return ConstantFolder.evaluate(
-                            expression, FunctionResolver.usesCut(expression) ? cutContext.get() : constantContext)
+                            expression,
+                            FunctionResolver.dependsOnStatement(expression) ? cutContext.get() : constantContext)
                     .object();
         }
         Object operand = evaluateValue(cast.operand(), constantContext, cutContext);

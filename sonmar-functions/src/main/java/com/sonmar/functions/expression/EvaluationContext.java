@@ -7,4 +7,15 @@ package com.sonmar.functions.expression;
  * @param timeZone the session's time zone, as {@code SHOW TimeZone} prints it
  * @param cutToken the value of {@code sonmar.current_cut()}, and the seed of {@code random()}
  */
-public record EvaluationContext(long nowMicros, String timeZone, String cutToken) {}
+public record EvaluationContext(long nowMicros, String timeZone, String cutToken) {
+    private static final long NO_TIMESTAMP = Long.MIN_VALUE;
+
+    /** Returns a context for expressions that do not depend on the cut. It refuses a relative time such as 'today'. */
+    public static EvaluationContext withoutCut(String timeZone) {
+        return new EvaluationContext(NO_TIMESTAMP, timeZone, "");
+    }
+
+    public boolean hasCut() {
+        return nowMicros != NO_TIMESTAMP;
+    }
+}

@@ -41,7 +41,7 @@ public final class TextFormat {
 
     public TextFormat(EvaluationContext context) {
         zone = SqlTimeZone.of(context.timeZone());
-        nowMicros = OptionalLong.of(context.nowMicros());
+        nowMicros = context.hasCut() ? OptionalLong.of(context.nowMicros()) : OptionalLong.empty();
     }
 
     /** Appends the value in {@code data[start, end)} to {@code output}, applying the modifiers of {@code type} as an assignment does. */

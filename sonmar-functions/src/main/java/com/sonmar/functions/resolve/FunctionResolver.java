@@ -2,8 +2,9 @@ package com.sonmar.functions.resolve;
 
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
-import com.sonmar.common.type.ByteString;
 import com.sonmar.common.type.DataType;
+import com.sonmar.common.type.Value;
+import com.sonmar.functions.expression.EvaluationContext;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
 import com.sonmar.functions.scalar.Casts;
@@ -13,12 +14,14 @@ import com.sonmar.functions.scalar.ScalarFunction.Signature;
 import com.sonmar.functions.scalar.ScalarFunction.Trait;
 import com.sonmar.functions.time.DateField;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
 
 /** Resolves calls of scalar functions and operators, and reports the properties of expressions. */
 public final class FunctionResolver {
+    /** A backslash can escape a letter of these words in the text of an array or of JSON. */
     private static final Pattern RELATIVE_TIME =
-            Pattern.compile("now|today|tomorrow|yesterday", Pattern.CASE_INSENSITIVE);
+            Pattern.compile("now|today|tomorrow|yesterday|\\\\", Pattern.CASE_INSENSITIVE);
 
     private FunctionResolver() {}
 
@@ -50,7 +53,7 @@ public final class FunctionResolver {
         if (hasTrait(expression, Trait.VOLATILE)) {
             return Volatility.VOLATILE;
         }
-        boolean isStable = usesCut(expression)
+        boolean isStable = hasTrait(expression, Trait.USES_CUT)
                 || hasTrait(expression, Trait.USES_TIME_ZONE)
                 || Expressions.anyMatch(
                         expression,
@@ -59,24 +62,33 @@ public final class FunctionResolver {
         return isStable ? Volatility.STABLE : Volatility.IMMUTABLE;
     }
 
-    /** Returns whether {@code expression} calls a function of the cut's timestamp or token, such as {@code now()}. */
-    public static boolean usesCut(Expression expression) {
-        return hasTrait(expression, Trait.USES_CUT)
-                || Expressions.anyMatch(expression, FunctionResolver::isRelativeTime);
+    /**
+     * Returns whether the value of {@code expression} can differ between two statements for the same input row and time
+     * zone: it is volatile, calls a function of the cut such as {@code now()}, or converts text that can be a relative
+     * time such as 'today'. Otherwise its result may be cached, and {@link EvaluationContext#withoutCut} evaluates it.
+     * The session's other values, such as its user and settings, are parameters until the gateway makes them constants.
+     */
+    public static boolean dependsOnStatement(Expression expression) {
+        return Expressions.anyMatch(expression, node -> switch (node) {
+            case Expression.Parameter _ -> true;
+            case Expression.Call call -> {
+                Set<Trait> traits = getFunction(call).traits();
+                yield traits.contains(Trait.USES_CUT) || traits.contains(Trait.VOLATILE);
+            }
+            case Expression.Cast cast ->
+                Casts.parsesDateTime(cast.operand().type(), cast.type()) && canBeRelativeTime(cast.operand());
+            default -> false;
+        });
     }
 
-    /** Returns whether {@code node} converts a literal such as 'now' or 'today' to a date or time. */
-    private static boolean isRelativeTime(Expression node) {
-        return node instanceof Expression.Cast cast
-                && switch (cast.type().kind()) {
-                    case DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> true;
-                    default -> false;
-                }
-                && Expressions.anyMatch(
-                        cast.operand(),
-                        operand -> operand instanceof Expression.Constant constant
-                                && constant.value().object() instanceof ByteString text
-                                && RELATIVE_TIME.matcher(text.toString()).find());
+    private static boolean canBeRelativeTime(Expression text) {
+        return switch (text) {
+            case Expression.Constant(Value value) ->
+                RELATIVE_TIME.matcher(String.valueOf(value.object())).find();
+            // No conversion produces such a word unless its operand contains it.
+            case Expression.Cast cast -> canBeRelativeTime(cast.operand());
+            default -> true;
+        };
     }
 
     /** Returns whether some input row could make {@code expression}, once its constants are folded, raise an error. */

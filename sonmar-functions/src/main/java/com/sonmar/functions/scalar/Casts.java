@@ -77,14 +77,18 @@ public final class Casts {
 
     /** Returns whether the conversion may depend on the time zone or, for text such as "today", on the current time. */
     public static boolean usesContext(DataType source, DataType target) {
-        if (source.elementType() != null || target.elementType() != null) {
-            return usesContext(
-                    Objects.requireNonNullElse(source.elementType(), source),
-                    Objects.requireNonNullElse(target.elementType(), target));
-        }
-        return source.kind() == TypeKind.TIMESTAMPTZ
-                || target.kind() == TypeKind.TIMESTAMPTZ
-                || (STRING_KINDS.contains(source.kind()) && DATETIME_KINDS.contains(target.kind()));
+        return getScalarKind(source) == TypeKind.TIMESTAMPTZ
+                || getScalarKind(target) == TypeKind.TIMESTAMPTZ
+                || parsesDateTime(source, target);
+    }
+
+    /** Returns whether the conversion parses text as a date or time, or as an array of them. */
+    public static boolean parsesDateTime(DataType source, DataType target) {
+        return STRING_KINDS.contains(getScalarKind(source)) && DATETIME_KINDS.contains(getScalarKind(target));
+    }
+
+    private static TypeKind getScalarKind(DataType type) {
+        return Objects.requireNonNullElse(type.elementType(), type).kind();
     }
 
     /** Returns whether some value of {@code source} cannot be converted. */

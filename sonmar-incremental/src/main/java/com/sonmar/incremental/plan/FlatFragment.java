@@ -12,7 +12,6 @@ import com.sonmar.execution.plan.Plans;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
 import com.sonmar.functions.resolve.FunctionResolver;
-import com.sonmar.functions.resolve.Volatility;
 import com.sonmar.incremental.time.Slice;
 import java.util.ArrayList;
 import java.util.List;
@@ -81,11 +80,7 @@ public record FlatFragment(
                 joins,
                 Plans.rewriteAll(output.groupKeys(), key -> Expressions.remapColumns(key, mapping)),
                 Plans.rewriteCalls(output.aggregates(), expression -> Expressions.remapColumns(expression, mapping)));
-        return flat.listExpressions().stream()
-                        .anyMatch(expression -> FunctionResolver.usesCut(expression)
-                                || FunctionResolver.getVolatility(expression) == Volatility.VOLATILE)
-                ? null
-                : flat;
+        return flat.listExpressions().stream().anyMatch(FunctionResolver::dependsOnStatement) ? null : flat;
     }
 
     List<Expression> listExpressions() {
