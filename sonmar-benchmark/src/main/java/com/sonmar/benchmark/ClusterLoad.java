@@ -15,6 +15,7 @@ import com.sonmar.benchmark.load.LoadPart;
 import com.sonmar.benchmark.load.MeasuredInterval;
 import com.sonmar.benchmark.load.QueryClient;
 import com.sonmar.benchmark.load.Target;
+import com.sonmar.benchmark.load.TemplateDashboards;
 import com.sonmar.benchmark.load.Timeline;
 import com.sonmar.benchmark.model.Sample;
 import com.sonmar.benchmark.query.Measure;
@@ -48,7 +49,7 @@ public final class ClusterLoad implements AutoCloseable {
     private static final String HISTORY = "history";
     private static final String STREAM_START = "stream start";
     private static final int SAMPLES_PER_CLASS = 30;
-    private static final long OPENING_MICROS = 3 * DashboardLoad.REFRESH_MICROS;
+    private static final long START_DELAY_MICROS = 10 * Micros.SECOND;
     private static final Duration REPORT_TIMEOUT = Duration.ofMinutes(10);
 
     private final LoadBalancer cluster;
@@ -108,7 +109,7 @@ public final class ClusterLoad implements AutoCloseable {
                         "`bench prepare` has not finished on this cluster"));
         long start = values.putIfAbsent(
                 options.runName + " start",
-                (Micros.readClock() / Timeline.PERIOD_MICROS + 2) * Timeline.PERIOD_MICROS,
+                Timeline.roundUpToPeriod(Micros.readClock() + START_DELAY_MICROS),
                 Long.class);
         if (start < Micros.readClock()) {
             throw SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.toException(
@@ -154,10 +155,14 @@ public final class ClusterLoad implements AutoCloseable {
             QueryClient client =
                     new QueryClient(cluster, ingest, (interval.endMicros() - start) * part.count() / SAMPLES_PER_CLASS);
             DashboardLoad dashboards = new DashboardLoad(
-                    client,
-                    dataset,
+                    new TemplateDashboards(
+                            client,
+                            dataset,
+                            querySeed,
+                            part.getShare(TemplateDashboards.countDashboards(options.queryRate)),
+                            DashboardRun.computeHourShiftSeconds(interval)),
                     querySeed,
-                    part.getShare(DashboardLoad.countDashboards(options.queryRate)),
+                    start,
                     options.timeout);
             ingest.startMeasuring(interval);
             tasks.submit(() -> printPeriods(dashboards.getTimeline(), ingest, start, interval.endMicros()));
@@ -167,12 +172,10 @@ public final class ClusterLoad implements AutoCloseable {
                 Micros.sleepUntil(interval.endMicros());
                 measuredRowCount.set(ingest.getAcknowledgedRowCount() - earlierRowCount);
             });
-            long refreshStart = openDashboards(dashboards, start, interval);
             AnalystLoad analysts =
                     new AnalystLoad(client, dataset, querySeed, part.getShare(options.analystCount), interval);
             try (analysts) {
-                dashboards.refreshDashboards(
-                        refreshStart, interval, DashboardRun.computeHourShiftSeconds(interval), part);
+                dashboards.refreshDashboards(interval, part);
             }
             ingest.waitUntilAcknowledged(
                     interval.endMicros(), interval.endMicros() + Micros.fromDuration(options.timeout));
@@ -204,17 +207,6 @@ public final class ClusterLoad implements AutoCloseable {
                 measuredRowCount.get(),
                 samples.size(),
                 Workloads.countWrongAnswers(dataset, samples, console));
-    }
-
-    /** Begins a long warm-up by opening the dashboards as browsers do, and returns when the open loop starts. */
-    private long openDashboards(DashboardLoad dashboards, long start, MeasuredInterval interval) {
-        long deadline = interval.startMicros() - OPENING_MICROS;
-        if (deadline < start + OPENING_MICROS) {
-            return start;
-        }
-        dashboards.openDashboards(DashboardRun.computeHourShiftSeconds(interval), deadline);
-        console.printProgress("Cold start: %.0f s", Micros.toSeconds(Micros.readClock() - start));
-        return Math.min(Micros.readClock(), interval.startMicros());
     }
 
     private Map<Table, long[]> readEndOffsets(Duration timeout) {

@@ -3,6 +3,8 @@ package com.sonmar.benchmark;
 import com.sonmar.benchmark.clickhouse.ClickHouseTarget;
 import com.sonmar.benchmark.data.Dataset;
 import com.sonmar.benchmark.data.Micros;
+import com.sonmar.benchmark.data.RowChunk;
+import com.sonmar.benchmark.data.Table;
 import com.sonmar.benchmark.load.Console;
 import com.sonmar.benchmark.load.LiveIngest;
 import com.sonmar.benchmark.load.MeasuredInterval;
@@ -11,7 +13,10 @@ import com.sonmar.benchmark.model.Sample;
 import com.sonmar.benchmark.target.ClusterMonitor;
 import com.sonmar.benchmark.target.SonmarTarget;
 import com.sonmar.benchmark.target.TemporaryCluster;
+import com.sonmar.common.settings.Settings;
+import com.sonmar.metadata.MetadataSettings;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -22,17 +27,19 @@ public final class DashboardBenchmark {
     public static final Map<String, String> SETTINGS =
             Map.of("cut.retention", "2m", "object-store.latency", "20ms", "object-store.failure-rate", "0.01");
 
-    private static final double BASE_DISK_BYTES = 3e9;
-    private static final double DISK_BYTES_PER_SCALE = 46e9;
-    private static final double DISK_BYTES_PER_LIVE_ROW = 20;
-    private static final double BASE_MEMORY_BYTES = 6e9;
-    private static final double MEMORY_BYTES_PER_SCALE = 58e9;
-
     private final Options options;
     private final Scenario scenario;
     private final Console console;
 
-    /** {@code scale} multiplies the history, {@code orderFactor} the orders' history and changes, and {@code queryRate} is in queries per second. */
+    /** How the last ten minutes of rows are loaded before the queries start. */
+    public enum Fill {
+        /** The live streams start ten minutes in the past, and catch up. */
+        LOG,
+        /** Those ten minutes are imported, while the live streams run in real time. */
+        IMPORT
+    }
+
+    /** {@code scale} multiplies the history, {@code orderFactor} the orders' history and changes, {@code queryRate} is in queries per second, and {@code checkCount} is the number of answers of each class that are checked. */
     public record Options(
             double scale,
             double changesPerSecond,
@@ -42,6 +49,8 @@ public final class DashboardBenchmark {
             Duration warmUp,
             Duration duration,
             Duration timeout,
+            Fill fill,
+            int checkCount,
             long seed) {
         Dataset.Size getSize() {
             return Dataset.Size.FULL
@@ -59,23 +68,34 @@ public final class DashboardBenchmark {
 
     /** Runs the workload on Sonmar and prints its report. Returns whether every checked answer was right. */
     public boolean runWorkload(TemporaryCluster.Options clusterOptions) {
-        double liveRowCount = options.getSize().changesPerSecond()
-                * (Micros.toSeconds(Dataset.WINDOW_MICROS)
-                        + scenario.getLoadDuration().toSeconds());
-        double diskBytes =
-                BASE_DISK_BYTES + options.scale * DISK_BYTES_PER_SCALE + liveRowCount * DISK_BYTES_PER_LIVE_ROW;
-        double memoryBytes = BASE_MEMORY_BYTES + options.scale * MEMORY_BYTES_PER_SCALE;
+        Dataset history = createHistory();
+        ResourceEstimate estimate = ResourceEstimate.estimateRun(
+                options,
+                history.getHistoryRowCount(),
+                scenario.getLoadDuration(),
+                new Settings(clusterOptions.cluster().getSettings()).get(MetadataSettings.CUT_RETENTION));
         Dataset dataset;
         String figure;
         List<Sample> samples;
-        try (TemporaryCluster cluster = TemporaryCluster.startCluster(clusterOptions, diskBytes, memoryBytes, console);
+        try (TemporaryCluster cluster = TemporaryCluster.startCluster(
+                        clusterOptions, estimate.diskBytes(), estimate.memoryBytes(), console);
                 SonmarTarget target = new SonmarTarget(cluster, console)) {
             console.printLine("%s", Workloads.describeMachine(cluster));
             Target loadTarget = scenario.attachCluster(new Scenario.Cluster(cluster, target));
-            dataset = loadHistory(target);
+            loadHistory(target, history);
+            long now = Micros.readClock();
+            dataset = options.fill == Fill.IMPORT
+                    ? history.withWindowBefore(now)
+                    : history.withStart(now - Dataset.WINDOW_MICROS);
+            // A keyed table takes imports only before its first write.
+            importWindow(target, Table.ORDERS, history, dataset);
             try (DashboardRun run =
                     startRun(loadTarget, dataset, interval -> new ClusterMonitor(cluster, target, interval))) {
+                importWindow(target, Table.EVENTS, history, dataset);
                 run.fillWindow();
+                // Catching up leaves a longer tail than steady ingest does.
+                console.printProgress("Waiting for tiering to catch up");
+                Arrays.stream(Table.values()).forEach(table -> target.callProcedure("tier", table));
                 figure = scenario.measureLoad(run);
                 samples = run.getSamples();
             }
@@ -92,7 +112,9 @@ public final class DashboardBenchmark {
             console.printLine(
                     "Machine: %d cores, shared by ClickHouse %s and the load generator in one process",
                     Runtime.getRuntime().availableProcessors(), target.readVersion());
-            dataset = loadHistory(target);
+            Dataset history = createHistory();
+            loadHistory(target, history);
+            dataset = history.withStart(Micros.readClock() - Dataset.WINDOW_MICROS);
             LiveIngest ingest;
             try (DashboardRun run = startRun(target, dataset, ClusterMonitor::new)) {
                 run.fillWindow();
@@ -104,11 +126,19 @@ public final class DashboardBenchmark {
         return printFigure(dataset, samples, figure);
     }
 
-    private Dataset loadHistory(Target target) {
-        Dataset dataset = new Dataset(options.seed, options.getSize(), Micros.readClock(), DashboardRun.PEAK_HOUR);
-        console.printProgress("Loading %,d rows of history", dataset.getHistoryRowCount());
-        target.loadHistory(dataset);
-        return dataset;
+    private Dataset createHistory() {
+        return new Dataset(options.seed, options.getSize(), Micros.readClock(), DashboardRun.PEAK_HOUR);
+    }
+
+    private void loadHistory(Target target, Dataset history) {
+        console.printProgress("Loading %,d rows of history", history.getHistoryRowCount());
+        target.loadHistory(history);
+    }
+
+    /** Imports the rows that {@code dataset} has beyond those of {@code history}. */
+    private static void importWindow(SonmarTarget target, Table table, Dataset history, Dataset dataset) {
+        List<RowChunk> chunks = dataset.listHistory(table);
+        target.importRows(table, chunks.subList(history.listHistory(table).size(), chunks.size()));
     }
 
     private DashboardRun startRun(

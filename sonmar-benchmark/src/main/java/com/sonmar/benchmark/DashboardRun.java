@@ -4,13 +4,16 @@ import com.sonmar.benchmark.data.Dataset;
 import com.sonmar.benchmark.data.Holiday;
 import com.sonmar.benchmark.data.Micros;
 import com.sonmar.benchmark.load.AnalystLoad;
+import com.sonmar.benchmark.load.ColdStart;
 import com.sonmar.benchmark.load.Console;
 import com.sonmar.benchmark.load.DashboardLoad;
 import com.sonmar.benchmark.load.Latencies;
 import com.sonmar.benchmark.load.LiveIngest;
+import com.sonmar.benchmark.load.LoadPart;
 import com.sonmar.benchmark.load.MeasuredInterval;
 import com.sonmar.benchmark.load.QueryClient;
 import com.sonmar.benchmark.load.Target;
+import com.sonmar.benchmark.load.TemplateDashboards;
 import com.sonmar.benchmark.load.Timeline;
 import com.sonmar.benchmark.model.Sample;
 import com.sonmar.benchmark.target.ClusterMonitor;
@@ -28,7 +31,9 @@ final class DashboardRun implements AutoCloseable {
     static final int PEAK_HOUR = 12;
     static final String ALL_PANELS = "all panels";
 
-    private static final int SAMPLES_PER_CLASS = 30;
+    /** The time to draw the dashboards before the first one is due. */
+    private static final long START_DELAY_MICROS = 2 * Micros.SECOND;
+
     private static final long FILL_TIMEOUT_MICROS = 10 * Micros.MINUTE;
 
     private final Dataset dataset;
@@ -39,13 +44,11 @@ final class DashboardRun implements AutoCloseable {
     private final QueryClient client;
     private boolean isWindowFull;
 
-    /** A peer has built its rollups while it loaded. */
-    private boolean isCacheCold;
+    private boolean isCold = true;
 
     /** The outcome of one measured interval. */
     record Measurement(
             MeasuredInterval interval,
-            int dashboardCount,
             DashboardLoad dashboards,
             AnalystLoad analysts,
             Latencies acknowledgements,
@@ -67,9 +70,8 @@ final class DashboardRun implements AutoCloseable {
         this.options = options;
         this.monitorFactory = monitorFactory;
         this.console = console;
-        isCacheCold = target.hasCuts();
         ingest = new LiveIngest(target, dataset);
-        client = new QueryClient(target, ingest, Micros.fromDuration(loadDuration) / SAMPLES_PER_CLASS);
+        client = new QueryClient(target, ingest, Micros.fromDuration(loadDuration) / options.checkCount());
     }
 
     /** Waits until ingest has caught up with the clock. If it does not, every later p99 is infinite. */
@@ -86,58 +88,44 @@ final class DashboardRun implements AutoCloseable {
 
     /** Sends queries for {@code warmUp} and then for the measured interval, at whose start {@code action} runs. */
     Measurement measureInterval(double queryRate, Duration warmUp, Runnable action) {
-        int dashboardCount = DashboardLoad.countDashboards(queryRate);
-        DashboardLoad dashboards =
-                new DashboardLoad(client, dataset, options.seed(), dashboardCount, options.timeout());
-        if (isCacheCold && dashboardCount > 0) {
-            openDashboards(dashboards);
-        }
-        long start = Micros.readClock() + Micros.fromDuration(warmUp);
+        long loadStart = Timeline.roundUpToPeriod(Micros.readClock() + START_DELAY_MICROS);
+        long start = loadStart + Micros.fromDuration(warmUp);
         MeasuredInterval interval = new MeasuredInterval(start, start + Micros.fromDuration(options.duration()));
+        DashboardLoad dashboards = new DashboardLoad(
+                new TemplateDashboards(
+                        client,
+                        dataset,
+                        options.seed(),
+                        TemplateDashboards.countDashboards(queryRate),
+                        computeHourShiftSeconds(interval)),
+                options.seed(),
+                loadStart,
+                options.timeout());
         ingest.startMeasuring(interval);
         console.printProgress(
                 "Warming up for %d s, then measuring for %d s",
                 warmUp.toSeconds(), options.duration().toSeconds());
+        Micros.sleepUntil(loadStart);
         try (AnalystLoad analysts = new AnalystLoad(client, dataset, options.seed(), options.analystCount(), interval);
                 ClusterMonitor monitor = monitorFactory.apply(interval);
                 TaskGroup actions = new TaskGroup(2)) {
-            actions.submit(() -> printTimeline(dashboards.getTimeline(), interval.endMicros()));
+            actions.submit(() -> new ProgressPrinter(dashboards, ingest, monitor, console)
+                    .printPeriods(loadStart, interval.endMicros()));
             actions.submit(() -> {
                 Micros.sleepUntil(start);
                 action.run();
             });
-            dashboards.refreshDashboards(
-                    start - Micros.fromDuration(warmUp), interval, computeHourShiftSeconds(interval));
+            dashboards.refreshDashboards(interval, LoadPart.WHOLE);
             ingest.waitUntilAcknowledged(
                     interval.endMicros(), interval.endMicros() + Micros.fromDuration(options.timeout()));
             actions.awaitCompletion();
-            return new Measurement(interval, dashboardCount, dashboards, analysts, ingest.finishMeasuring(), monitor);
+            if (isCold && dashboards.getDashboardCount() > 0) {
+                ColdStart.fromTimeline(dashboards.getTimeline(), loadStart, interval.endMicros())
+                        .printReport(console);
+                isCold = false;
+            }
+            return new Measurement(interval, dashboards, analysts, ingest.finishMeasuring(), monitor);
         }
-    }
-
-    /** Prints each period's latencies one period after its end. */
-    private void printTimeline(Timeline timeline, long endMicros) {
-        long period = Timeline.PERIOD_MICROS;
-        for (long start = Micros.readClock() / period * period; start + 2 * period < endMicros; start += period) {
-            Micros.sleepUntil(start + 2 * period);
-            Latencies latencies = timeline.getLatencies(start);
-            console.printProgress(
-                    "%,d panels have ended: p50 %s ms, p99 %s ms",
-                    latencies.getCount(),
-                    Latencies.formatMillis(latencies.getMillis(50)),
-                    Latencies.formatMillis(latencies.getMillis(99)));
-        }
-    }
-
-    private void openDashboards(DashboardLoad dashboards) {
-        long start = Micros.readClock();
-        long deadline = start + FILL_TIMEOUT_MICROS;
-        console.printProgress("Opening the dashboards on a cold cache");
-        dashboards.openDashboards(computeHourShiftSeconds(new MeasuredInterval(deadline, deadline)), deadline);
-        isCacheCold = false;
-        console.printProgress(
-                "Cold start: every dashboard had loaded and refreshed after %.0f s",
-                Micros.toSeconds(Micros.readClock() - start));
     }
 
     double getP99Millis(Measurement measurement) {
@@ -153,6 +141,7 @@ final class DashboardRun implements AutoCloseable {
     }
 
     void printReport(Measurement measurement) {
+        measurement.dashboards.getResults().byShape().printSlowestShapes(console);
         console.printLine(
                 "%nScale %s, seed %d: %,d rows of history, %,d live rows, %,.0f changes/s offered",
                 options.scale(),
@@ -163,7 +152,7 @@ final class DashboardRun implements AutoCloseable {
         double seconds = measurement.interval.getSeconds();
         console.printLine(
                 "%,d dashboards, %,.1f queries/s offered, %,d distinct panels of %d shapes, %d analysts",
-                measurement.dashboardCount,
+                measurement.dashboards.getDashboardCount(),
                 measurement.getQueryLatencies().getCount() / seconds,
                 measurement.dashboards.getDistinctPanelCount(),
                 measurement.dashboards.getShapeCount(),

@@ -7,17 +7,14 @@ import com.sonmar.benchmark.data.Table;
 import com.sonmar.benchmark.load.Console;
 import com.sonmar.benchmark.load.Latencies;
 import com.sonmar.benchmark.load.Target;
-import com.sonmar.benchmark.target.SonmarSession;
 import com.sonmar.metadata.Role;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** Compares the p99 before and after a pause of tiering, and then measures how fast tiering catches up. */
 public final class LongTail extends Scenario {
-    private static final long CATCH_UP_TIMEOUT_MICROS = 30 * Micros.MINUTE;
     private static final String TIERED_ROWS_METRIC = "sonmar_tiering_rows_total";
 
     private final Duration pauseDuration;
@@ -52,8 +49,6 @@ public final class LongTail extends Scenario {
     @Override
     String measureLoad(DashboardRun run) {
         Cluster attached = requireNonNull(cluster);
-        // The window was filled faster than real time, so the tail is short only once tiering has caught up.
-        Arrays.stream(Table.values()).forEach(table -> callProcedure("tier", table));
         double shortP99 = measurePhase(run, "Short tail", options.warmUp(), () -> {});
         pausedTables.forEach(table -> callProcedure("pause_tiering", table));
         long pauseStart = Micros.readClock();
@@ -107,9 +102,6 @@ public final class LongTail extends Scenario {
     }
 
     private void callProcedure(String procedure, Table table) {
-        long deadline = Micros.readClock() + CATCH_UP_TIMEOUT_MICROS;
-        try (SonmarSession session = requireNonNull(cluster).target().openSession(deadline)) {
-            session.runStatement("CALL sonmar." + procedure + "('" + table.getSqlName() + "')", deadline);
-        }
+        requireNonNull(cluster).target().callProcedure(procedure, table);
     }
 }

@@ -71,6 +71,19 @@ final class DashboardCommands {
                 description = "When a panel query fails, from its intended send time (default 30s).")
         Duration timeout = Duration.ofSeconds(30);
 
+        @Option(
+                names = "--fill",
+                paramLabel = "SOURCE",
+                description =
+                        "How the last ten minutes are loaded: log (default), or import, which needs less time and disk.")
+        DashboardBenchmark.Fill fill = DashboardBenchmark.Fill.LOG;
+
+        @Option(
+                names = "--checks",
+                paramLabel = "N",
+                description = "Answers of each query class to check (default 30).")
+        int checkCount = 30;
+
         DashboardWorkload(Duration defaultDuration) {
             duration = defaultDuration;
         }
@@ -79,6 +92,7 @@ final class DashboardCommands {
             checkRange("--scale", scale, 0.001, 10);
             checkRange("--order-factor", orderFactor, 1, 100);
             checkRange("--query-rate", queryRate, 0, 1_000_000);
+            checkRange("--checks", checkCount, 1, 1000);
             checkRange("--analysts", analystCount, 0, 500);
             checkRange("--duration in seconds", duration.toSeconds(), 1, 3600);
             checkRange("--timeout in seconds", timeout.toSeconds(), 1, 3600);
@@ -86,7 +100,17 @@ final class DashboardCommands {
                     Objects.requireNonNullElse(changeRate, scale * Dataset.Size.FULL.changesPerSecond());
             checkRange("--change-rate", changesPerSecond, 1000, 10_000_000);
             return new DashboardBenchmark.Options(
-                    scale, changesPerSecond, orderFactor, queryRate, analystCount, warmUp, duration, timeout, seed);
+                    scale,
+                    changesPerSecond,
+                    orderFactor,
+                    queryRate,
+                    analystCount,
+                    warmUp,
+                    duration,
+                    timeout,
+                    fill,
+                    checkCount,
+                    seed);
         }
     }
 
@@ -132,6 +156,11 @@ final class DashboardCommands {
 
         @Override
         boolean runWorkload(Console console) {
+            if (peer != null && fill != DashboardBenchmark.Fill.LOG) {
+                throw new ParameterException(
+                        Objects.requireNonNull(spec).commandLine(),
+                        "--peer %s does not support --fill import".formatted(peer));
+            }
             DashboardBenchmark benchmark = new DashboardBenchmark(
                     findsMaxRate
                             ? new RateSearch(toOptions(), Objects.requireNonNullElse(p99Limit, timeout), console)

@@ -98,7 +98,7 @@ public final class ClusterOptions {
         return nodeCounts;
     }
 
-    Map<String, String> getSettings() {
+    public Map<String, String> getSettings() {
         return settings;
     }
 

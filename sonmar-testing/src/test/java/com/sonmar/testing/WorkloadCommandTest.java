@@ -12,6 +12,9 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** The {@code demo} and {@code bench} commands, each on its own cluster. */
 class WorkloadCommandTest {
+    private static final String SMALL_DASHBOARDS_RUN =
+            "bench dashboards --scale 0.001 --query-rate 3.2 --analysts 0 --warm-up 0s --duration 5s --timeout 2m --checks 1000 --heap 4GiB";
+
     @TempDir
     Path directory;
 
@@ -19,6 +22,13 @@ class WorkloadCommandTest {
     void demoVerifiesItsAnswers() {
         assertThat(runCommand("demo --duration 1s"))
                 .contains("Refunds per channel", "psql -h 127.0.0.1", "answers were verified");
+    }
+
+    @Test
+    void dashboardsBenchmarkReportsTheColdStartOnAnImportedWindow() {
+        assertThat(runCommand(SMALL_DASHBOARDS_RUN + " --fill import"))
+                .contains("Cold start: 0 of 16 panels failed", "+5 s: ", "The shapes with the highest p99")
+                .containsPattern("Checked [1-9]\\d* answers at their own cuts: 0 wrong");
     }
 
     @Test

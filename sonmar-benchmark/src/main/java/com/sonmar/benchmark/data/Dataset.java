@@ -18,7 +18,9 @@ public final class Dataset {
     private final long startMicros;
     private final List<Holiday> holidays;
     private final List<RowChunk> eventHistory = new ArrayList<>();
+    private final List<RowChunk> orderHistory = new ArrayList<>();
     private long eventHistoryCount;
+    private long recentOrderCount;
 
     /**
      * @param rowsPerPeakHour the events in each of the two peak hours of each holiday
@@ -93,6 +95,41 @@ public final class Dataset {
             }
         }
         addEventHistory(time, historyEndMicros, (long) ((historyEndMicros - time) * backgroundRowsPerMicro));
+        addOrderHistory(0, size.orderCount);
+    }
+
+    private Dataset(Dataset original, long startMicros) {
+        seed = original.seed;
+        size = original.size;
+        historyEndMicros = original.historyEndMicros;
+        this.startMicros = startMicros;
+        holidays = original.holidays;
+        eventHistory.addAll(original.eventHistory);
+        orderHistory.addAll(original.orderHistory);
+        eventHistoryCount = original.eventHistoryCount;
+    }
+
+    /** Returns the same history with live streams that begin at {@code newStartMicros}. */
+    public Dataset withStart(long newStartMicros) {
+        return new Dataset(this, newStartMicros);
+    }
+
+    /**
+     * Is like {@link #withStart}, and appends to each table's history the events and new orders of the ten minutes before
+     * {@code newStartMicros}, at the live rate.
+     */
+    public Dataset withWindowBefore(long newStartMicros) {
+        Dataset result = new Dataset(this, newStartMicros);
+        result.addDenseEvents(newStartMicros - WINDOW_MICROS, newStartMicros);
+        result.recentOrderCount = (long) (size.getKeyedChangesPerSecond() * Micros.toSeconds(WINDOW_MICROS) / 2);
+        result.addOrderHistory(size.orderCount, size.orderCount + result.recentOrderCount);
+        return result;
+    }
+
+    /** Returns the exclusive upper bound of the order keys that exist once the ten-minute window is full. */
+    public long getInitialOrderBound() {
+        return getOrderStream().getKeyBound((long) (size.getKeyedChangesPerSecond() * Micros.toSeconds(WINDOW_MICROS)))
+                - recentOrderCount;
     }
 
     /** Returns the time at which the live streams start. */
@@ -105,7 +142,7 @@ public final class Dataset {
     }
 
     public long getHistoryRowCount() {
-        return eventHistoryCount + size.orderCount;
+        return eventHistoryCount + size.orderCount + recentOrderCount;
     }
 
     public List<Holiday> getHolidays() {
@@ -117,24 +154,30 @@ public final class Dataset {
     }
 
     public OrderStream getOrderStream() {
-        return new OrderStream(seed, size.orderCount, historyEndMicros, startMicros, size.getKeyedChangesPerSecond());
+        return new OrderStream(
+                seed,
+                size.orderCount + recentOrderCount,
+                recentOrderCount,
+                historyEndMicros,
+                startMicros,
+                size.getKeyedChangesPerSecond());
     }
 
     public ChangeStream getStream(Table table) {
         return table == Table.EVENTS ? getEventStream() : getOrderStream();
     }
 
-    /** Returns the table's history in time order. */
+    /** Returns the table's history, in the order in which it was added. */
     public List<RowChunk> listHistory(Table table) {
-        if (table == Table.EVENTS) {
-            return List.copyOf(eventHistory);
-        }
+        return List.copyOf(table == Table.EVENTS ? eventHistory : orderHistory);
+    }
+
+    private void addOrderHistory(long startKey, long endKey) {
         OrderStream orders = getOrderStream();
-        List<RowChunk> chunks = new ArrayList<>();
-        for (long key = 0; key < size.orderCount; key += RowChunk.MAX_ROW_COUNT) {
+        for (long key = startKey; key < endKey; key += RowChunk.MAX_ROW_COUNT) {
             long firstKey = key;
-            int rowCount = (int) Math.min(RowChunk.MAX_ROW_COUNT, size.orderCount - key);
-            chunks.add(new RowChunk(
+            int rowCount = (int) Math.min(RowChunk.MAX_ROW_COUNT, endKey - key);
+            orderHistory.add(new RowChunk(
                     rowCount, orders.getCreationTime(key), orders.getCreationTime(key + rowCount), () -> {
                         Rows rows = new Rows(Table.ORDERS, rowCount);
                         for (int row = 0; row < rowCount; row++) {
@@ -143,7 +186,10 @@ public final class Dataset {
                         return rows;
                     }));
         }
-        return chunks;
+    }
+
+    private void addDenseEvents(long start, long end) {
+        addEventHistory(start, end, (long) (getEventStream().rowsPerSecond() * Micros.toSeconds(end - start)));
     }
 
     private void addEventHistory(long start, long end, long totalRowCount) {

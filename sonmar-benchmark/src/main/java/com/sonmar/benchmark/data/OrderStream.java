@@ -3,8 +3,11 @@ package com.sonmar.benchmark.data;
 /**
  * Orders, numbered from 0 in order of creation; the first {@code historyCount} are imported. Half of the changes insert
  * an order, 45% replace one and 5% delete one. A fifth of the replacements and deletes are of imported orders.
+ *
+ * @param recentCount how many of the imported orders were created at the live rate just before {@code startMicros}
  */
-public record OrderStream(long seed, long historyCount, long historyEndMicros, long startMicros, double rowsPerSecond)
+public record OrderStream(
+        long seed, long historyCount, long recentCount, long historyEndMicros, long startMicros, double rowsPerSecond)
         implements ChangeStream {
     /** The version of an imported row. Any other version is 1 more than the index of the change that wrote it. */
     public static final int IMPORTED_VERSION = 0;
@@ -59,8 +62,9 @@ public record OrderStream(long seed, long historyCount, long historyEndMicros, l
 
     /** Returns {@code created_at}, which does not decrease with {@code key}. */
     public long getCreationTime(long key) {
-        double microsPerKey =
-                key < historyCount ? (double) HISTORY_DURATION / historyCount : 2 * Micros.SECOND / rowsPerSecond;
-        return (key < historyCount ? historyEndMicros : startMicros) + (long) ((key - historyCount) * microsPerKey);
+        long oldCount = historyCount - recentCount;
+        return key < oldCount
+                ? historyEndMicros + (long) ((key - oldCount) * ((double) HISTORY_DURATION / oldCount))
+                : startMicros + (long) ((key - historyCount) * (2 * Micros.SECOND / rowsPerSecond));
     }
 }

@@ -1,49 +1,46 @@
 package com.sonmar.benchmark.load;
 
-import com.google.common.util.concurrent.Uninterruptibles;
-import com.sonmar.benchmark.data.Dataset;
 import com.sonmar.benchmark.data.Micros;
-import com.sonmar.benchmark.query.Panel;
-import com.sonmar.benchmark.query.PanelGenerator;
-import com.sonmar.benchmark.query.PanelGenerator.PanelInstance;
-import com.sonmar.benchmark.query.Query;
+import com.sonmar.benchmark.load.DashboardSource.Dashboard;
 import com.sonmar.benchmark.query.QueryClass;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Collectors;
 
 /** Refreshes dashboards open loop: each is sent at its scheduled time, whatever is still running. */
 public final class DashboardLoad {
-    public static final long REFRESH_MICROS = 5 * Micros.SECOND;
-
     private static final long NEW_SHAPE_MICROS = 10 * Micros.SECOND;
 
     /** One in this many executions gets new literals, which is 24 a second at 2,400 queries a second. */
     private static final int NEW_LITERAL_PERIOD = 100;
 
-    private final QueryClient client;
-    private final PanelGenerator generator;
+    private final DashboardSource source;
+    private final long startMicros;
     private final long timeoutMicros;
-    private final List<List<PanelInstance>> dashboards;
     private final Random random;
+    private final Queue<Refresh> schedule = new PriorityQueue<>(Comparator.comparingLong(Refresh::dueTime));
     private final Timeline timeline = new Timeline();
-    private final Set<Panel> sentPanels = new HashSet<>();
-    private final Set<Panel.Shape> sentShapes = new HashSet<>();
+    private final Timeline completions = new Timeline();
+    private final LongAdder pendingCount = new LongAdder();
+    private final Set<String> sentPanels = new HashSet<>();
+    private final Set<String> sentShapes = new HashSet<>();
     private final Results results = new Results(
             new Latencies(),
             new EnumMap<>(QueryClass.class),
+            new ShapeLatencies(),
             new Latencies(),
             new Latencies(),
             new Latencies(),
@@ -53,87 +50,56 @@ public final class DashboardLoad {
     public record Results(
             Latencies queries,
             Map<QueryClass, Latencies> byClass,
+            ShapeLatencies byShape,
             Latencies dashboards,
             Latencies newLiterals,
             Latencies newShapes,
             FailureLog failures) {}
 
-    public DashboardLoad(QueryClient client, Dataset dataset, long seed, int dashboardCount, Duration timeout) {
-        this.client = client;
-        generator = new PanelGenerator(dataset, seed);
-        timeoutMicros = Micros.fromDuration(timeout);
-        dashboards = Stream.generate(generator::createDashboard)
-                .limit(dashboardCount)
-                .toList();
-        random = new Random(~seed);
-    }
+    private record OpenPanel(DashboardPanel panel, String panelKey, String shapeKey) {}
 
-    /** Returns the number of dashboards that send {@code queryRate} queries a second. */
-    public static int countDashboards(double queryRate) {
-        return (int) Math.ceil(queryRate * Micros.toSeconds(REFRESH_MICROS) / PanelGenerator.PANELS_PER_DASHBOARD);
+    private record Refresh(long dueTime, long periodMicros, List<OpenPanel> panels) {}
+
+    /** Schedules each dashboard's first refresh within one refresh interval of {@code startMicros}. */
+    public DashboardLoad(DashboardSource source, long seed, long startMicros, Duration timeout) {
+        this.source = source;
+        this.startMicros = startMicros;
+        timeoutMicros = Micros.fromDuration(timeout);
+        random = new Random(~seed);
+        source.createDashboards().stream()
+                .collect(Collectors.groupingBy(Dashboard::refreshMicros))
+                .forEach(this::scheduleDashboards);
     }
 
     /**
-     * Opens the dashboards on a cold target. Each sends a refresh only after its previous one has ended, as a browser does.
-     * Returns when every dashboard has had two, or at {@code deadlineMicros}.
+     * Sends what is due until the end of {@code interval}, with the share of {@code part} of the new shapes, and waits for
+     * every reply or timeout.
      */
-    public void openDashboards(long hourShiftSeconds, long deadlineMicros) {
-        long start = Micros.readClock();
-        CountDownLatch remaining = new CountDownLatch(dashboards.size());
-        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
-            for (int index = 0; index < dashboards.size(); index++) {
-                List<PanelInstance> dashboard = dashboards.get(index);
-                long firstDueTime = start + index * REFRESH_MICROS / dashboards.size();
-                threads.execute(() -> {
-                    long dueTime = firstDueTime;
-                    for (int refreshCount = 1;
-                            !Uninterruptibles.awaitUninterruptibly(
-                                    remaining, dueTime - Micros.readClock(), TimeUnit.MICROSECONDS);
-                            refreshCount++) {
-                        loadPanels(dashboard, hourShiftSeconds, deadlineMicros);
-                        if (refreshCount == 2) {
-                            remaining.countDown();
-                        }
-                        dueTime += Math.ceilDiv(Micros.readClock() - dueTime, REFRESH_MICROS) * REFRESH_MICROS;
-                    }
-                });
-            }
-        }
-    }
-
-    /** Sends what is due from {@code startMicros} to the end of {@code interval}, and waits for every reply or timeout. */
-    public void refreshDashboards(long startMicros, MeasuredInterval interval, long hourShiftSeconds) {
-        refreshDashboards(startMicros, interval, hourShiftSeconds, LoadPart.WHOLE);
-    }
-
-    /** Sends only the share of {@code part} of the new shapes. */
-    public void refreshDashboards(long startMicros, MeasuredInterval interval, long hourShiftSeconds, LoadPart part) {
+    public void refreshDashboards(MeasuredInterval interval, LoadPart part) {
         long nextShapeTime = startMicros + (part.index() + 1) * NEW_SHAPE_MICROS;
         ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
         try {
-            for (long refresh = 0; !dashboards.isEmpty(); refresh++) {
-                long dueTime = startMicros + refresh * REFRESH_MICROS / dashboards.size();
-                if (dueTime >= interval.endMicros()) {
-                    break;
-                }
-                List<PanelInstance> dashboard = dashboards.get((int) (refresh % dashboards.size()));
-                dashboard.replaceAll(
-                        panel -> random.nextInt(NEW_LITERAL_PERIOD) == 0 ? generator.changeLiterals(panel) : panel);
+            while (!schedule.isEmpty() && schedule.element().dueTime < interval.endMicros()) {
+                Refresh refresh = schedule.remove();
+                long dueTime = refresh.dueTime;
+                List<OpenPanel> panels = refresh.panels;
+                schedule.add(new Refresh(dueTime + refresh.periodMicros, refresh.periodMicros, panels));
+                panels.replaceAll(open ->
+                        random.nextInt(NEW_LITERAL_PERIOD) == 0 ? openPanel(open.panel.changeLiterals()) : open);
                 if (dueTime >= nextShapeTime) {
-                    dashboard.set(random.nextInt(dashboard.size()), generator.inventShape());
+                    panels.set(random.nextInt(panels.size()), openPanel(source.inventShape()));
                     nextShapeTime += part.count() * NEW_SHAPE_MICROS;
                 }
                 Micros.sleepUntil(dueTime);
                 boolean isMeasured = interval.containsTime(dueTime);
-                List<CompletableFuture<OptionalLong>> panels = new ArrayList<>();
-                for (PanelInstance instance : dashboard) {
-                    Query query = createQuery(instance, dueTime, hourShiftSeconds);
-                    List<Latencies> distributions = listDistributions(instance.panel());
-                    panels.add(CompletableFuture.supplyAsync(
-                            () -> runPanel(query, dueTime, isMeasured ? distributions : List.of()), threads));
-                }
+                List<CompletableFuture<Long>> latencies = panels.stream()
+                        .map(open -> sendPanel(open, dueTime, isMeasured, threads))
+                        .toList();
                 if (isMeasured) {
-                    threads.execute(() -> recordDashboard(panels));
+                    threads.execute(() -> results.dashboards.recordLatency(latencies.stream()
+                            .mapToLong(CompletableFuture::join)
+                            .max()
+                            .orElseThrow()));
                 }
             }
             Micros.sleepUntil(interval.endMicros());
@@ -149,9 +115,23 @@ public final class DashboardLoad {
         return results;
     }
 
-    /** Returns the latencies of all panels, also those of the warm-up. */
+    /** Returns the latencies of all panels by their intended send times, also those of the warm-up. */
     public Timeline getTimeline() {
         return timeline;
+    }
+
+    /** Is like {@link #getTimeline}, by the times at which the panels ended. */
+    public Timeline getCompletions() {
+        return completions;
+    }
+
+    /** Returns the number of panels that were due and have not ended. */
+    public long getPendingCount() {
+        return pendingCount.sum();
+    }
+
+    public int getDashboardCount() {
+        return schedule.size();
     }
 
     public int getDistinctPanelCount() {
@@ -162,57 +142,58 @@ public final class DashboardLoad {
         return sentShapes.size();
     }
 
-    private void loadPanels(List<PanelInstance> dashboard, long hourShiftSeconds, long deadlineMicros) {
-        long time = Micros.readClock();
-        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
-            dashboard.forEach(instance -> threads.execute(() -> {
-                try {
-                    client.runQuery(createQuery(instance, time, hourShiftSeconds), deadlineMicros);
-                } catch (RuntimeException e) {
-                    results.failures.recordFailure(e);
-                }
-            }));
+    private void scheduleDashboards(long periodMicros, List<Dashboard> dashboards) {
+        for (int index = 0; index < dashboards.size(); index++) {
+            Dashboard dashboard = dashboards.get(index);
+            schedule.add(new Refresh(
+                    dashboard.isWallboard()
+                            ? Math.ceilDiv(startMicros, periodMicros) * periodMicros
+                            : startMicros + index * periodMicros / dashboards.size(),
+                    periodMicros,
+                    dashboard.panels().stream().map(this::openPanel).collect(Collectors.toCollection(ArrayList::new))));
         }
     }
 
-    /** Dashboard tools state times in milliseconds. */
-    private static Query createQuery(PanelInstance instance, long timeMicros, long hourShiftSeconds) {
-        return new Query(instance.panel(), timeMicros / 1000 * 1000, hourShiftSeconds);
+    private OpenPanel openPanel(DashboardPanel panel) {
+        return new OpenPanel(panel, panel.writeSql(startMicros), panel.getShapeKey());
     }
 
-    private List<Latencies> listDistributions(Panel panel) {
-        Latencies ofClass = results.byClass.computeIfAbsent(panel.queryClass(), _ -> new Latencies());
-        if (!sentPanels.add(panel)) {
-            return List.of(results.queries, ofClass);
+    /** Completes with the latency in microseconds, or with {@link Latencies#FAILURE}. */
+    private CompletableFuture<Long> sendPanel(
+            OpenPanel open, long dueTime, boolean isMeasured, ExecutorService threads) {
+        boolean isNewPanel = sentPanels.add(open.panelKey);
+        boolean isNewShape = sentShapes.add(open.shapeKey);
+        List<Latencies> distributions = new ArrayList<>(List.of(timeline.getLatencies(dueTime)));
+        if (isMeasured) {
+            distributions.add(results.queries);
+            distributions.add(results.byClass.computeIfAbsent(open.panel.getQueryClass(), _ -> new Latencies()));
+            if (isNewPanel) {
+                distributions.add(isNewShape ? results.newShapes : results.newLiterals);
+            }
         }
-        return List.of(
-                results.queries, ofClass, sentShapes.add(panel.getShape()) ? results.newShapes : results.newLiterals);
+        // Dashboard tools state times in milliseconds.
+        long clientTime = dueTime / 1000 * 1000;
+        pendingCount.increment();
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    long latency = runPanel(open.panel, clientTime, dueTime);
+                    distributions.forEach(latencies -> latencies.recordLatency(latency));
+                    completions.getLatencies(Micros.readClock()).recordLatency(latency);
+                    if (isMeasured && !isNewShape) {
+                        results.byShape.recordLatency(open.shapeKey, open.panel, clientTime, latency);
+                    }
+                    pendingCount.decrement();
+                    return latency;
+                },
+                threads);
     }
 
-    /** Returns the latency, or nothing after an error or a timeout. */
-    private OptionalLong runPanel(Query query, long dueTime, List<Latencies> distributions) {
+    private long runPanel(DashboardPanel panel, long clientTime, long dueTime) {
         try {
-            long latency = client.runQuery(query, dueTime + timeoutMicros).arrivalMicros() - dueTime;
-            distributions.forEach(latencies -> latencies.recordLatency(latency));
-            timeline.getLatencies(dueTime).recordLatency(latency);
-            return OptionalLong.of(latency);
+            return panel.runQuery(clientTime, dueTime + timeoutMicros) - dueTime;
         } catch (RuntimeException e) {
             results.failures.recordFailure(e);
-            distributions.forEach(Latencies::recordFailure);
-            timeline.getLatencies(dueTime).recordFailure();
-            return OptionalLong.empty();
-        }
-    }
-
-    private void recordDashboard(List<CompletableFuture<OptionalLong>> panels) {
-        long latency = panels.stream()
-                .mapToLong(panel -> panel.join().orElse(Long.MAX_VALUE))
-                .max()
-                .orElseThrow();
-        if (latency == Long.MAX_VALUE) {
-            results.dashboards.recordFailure();
-        } else {
-            results.dashboards.recordLatency(latency);
+            return Latencies.FAILURE;
         }
     }
 }

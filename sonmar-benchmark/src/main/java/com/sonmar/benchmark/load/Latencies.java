@@ -8,10 +8,21 @@ import org.HdrHistogram.Histogram;
 
 /** A latency distribution in which a failure counts as infinite. Thread-safe. */
 public final class Latencies {
+    /** The latency of an error or a timeout. */
+    public static final long FAILURE = Long.MAX_VALUE;
+
     private static final int SIGNIFICANT_DIGITS = 3;
 
-    private final Histogram successes = new Histogram(SIGNIFICANT_DIGITS);
+    private final Histogram successes;
     private long failureCount;
+
+    public Latencies() {
+        this(SIGNIFICANT_DIGITS);
+    }
+
+    Latencies(int significantDigits) {
+        successes = new Histogram(significantDigits);
+    }
 
     public static String formatMillis(double millis) {
         if (Double.isNaN(millis)) {
@@ -21,7 +32,11 @@ public final class Latencies {
     }
 
     public synchronized void recordLatency(long micros) {
-        successes.recordValue(Math.max(0, micros));
+        if (micros == FAILURE) {
+            recordFailure();
+        } else {
+            successes.recordValue(Math.max(0, micros));
+        }
     }
 
     public synchronized void recordFailure() {

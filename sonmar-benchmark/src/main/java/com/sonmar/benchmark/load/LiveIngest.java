@@ -65,9 +65,7 @@ public final class LiveIngest implements AutoCloseable {
         startMicros = dataset.getStartMicros();
         double rowsPerSecond = dataset.getEventStream().rowsPerSecond()
                 + dataset.getOrderStream().rowsPerSecond();
-        catchUpFactor = !storedOffsets.isEmpty()
-                ? Double.POSITIVE_INFINITY
-                : Math.max(MIN_CATCH_UP_FACTOR, MAX_CATCH_UP_ROWS_PER_SECOND / rowsPerSecond);
+        catchUpFactor = !storedOffsets.isEmpty() ? Double.POSITIVE_INFINITY : getCatchUpFactor(rowsPerSecond);
         PRODUCER_COUNTS.forEach((table, count) -> {
             for (int number = 0; number < count * part.count(); number++) {
                 Producer producer = new Producer(
@@ -82,6 +80,11 @@ public final class LiveIngest implements AutoCloseable {
             }
         });
         producers.forEach(producer -> threads.submit(producer::sendChanges));
+    }
+
+    /** Returns how many times faster than real time streams of {@code rowsPerSecond} catch up at most. */
+    public static double getCatchUpFactor(double rowsPerSecond) {
+        return Math.max(MIN_CATCH_UP_FACTOR, MAX_CATCH_UP_ROWS_PER_SECOND / rowsPerSecond);
     }
 
     public Timeline getTimeline() {

@@ -4,11 +4,15 @@ import com.sonmar.benchmark.data.Micros;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
-/** A latency distribution for each period of intended send times. Thread-safe. */
+/** A latency distribution for each period of the clock. Thread-safe. */
 public final class Timeline {
-    public static final long PERIOD_MICROS = 10 * Micros.SECOND;
+    public static final long PERIOD_MICROS = 5 * Micros.SECOND;
 
     private final Map<Long, Latencies> periods = new ConcurrentHashMap<>();
+
+    public static long roundUpToPeriod(long timeMicros) {
+        return Math.ceilDiv(timeMicros, PERIOD_MICROS) * PERIOD_MICROS;
+    }
 
     public Latencies getLatencies(long timeMicros) {
         return periods.computeIfAbsent(timeMicros / PERIOD_MICROS, _ -> new Latencies());

@@ -3,7 +3,6 @@ package com.sonmar.benchmark.query;
 import com.sonmar.benchmark.data.Dataset;
 import com.sonmar.benchmark.data.Field;
 import com.sonmar.benchmark.data.Micros;
-import com.sonmar.benchmark.data.OrderStream;
 import com.sonmar.benchmark.data.Retail;
 import com.sonmar.benchmark.data.Table;
 import java.util.ArrayList;
@@ -114,11 +113,10 @@ public final class PanelGenerator {
 
     private PanelInstance instantiateTemplate(Panel template, Optional<Filter> scope) {
         if (template.queryClass() == QueryClass.KEY_LOOKUP) {
-            OrderStream orders = dataset.getOrderStream();
-            long keyBound =
-                    orders.getKeyBound((long) (orders.rowsPerSecond() * Micros.toSeconds(Dataset.WINDOW_MICROS)));
             return new PanelInstance(
-                    template, template.withFilter(Filter.ofValue(Field.ORDER_ID, random.nextLong(keyBound))));
+                    template,
+                    template.withFilter(
+                            Filter.ofValue(Field.ORDER_ID, random.nextLong(dataset.getInitialOrderBound()))));
         }
         // A store's dashboard compares it with the other stores of its region.
         boolean comparesStores =

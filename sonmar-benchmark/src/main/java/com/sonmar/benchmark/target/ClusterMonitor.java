@@ -2,6 +2,8 @@ package com.sonmar.benchmark.target;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
 import com.sonmar.benchmark.data.Micros;
 import com.sonmar.benchmark.load.Console;
 import com.sonmar.benchmark.load.FailureLog;
@@ -12,6 +14,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -71,6 +74,15 @@ public final class ClusterMonitor implements AutoCloseable {
                         .toList()));
         processesByRole.put(LOAD_GENERATOR, List.of(new ProcessUsage(Optional.of(ProcessHandle.current()))));
         thread.submit(this::takeSamples);
+    }
+
+    /** Returns the CPU time that each role's running processes have used since they started. */
+    public Map<String, Duration> readCpuTimes() {
+        return ImmutableMap.copyOf(Maps.transformValues(
+                processesByRole,
+                processes -> processes.stream()
+                        .flatMap(usage -> usage.readCpuTime().stream())
+                        .reduce(Duration.ZERO, Duration::plus)));
     }
 
     /** Prints the usage. Call it after {@link #close}, while the cluster still runs. */
@@ -133,9 +145,12 @@ public final class ClusterMonitor implements AutoCloseable {
             this.process = process;
         }
 
+        Optional<Duration> readCpuTime() {
+            return process.flatMap(handle -> handle.info().totalCpuDuration());
+        }
+
         void takeSample() {
-            process.flatMap(handle -> handle.info().totalCpuDuration())
-                    .ifPresent(cpu -> cpuSamples.add(new CpuSample(Micros.readClock(), Micros.fromDuration(cpu))));
+            readCpuTime().ifPresent(cpu -> cpuSamples.add(new CpuSample(Micros.readClock(), Micros.fromDuration(cpu))));
             process.map(handle -> Path.of("/proc", Long.toString(handle.pid()), "status"))
                     .filter(Files::exists)
                     .ifPresent(this::readResidentSize);

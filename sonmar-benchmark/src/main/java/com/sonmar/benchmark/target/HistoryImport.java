@@ -1,6 +1,8 @@
 package com.sonmar.benchmark.target;
 
 import com.google.common.collect.Lists;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import com.sonmar.benchmark.data.RowChunk;
 import com.sonmar.benchmark.data.Table;
 import com.sonmar.benchmark.load.Console;
@@ -14,25 +16,35 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 
-/** Loads history with {@code sonmar import}, in parts, so that only one part's files are staged at a time. */
+/** Loads history with {@code sonmar import}, in parts. Each part's files are written while the previous part is imported. */
 record HistoryImport(GatewayAddress gateway, GatewayAccess access, Path stagingDirectory, Console console) {
     private static final String MAIN_CLASS = "com.sonmar.cli.Sonmar";
     private static final int CHUNKS_PER_FILE = 8;
     private static final int FILES_PER_IMPORT = 128;
 
     void importTable(Table table, List<RowChunk> history) {
+        if (history.isEmpty()) {
+            return;
+        }
         long totalRowCount = history.stream().mapToLong(RowChunk::rowCount).sum();
         long rowCount = 0;
-        try {
-            Path directory = Files.createDirectories(stagingDirectory.resolve(table.getSqlName()));
-            for (List<RowChunk> part : Lists.partition(history, CHUNKS_PER_FILE * FILES_PER_IMPORT)) {
-                List<Path> files = writeFiles(table, part, directory);
-                runImport(table.getSqlName(), directory);
-                for (Path file : files) {
-                    Files.delete(file);
+        List<List<RowChunk>> parts = Lists.partition(history, CHUNKS_PER_FILE * FILES_PER_IMPORT);
+        try (ExecutorService stager = Executors.newVirtualThreadPerTaskExecutor()) {
+            Future<Path> staged = stager.submit(() -> writeFiles(table, parts.getFirst()));
+            for (int index = 0; index < parts.size(); index++) {
+                Path directory = Futures.getResult(staged);
+                if (index + 1 < parts.size()) {
+                    List<RowChunk> nextPart = parts.get(index + 1);
+                    staged = stager.submit(() -> writeFiles(table, nextPart));
                 }
-                rowCount += part.stream().mapToLong(RowChunk::rowCount).sum();
+                runImport(table.getSqlName(), directory);
+                MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+                rowCount +=
+                        parts.get(index).stream().mapToLong(RowChunk::rowCount).sum();
                 console.printProgress("Imported %,d of %,d %s", rowCount, totalRowCount, table.getSqlName());
             }
         } catch (IOException e) {
@@ -40,17 +52,17 @@ record HistoryImport(GatewayAddress gateway, GatewayAccess access, Path stagingD
         }
     }
 
-    private static List<Path> writeFiles(Table table, List<RowChunk> chunks, Path directory) {
-        List<Path> files = new ArrayList<>();
+    /** Returns a new directory with the files. */
+    private Path writeFiles(Table table, List<RowChunk> chunks) throws IOException {
+        Path directory = Files.createTempDirectory(Files.createDirectories(stagingDirectory), table.getSqlName());
         try (TaskGroup tasks = new TaskGroup(Runtime.getRuntime().availableProcessors())) {
             for (List<RowChunk> fileChunks : Lists.partition(chunks, CHUNKS_PER_FILE)) {
                 Path file = directory.resolve(fileChunks.getFirst().minTimeMicros() + ".parquet");
-                files.add(file);
                 tasks.submit(() -> ParquetStaging.writeFile(table, fileChunks, file));
             }
             tasks.awaitCompletion();
         }
-        return files;
+        return directory;
     }
 
     void runImport(String tableName, Path directory) throws IOException {

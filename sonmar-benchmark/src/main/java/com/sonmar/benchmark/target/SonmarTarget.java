@@ -5,6 +5,7 @@ import com.sonmar.benchmark.data.Field;
 import com.sonmar.benchmark.data.Holiday;
 import com.sonmar.benchmark.data.Micros;
 import com.sonmar.benchmark.data.Retail;
+import com.sonmar.benchmark.data.RowChunk;
 import com.sonmar.benchmark.data.Rows;
 import com.sonmar.benchmark.data.Table;
 import com.sonmar.benchmark.load.Console;
@@ -42,6 +43,7 @@ public final class SonmarTarget implements Target, AutoCloseable {
     private static final String ARROW_CONTENT_TYPE = "application/vnd.apache.arrow.stream";
     private static final int MAX_CONNECTION_COUNT = 1024;
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(60);
+    private static final long PROCEDURE_TIMEOUT_MICROS = 30 * Micros.MINUTE;
 
     private final List<GatewayAddress> gateways;
     private final HistoryImport historyImport;
@@ -101,11 +103,15 @@ public final class SonmarTarget implements Target, AutoCloseable {
         historyImport.runImport(tableName, directory);
     }
 
+    public void importRows(Table table, List<RowChunk> chunks) {
+        historyImport.importTable(table, chunks);
+    }
+
     public void importHistory(Dataset dataset) {
         ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
         try {
             Arrays.stream(Table.values())
-                    .map(table -> threads.submit(() -> historyImport.importTable(table, dataset.listHistory(table))))
+                    .map(table -> threads.submit(() -> importRows(table, dataset.listHistory(table))))
                     .toList()
                     .forEach(Futures::getResult);
         } finally {
@@ -137,6 +143,14 @@ public final class SonmarTarget implements Target, AutoCloseable {
     public Answer runStatement(String sql) {
         try (SonmarSession session = openSession(Micros.readClock() + Micros.fromDuration(REQUEST_TIMEOUT))) {
             return session.runStatement(sql);
+        }
+    }
+
+    /** Calls a procedure of the schema {@code sonmar}, such as {@code tier}, and waits until it returns. */
+    public void callProcedure(String procedure, Table table) {
+        long deadline = Micros.readClock() + PROCEDURE_TIMEOUT_MICROS;
+        try (SonmarSession session = openSession(deadline)) {
+            session.runStatement("CALL sonmar." + procedure + "('" + table.getSqlName() + "')", deadline);
         }
     }
 
