@@ -9,12 +9,12 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /** List operations that the JDK lacks. */
-final class Lists {
+public final class Lists {
     private static final int MAX_THREAD_COUNT = 32;
 
     private Lists() {}
 
-    static <T> List<T> concatenate(List<? extends T> first, List<? extends T> second) {
+    public static <T> List<T> concatenate(List<? extends T> first, List<? extends T> second) {
         List<T> all = new ArrayList<>(first);
         all.addAll(second);
         return all;

@@ -4,12 +4,24 @@ import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.type.DataType;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The states of one aggregate for all groups. Merging is exact, associative and commutative. Methods that take {@code
  * groups} read one element of it for each input row, and every element is below the last {@link #setGroupCount}.
  */
 interface Accumulator {
+    /** {@code slots} has each group's count or, if {@code hasSums}, its pair of count and sum. */
+    record Totals(long[] slots, boolean hasSums) {
+        boolean isNull(int group) {
+            return hasSums && slots[2 * group] == 0;
+        }
+
+        long getTotal(int group) {
+            return slots[hasSums ? 2 * group + 1 : group];
+        }
+    }
+
     /** Adds empty states up to {@code groupCount}, which never decreases. */
     void setGroupCount(int groupCount);
 
@@ -19,7 +31,7 @@ interface Accumulator {
     /** Adds the states in the columns from {@code firstColumn}. */
     void mergeStates(int[] groups, Batch states, int firstColumn);
 
-    /** Returns whether {@link #subtractStates} is supported. */
+    /** Returns whether {@link #subtractStates} also takes states that were never merged. */
     default boolean isSubtractable() {
         return false;
     }
@@ -33,6 +45,23 @@ interface Accumulator {
 
     /** Returns a copy of the state columns. */
     List<Vector> getStates();
+
+    /** Returns a copy of the state columns, with a row for each element of {@code groups}. */
+    default List<Vector> selectStates(int[] groups) {
+        return getStates().stream()
+                .map(column -> column.select(groups, groups.length))
+                .toList();
+    }
+
+    /** Like {@link #selectStates}, but a counted form returns the states of the function that it replaces, or null if one is unknown. */
+    default @Nullable List<Vector> computeOriginalStates(int[] groups) {
+        return selectStates(groups);
+    }
+
+    /** Returns the counts or the unscaled sums without copying them, or null if there are none or a long does not hold each. */
+    default @Nullable Totals findTotals() {
+        return null;
+    }
 
     Vector getResults();
 

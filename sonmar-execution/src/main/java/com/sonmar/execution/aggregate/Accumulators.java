@@ -5,6 +5,7 @@ import com.sonmar.common.type.Representation;
 import com.sonmar.common.type.TypeKind;
 import com.sonmar.common.type.Value;
 import com.sonmar.execution.plan.AggregateCall;
+import java.util.function.Supplier;
 
 /** Chooses the accumulator of an aggregate call. */
 final class Accumulators {
@@ -18,6 +19,15 @@ final class Accumulators {
             case MIN, MAX -> createExtremum(call.type(), function);
             case RETRACTABLE_MIN, RETRACTABLE_MAX ->
                 new GroupStateAccumulator(() -> new RetractableExtremum(function), nullResult);
+            case COUNTED_MIN, COUNTED_MAX -> createCountedExtremum(call.type(), function);
+            case COUNTED_SUM -> new CountedScaleAccumulator(new DecimalSumAccumulator(function));
+            case COUNTED_VARIANCE ->
+                new CountedScaleAccumulator(new GroupStateAccumulator(() -> new DecimalMoments(function), nullResult));
+            case COUNTED_DISTINCT -> new GroupStateAccumulator(CountedHyperLogLog::new, Value.ofBigint(0));
+            case COUNTED_PERCENTILE -> {
+                Double fraction = Percentiles.getFraction(call);
+                yield new GroupStateAccumulator(() -> new CountedQuantileSketch(fraction), nullResult);
+            }
             case BOOL_AND -> createExtremum(call.type(), AggregateFunction.MIN);
             case BOOL_OR -> createExtremum(call.type(), AggregateFunction.MAX);
             case SUM, AVG, VAR_SAMP, VAR_POP, STDDEV_SAMP, STDDEV_POP ->
@@ -37,6 +47,14 @@ final class Accumulators {
             case LONG, DOUBLE -> new LongExtremumAccumulator(type, function);
             case BYTES, OBJECT -> new BoxedExtremumAccumulator(type, function);
         };
+    }
+
+    static Accumulator createCountedExtremum(DataType type, AggregateFunction function) {
+        Supplier<GroupState> stateFactory = switch (type.getRepresentation()) {
+            case LONG, DOUBLE -> () -> new CountedLongExtremum(type, function);
+            case BYTES, OBJECT -> () -> new CountedBoxedExtremum(type, function);
+        };
+        return new GroupStateAccumulator(stateFactory, Value.ofNull(type), type);
     }
 
     private static Accumulator createMoments(AggregateFunction function, DataType valueType, Value nullResult) {

@@ -22,7 +22,14 @@ public enum AggregateFunction {
     APPROX_COUNT_DISTINCT,
     APPROX_PERCENTILE,
     PERCENTILE_CONT,
-    PERCENTILE_DISC;
+    PERCENTILE_DISC,
+    /** This and the following are the forms that a {@link RetractableAggregation} substitutes. SQL has no name for them. */
+    COUNTED_MIN,
+    COUNTED_MAX,
+    COUNTED_SUM,
+    COUNTED_VARIANCE,
+    COUNTED_DISTINCT,
+    COUNTED_PERCENTILE;
 
     private final String id = name().toLowerCase(Locale.ROOT);
 
@@ -37,6 +44,15 @@ public enum AggregateFunction {
     /** Returns whether SQL writes the first argument in a WITHIN GROUP clause. */
     public boolean isOrderedSet() {
         return this == PERCENTILE_CONT || this == PERCENTILE_DISC;
+    }
+
+    boolean isCounted() {
+        return compareTo(COUNTED_MIN) >= 0;
+    }
+
+    /** Returns whether the accumulator takes the hashes of the values. */
+    boolean isHashed() {
+        return this == APPROX_COUNT_DISTINCT || this == COUNTED_DISTINCT;
     }
 
     boolean isDispersion() {

@@ -88,21 +88,13 @@ public final class AggregateResolver {
             case APPROX_PERCENTILE -> isCastableToDouble(type) ? DataType.DOUBLE : null;
             case PERCENTILE_CONT ->
                 kind == TypeKind.INTERVAL ? type : findValueType(AggregateFunction.APPROX_PERCENTILE, type);
+            default -> null;
         };
     }
 
     private static DataType getResultType(AggregateFunction function, DataType valueType) {
         return switch (function) {
             case COUNT, APPROX_COUNT_DISTINCT -> DataType.BIGINT;
-            case MIN,
-                    MAX,
-                    RETRACTABLE_MIN,
-                    RETRACTABLE_MAX,
-                    BOOL_AND,
-                    BOOL_OR,
-                    APPROX_PERCENTILE,
-                    PERCENTILE_CONT,
-                    PERCENTILE_DISC -> valueType;
             case SUM ->
                 switch (valueType.kind()) {
                     case SMALLINT, INTEGER -> DataType.BIGINT;
@@ -115,6 +107,7 @@ public final class AggregateResolver {
                     case INTERVAL -> valueType;
                     default -> DataType.NUMERIC;
                 };
+            default -> valueType;
         };
     }
 
@@ -135,6 +128,7 @@ public final class AggregateResolver {
             functions.put(function.getId(), function);
         }
         functions.values().removeIf(AggregateFunction::isRetractable);
+        functions.values().removeIf(AggregateFunction::isCounted);
         functions.put("every", AggregateFunction.BOOL_AND);
         functions.put("variance", AggregateFunction.VAR_SAMP);
         functions.put("stddev", AggregateFunction.STDDEV_SAMP);

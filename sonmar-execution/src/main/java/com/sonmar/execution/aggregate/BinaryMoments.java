@@ -27,8 +27,10 @@ final class BinaryMoments implements GroupState {
     private final ExactSum sum = new ExactSum();
     private final ExactSum squareSum = new ExactSum();
     private long count;
-    /** The sum of the infinite and NaN values, which is associative; 0 if there are none. */
-    private double nonFiniteSum;
+    /** A NaN counts as an infinity of each sign, which is also their sum. */
+    private long positiveInfinityCount;
+
+    private long negativeInfinityCount;
 
     BinaryMoments(AggregateFunction function, DataType valueType) {
         this.function = function;
@@ -44,7 +46,8 @@ final class BinaryMoments implements GroupState {
         }
         double value = ((DoubleVector) values).values()[row];
         if (!Double.isFinite(value)) {
-            nonFiniteSum += value;
+            positiveInfinityCount += value < 0 ? 0 : 1;
+            negativeInfinityCount += value > 0 ? 0 : 1;
             return;
         }
         long bits = Double.doubleToRawLongBits(value);
@@ -58,16 +61,24 @@ final class BinaryMoments implements GroupState {
 
     @Override
     public void mergeState(ByteBuffer input) {
-        count += input.getLong();
-        nonFiniteSum += input.getDouble();
-        sum.mergeSum(input);
-        squareSum.mergeSum(input);
+        addState(input, 1);
+    }
+
+    @Override
+    public void subtractState(ByteBuffer input) {
+        addState(input, -1);
+    }
+
+    @Override
+    public boolean isEmpty() {
+        return count == 0;
     }
 
     @Override
     public void writeState(ByteArrayDataOutput output) {
         output.writeLong(count);
-        output.writeDouble(nonFiniteSum);
+        output.writeLong(positiveInfinityCount);
+        output.writeLong(negativeInfinityCount);
         sum.writeSum(output);
         squareSum.writeSum(output);
     }
@@ -84,8 +95,8 @@ final class BinaryMoments implements GroupState {
         if (function.isDispersion()) {
             return computeFloatDispersion();
         }
-        if (nonFiniteSum != 0) {
-            return nonFiniteSum;
+        if (getNonFiniteSum() != 0) {
+            return getNonFiniteSum();
         }
         BigDecimal total = sum.toDecimal();
         if (function == AggregateFunction.AVG) {
@@ -97,6 +108,19 @@ final class BinaryMoments implements GroupState {
     @Override
     public long getSizeInBytes() {
         return FIXED_BYTES + sum.getSizeInBytes() + squareSum.getSizeInBytes();
+    }
+
+    private void addState(ByteBuffer input, int sign) {
+        count += sign * input.getLong();
+        positiveInfinityCount += sign * input.getLong();
+        negativeInfinityCount += sign * input.getLong();
+        sum.addSum(input, sign);
+        squareSum.addSum(input, sign);
+    }
+
+    private double getNonFiniteSum() {
+        return (positiveInfinityCount == 0 ? 0 : Double.POSITIVE_INFINITY)
+                + (negativeInfinityCount == 0 ? 0 : Double.NEGATIVE_INFINITY);
     }
 
     private void addScaled(long value, int exponent) {
@@ -111,7 +135,7 @@ final class BinaryMoments implements GroupState {
         if (denominator.signum() == 0) {
             return null;
         }
-        if (nonFiniteSum != 0) {
+        if (getNonFiniteSum() != 0) {
             return Double.NaN;
         }
         BigDecimal numerator = DecimalMoments.computeVarianceNumerator(count, sum.toDecimal(), squareSum.toDecimal());

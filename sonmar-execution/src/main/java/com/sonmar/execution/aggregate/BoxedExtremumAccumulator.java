@@ -94,15 +94,18 @@ final class BoxedExtremumAccumulator implements Accumulator {
                 : value instanceof List<?> ? ObjectVector.estimateSize(value) : 0;
     }
 
-    private static int compareRow(Vector values, int row, Object current) {
+    static int compareRow(Vector values, int row, Object current) {
         if (values instanceof BinaryVector strings) {
             byte[] bytes = ((ByteString) current).bytes();
             return Arrays.compareUnsigned(
                     strings.data(), strings.getStart(row), strings.getEnd(row), bytes, 0, bytes.length);
         }
-        Object value = ((ObjectVector) values).values()[row];
-        int order = Value.compare(value, current);
-        return order != 0 ? order : compareRepresentations(value, current);
+        return compareValues(((ObjectVector) values).values()[row], current);
+    }
+
+    static int compareValues(Object left, Object right) {
+        int order = Value.compare(left, right);
+        return order != 0 ? order : compareRepresentations(left, right);
     }
 
     /** Orders two values that SQL considers equal. */

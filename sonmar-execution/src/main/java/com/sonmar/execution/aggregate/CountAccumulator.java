@@ -62,6 +62,21 @@ final class CountAccumulator implements Accumulator {
     }
 
     @Override
+    public List<Vector> selectStates(int[] groups) {
+        return List.of(LongVector.of(counts).select(groups, groups.length));
+    }
+
+    @Override
+    public Totals findTotals() {
+        return new Totals(counts, false);
+    }
+
+    /** Returns the counts without copying them. */
+    long[] getCounts() {
+        return counts;
+    }
+
+    @Override
     public Vector getResults() {
         return LongVector.of(Arrays.copyOf(counts, groupCount));
     }

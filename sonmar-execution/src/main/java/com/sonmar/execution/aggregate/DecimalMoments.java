@@ -8,7 +8,6 @@ import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
 import java.nio.ByteBuffer;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The exact count, sum and sum of squares of wide decimals, and PostgreSQL's formulas for {@code numeric} results. */
@@ -22,6 +21,15 @@ final class DecimalMoments implements GroupState {
 
     DecimalMoments(AggregateFunction function) {
         this.function = function;
+    }
+
+    /** Reads a state from which all values with a scale above {@code maxScale} were subtracted, and drops their digits. */
+    static DecimalMoments readWithScale(ByteBuffer input, int maxScale) {
+        DecimalMoments moments = new DecimalMoments(AggregateFunction.COUNTED_VARIANCE);
+        moments.mergeState(input);
+        moments.sum = moments.sum.setScale(maxScale, RoundingMode.UNNECESSARY);
+        moments.squareSum = moments.squareSum.setScale(2 * maxScale, RoundingMode.UNNECESSARY);
+        return moments;
     }
 
     static BigDecimal computeAverage(BigDecimal sum, long count) {
@@ -67,18 +75,24 @@ final class DecimalMoments implements GroupState {
 
     @Override
     public void mergeState(ByteBuffer input) {
-        count += input.getLong();
-        sum = sum.add(new BigDecimal(GroupState.readBigInteger(input), input.getInt()));
-        squareSum = squareSum.add(new BigDecimal(GroupState.readBigInteger(input), input.getInt()));
+        addState(input, 1);
+    }
+
+    @Override
+    public void subtractState(ByteBuffer input) {
+        addState(input, -1);
+    }
+
+    @Override
+    public boolean isEmpty() {
+        return count == 0;
     }
 
     @Override
     public void writeState(ByteArrayDataOutput output) {
         output.writeLong(count);
-        for (BigDecimal value : List.of(sum, squareSum)) {
-            GroupState.writeBigInteger(output, value.unscaledValue());
-            output.writeInt(value.scale());
-        }
+        BoxedValues.writeValue(output, sum);
+        BoxedValues.writeValue(output, squareSum);
     }
 
     @Override
@@ -89,5 +103,11 @@ final class DecimalMoments implements GroupState {
     @Override
     public long getSizeInBytes() {
         return ESTIMATED_BYTES;
+    }
+
+    private void addState(ByteBuffer input, int sign) {
+        count += sign * input.getLong();
+        sum = sum.add(BoxedValues.readDecimal(input).multiply(BigDecimal.valueOf(sign)));
+        squareSum = squareSum.add(BoxedValues.readDecimal(input).multiply(BigDecimal.valueOf(sign)));
     }
 }

@@ -63,14 +63,23 @@ final class DecimalSumAccumulator implements Accumulator {
 
     @Override
     public void mergeStates(int[] groups, Batch states, int firstColumn) {
+        addStates(groups, states, firstColumn, 1);
+    }
+
+    @Override
+    public void subtractStates(int[] groups, Batch states, int firstColumn) {
+        addStates(groups, states, firstColumn, -1);
+    }
+
+    private void addStates(int[] groups, Batch states, int firstColumn, int sign) {
         long[] counts = ((LongVector) states.getColumn(firstColumn)).values();
         Vector sums = states.getColumn(firstColumn + 1);
         long[] unscaled = findUnscaledValues(sums);
         for (int row = 0; row < states.rowCount(); row++) {
-            if (unscaled != null && counts[row] > 0) {
-                addUnscaled(groups[row], counts[row], unscaled[row]);
+            if (unscaled != null && counts[row] > 0 && unscaled[row] != Long.MIN_VALUE) {
+                addUnscaled(groups[row], sign * counts[row], sign * unscaled[row]);
             } else if (sums.getObject(row) instanceof BigDecimal sum) {
-                addBoxed(groups[row], counts[row], sum);
+                addBoxed(groups[row], sign * counts[row], sign < 0 ? sum.negate() : sum);
             }
         }
     }
@@ -85,6 +94,25 @@ final class DecimalSumAccumulator implements Accumulator {
         long[] counts = new long[groupCount];
         Arrays.setAll(counts, this::getCount);
         return List.of(LongVector.of(counts), getSums());
+    }
+
+    @Override
+    public List<Vector> selectStates(int[] groups) {
+        DecimalSumAccumulator selected = new DecimalSumAccumulator(function);
+        selected.scale = scale;
+        selected.groupCount = groups.length;
+        selected.countsAndSums = LongSumAccumulator.selectPairs(countsAndSums, groups);
+        for (int row = 0; row < groups.length; row++) {
+            if (groups[row] < boxedSums.length && boxedSums[groups[row]] instanceof BigDecimal sum) {
+                selected.addBoxed(row, boxedCounts[groups[row]], sum);
+            }
+        }
+        return selected.getStates();
+    }
+
+    @Override
+    public @Nullable Totals findTotals() {
+        return boxedSums.length == 0 ? new Totals(countsAndSums, true) : null;
     }
 
     @Override
@@ -151,11 +179,15 @@ final class DecimalSumAccumulator implements Accumulator {
         VectorBuilder sums = new VectorBuilder(DataType.NUMERIC, groupCount);
         for (int group = 0; group < groupCount; group++) {
             BigDecimal boxed = group < boxedSums.length ? boxedSums[group] : null;
-            sums.appendObject(
-                    countsAndSums[2 * group] == 0
-                            ? boxed
-                            : BigDecimal.valueOf(countsAndSums[2 * group + 1], scale)
-                                    .add(Objects.requireNonNullElse(boxed, BigDecimal.ZERO)));
+            // After a subtraction, the unscaled part may have a sum and the count 0.
+            if (getCount(group) == 0) {
+                sums.appendNull();
+            } else if (countsAndSums[2 * group] == 0 && countsAndSums[2 * group + 1] == 0) {
+                sums.appendObject(boxed);
+            } else {
+                sums.appendObject(BigDecimal.valueOf(countsAndSums[2 * group + 1], scale)
+                        .add(Objects.requireNonNullElse(boxed, BigDecimal.ZERO)));
+            }
         }
         return sums.build();
     }

@@ -29,9 +29,7 @@ final class ExactSum {
         limbs[index] += (value << shift) & LIMB_MASK;
         limbs[index + 1] += upperBits & LIMB_MASK;
         limbs[index + 2] += upperBits >> Integer.SIZE;
-        if (++additionCount == MAX_ADDITIONS_WITHOUT_CARRY) {
-            propagateCarries();
-        }
+        countAddition();
     }
 
     /** Adds the square of {@code value * 2^exponent}. */
@@ -49,11 +47,14 @@ final class ExactSum {
         }
     }
 
-    void mergeSum(ByteBuffer input) {
+    /** Adds {@code sign} times what {@link #writeSum} wrote. Limbs are split into signed halves, so a negative sum gains no limbs. */
+    void addSum(ByteBuffer input, int sign) {
         int otherFirstLimb = input.getShort();
         int limbCount = input.getShort();
         for (int i = 0; i < limbCount; i++) {
-            addScaled(input.getLong(), (otherFirstLimb + i) * Integer.SIZE);
+            long value = sign * input.getLong();
+            addToLimb(otherFirstLimb + i, (int) value);
+            addToLimb(otherFirstLimb + i + 1, (value - (int) value) >> Integer.SIZE);
         }
     }
 
@@ -71,6 +72,20 @@ final class ExactSum {
 
     long getSizeInBytes() {
         return (long) Long.BYTES * limbs.length;
+    }
+
+    private void addToLimb(int limb, long value) {
+        if (value != 0) {
+            int index = reserveLimbs(limb, 1);
+            limbs[index] += value;
+            countAddition();
+        }
+    }
+
+    private void countAddition() {
+        if (++additionCount == MAX_ADDITIONS_WITHOUT_CARRY) {
+            propagateCarries();
+        }
     }
 
     /** Makes the array cover {@code count} limbs from {@code limb}, and returns the index of that limb. */

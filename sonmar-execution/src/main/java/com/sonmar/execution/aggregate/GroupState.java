@@ -1,13 +1,16 @@
 package com.sonmar.execution.aggregate;
 
 import com.google.common.io.ByteArrayDataOutput;
+import com.google.common.io.ByteStreams;
 import com.sonmar.common.batch.Vector;
-import java.math.BigInteger;
+import com.sonmar.common.batch.VectorBuilder;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** The state of one aggregate for one group, where the state has no fixed width. */
 interface GroupState {
+    int MAX_COUNT_BYTES = Byte.BYTES + Long.BYTES;
+
     /** Adds the value of a row, which is not NULL. */
     void addValue(Vector values, int row);
 
@@ -18,28 +21,52 @@ interface GroupState {
         return false;
     }
 
-    /** Undoes {@link #mergeState}, if {@link #isSubtractable}. */
+    /** Undoes {@link #mergeState}. */
     default void subtractState(ByteBuffer input) {
         throw new UnsupportedOperationException(getClass().getSimpleName() + " cannot subtract states");
     }
 
+    /** Returns whether {@link #subtractState} has removed every value. */
+    default boolean isEmpty() {
+        return false;
+    }
+
+    /** Returns false if subtractions have left too little to determine the result. */
+    default boolean isKnown() {
+        return true;
+    }
+
     void writeState(ByteArrayDataOutput output);
 
-    /** Returns the boxed result of a state that has at least one value. */
+    default void appendState(VectorBuilder states) {
+        ByteArrayDataOutput output = ByteStreams.newDataOutput();
+        writeState(output);
+        byte[] bytes = output.toByteArray();
+        states.appendBytes(bytes, 0, bytes.length);
+    }
+
+    /** Like {@link #appendState}, but a counted form, which {@link #isKnown}, appends the state of the function that it replaces. */
+    default void appendOriginalState(VectorBuilder states) {
+        appendState(states);
+    }
+
+    /** Returns the boxed result of a state that has at least one value and {@link #isKnown}. */
     @Nullable
     Object getResult();
 
     long getSizeInBytes();
 
-    static void writeBigInteger(ByteArrayDataOutput output, BigInteger value) {
-        byte[] bytes = value.toByteArray();
-        output.writeInt(bytes.length);
-        output.write(bytes);
+    /** Writes a count that is not negative: one byte if it is small, and otherwise {@link #MAX_COUNT_BYTES}. */
+    static void writeCount(ByteBuffer output, long count) {
+        if (count <= Byte.MAX_VALUE) {
+            output.put((byte) count);
+        } else {
+            output.put((byte) -1).putLong(count);
+        }
     }
 
-    static BigInteger readBigInteger(ByteBuffer input) {
-        byte[] bytes = new byte[input.getInt()];
-        input.get(bytes);
-        return new BigInteger(bytes);
+    static long readCount(ByteBuffer input) {
+        byte count = input.get();
+        return count >= 0 ? count : input.getLong();
     }
 }

@@ -1,7 +1,5 @@
 package com.sonmar.execution.aggregate;
 
-import com.google.common.io.ByteArrayDataOutput;
-import com.google.common.io.ByteStreams;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BinaryVector;
 import com.sonmar.common.batch.Vector;
@@ -13,18 +11,26 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** An accumulator with one {@link GroupState} per group. The state column is bytea, and NULL for a group without values. */
 final class GroupStateAccumulator implements Accumulator {
     private final Supplier<GroupState> stateFactory;
     private final Value emptyResult;
+    private final DataType originalStateType;
     private @Nullable GroupState[] states = {};
     private int groupCount;
     private long stateBytes;
 
     /** {@code emptyResult} is the result of a group without values, and gives the result type. */
     GroupStateAccumulator(Supplier<GroupState> stateFactory, Value emptyResult) {
+        this(stateFactory, emptyResult, DataType.BYTEA);
+    }
+
+    /** {@code originalStateType} is the type that {@link GroupState#appendOriginalState} appends. */
+    GroupStateAccumulator(Supplier<GroupState> stateFactory, Value emptyResult, DataType originalStateType) {
+        this.originalStateType = originalStateType;
         this.stateFactory = stateFactory;
         this.emptyResult = emptyResult;
     }
@@ -81,7 +87,12 @@ final class GroupStateAccumulator implements Accumulator {
                 GroupState state = getOrCreateState(groups[row]);
                 long previousBytes = state.getSizeInBytes();
                 operation.accept(state, input.limit(encoded.getEnd(row)).position(encoded.getStart(row)));
-                stateBytes += state.getSizeInBytes() - previousBytes;
+                if (state.isEmpty()) {
+                    states[groups[row]] = null;
+                    stateBytes -= previousBytes;
+                } else {
+                    stateBytes += state.getSizeInBytes() - previousBytes;
+                }
             }
         }
     }
@@ -93,19 +104,37 @@ final class GroupStateAccumulator implements Accumulator {
 
     @Override
     public List<Vector> getStates() {
-        VectorBuilder encoded = new VectorBuilder(DataType.BYTEA, groupCount);
-        for (int group = 0; group < groupCount; group++) {
+        return selectStates(IntStream.range(0, groupCount).toArray());
+    }
+
+    @Override
+    public List<Vector> selectStates(int[] groups) {
+        VectorBuilder encoded = new VectorBuilder(DataType.BYTEA, groups.length);
+        for (int group : groups) {
             GroupState state = states[group];
             if (state == null) {
                 encoded.appendNull();
             } else {
-                ByteArrayDataOutput output = ByteStreams.newDataOutput();
-                state.writeState(output);
-                byte[] bytes = output.toByteArray();
-                encoded.appendBytes(bytes, 0, bytes.length);
+                state.appendState(encoded);
             }
         }
         return List.of(encoded.build());
+    }
+
+    @Override
+    public @Nullable List<Vector> computeOriginalStates(int[] groups) {
+        VectorBuilder originals = new VectorBuilder(originalStateType, groups.length);
+        for (int group : groups) {
+            GroupState state = states[group];
+            if (state == null) {
+                originals.appendNull();
+            } else if (state.isKnown()) {
+                state.appendOriginalState(originals);
+            } else {
+                return null;
+            }
+        }
+        return List.of(originals.build());
     }
 
     @Override

@@ -60,7 +60,7 @@ public final class GroupTable {
     }
 
     /**
-     * Undoes {@link #mergeStates}, if {@link #isSubtractable}. A group that loses all its rows stays in the table, so a
+     * Undoes {@link #mergeStates}. A group that loses all its rows stays in the table, so a
      * caller includes {@code count(*)} and drops the groups where it is 0.
      */
     public void subtractStates(Batch states) {
@@ -161,6 +161,27 @@ public final class GroupTable {
         for (int column = 0; column < keyColumns.size(); column++) {
             keyColumns.get(column).addKeys(rowGroups, keys.getColumn(column), groupCount);
         }
+    }
+
+    /** Returns the group of each row of the last batch, in an array that the next one reuses. */
+    int[] getAssignedGroups() {
+        return groups;
+    }
+
+    /** Returns the rows of {@link #getStates} with the indexes {@code selectedGroups}. */
+    Batch selectStates(int[] selectedGroups) {
+        List<Vector> columns = selectKeys(selectedGroups);
+        accumulators.forEach(accumulator -> columns.addAll(accumulator.selectStates(selectedGroups)));
+        return new Batch(columns, selectedGroups.length);
+    }
+
+    /** Returns a mutable list of the key columns of {@code selectedGroups}, which ascend. */
+    List<Vector> selectKeys(int[] selectedGroups) {
+        List<Vector> columns = buildKeys();
+        if (selectedGroups.length < groupCount) {
+            columns.replaceAll(column -> column.select(selectedGroups, selectedGroups.length));
+        }
+        return columns;
     }
 
     Accumulator getAccumulator(int aggregateIndex) {

@@ -15,9 +15,9 @@ import java.nio.ByteOrder;
  */
 final class HyperLogLog implements GroupState {
     private static final int INDEX_BIT_COUNT = 14;
-    private static final int REGISTER_COUNT = 1 << INDEX_BIT_COUNT;
+    static final int REGISTER_COUNT = 1 << INDEX_BIT_COUNT;
     private static final int MAX_RANK = Long.SIZE - INDEX_BIT_COUNT + 1;
-    private static final int MAX_EXACT_COUNT = 512;
+    static final int MAX_EXACT_COUNT = 512;
     private static final long FIXED_BYTES = 64;
     private static final int SPARSE_REGISTER_BYTES = Short.BYTES + Byte.BYTES;
     private static final long HIGH_BITS = 0x8080808080808080L;
@@ -29,10 +29,40 @@ final class HyperLogLog implements GroupState {
     private int hashCount;
     private byte[] registers = {};
 
+    /** Returns a row's hash, with 1 in place of 0. */
+    static long getHash(Vector hashes, int row) {
+        long hash = ((LongVector) hashes).values()[row];
+        return hash == 0 ? 1 : hash;
+    }
+
+    static int getRegister(long hash) {
+        return (int) (hash >>> (Long.SIZE - INDEX_BIT_COUNT));
+    }
+
+    static int getRank(long hash) {
+        return Math.min(Long.numberOfLeadingZeros(hash << INDEX_BIT_COUNT) + 1, MAX_RANK);
+    }
+
+    /** Returns a state for {@link #mergeState} with the keys of {@code hashes}, which are fewer than a third of the registers. */
+    static byte[] encodeHashes(LongCounts hashes) {
+        if (hashes.size() <= MAX_EXACT_COUNT) {
+            ByteBuffer exact = ByteBuffer.allocate(Long.BYTES * hashes.size());
+            hashes.forEachCount((hash, _) -> exact.putLong(hash));
+            return exact.array();
+        }
+        ByteBuffer sparse = ByteBuffer.allocate(padSparseLength(SPARSE_REGISTER_BYTES * hashes.size()));
+        hashes.forEachCount(
+                (hash, _) -> sparse.putShort((short) getRegister(hash)).put((byte) getRank(hash)));
+        return sparse.array();
+    }
+
+    private static int padSparseLength(int length) {
+        return length + (length % Long.BYTES == 0 ? 1 : 0);
+    }
+
     @Override
     public void addValue(Vector values, int row) {
-        long hash = ((LongVector) values).values()[row];
-        addHash(hash == 0 ? 1 : hash);
+        addHash(getHash(values, row));
     }
 
     @Override
@@ -86,7 +116,7 @@ final class HyperLogLog implements GroupState {
             sparse.putShort(length, (short) index).put(length + Short.BYTES, registers[index]);
             length += Integer.signum(registers[index]) * SPARSE_REGISTER_BYTES;
         }
-        output.write(sparse.array(), 0, length + (length % Long.BYTES == 0 ? 1 : 0));
+        output.write(sparse.array(), 0, padSparseLength(length));
     }
 
     @Override
@@ -114,9 +144,8 @@ final class HyperLogLog implements GroupState {
 
     private void addHash(long hash) {
         if (registers.length > 0) {
-            int index = (int) (hash >>> (Long.SIZE - INDEX_BIT_COUNT));
-            int rank = Math.min(Long.numberOfLeadingZeros(hash << INDEX_BIT_COUNT) + 1, MAX_RANK);
-            registers[index] = (byte) Math.max(registers[index], rank);
+            int index = getRegister(hash);
+            registers[index] = (byte) Math.max(registers[index], getRank(hash));
             return;
         }
         if (hashCount * 3 >= hashes.length * 2) {

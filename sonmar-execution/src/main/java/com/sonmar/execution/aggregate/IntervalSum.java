@@ -43,10 +43,17 @@ final class IntervalSum implements GroupState {
 
     @Override
     public void mergeState(ByteBuffer input) {
-        count += input.getLong();
-        months += input.getLong();
-        days += input.getLong();
-        micros.mergeSum(input);
+        addState(input, 1);
+    }
+
+    @Override
+    public void subtractState(ByteBuffer input) {
+        addState(input, -1);
+    }
+
+    @Override
+    public boolean isEmpty() {
+        return count == 0;
     }
 
     @Override
@@ -82,5 +89,12 @@ final class IntervalSum implements GroupState {
     @Override
     public long getSizeInBytes() {
         return ESTIMATED_BYTES;
+    }
+
+    private void addState(ByteBuffer input, int sign) {
+        count += sign * input.getLong();
+        months += sign * input.getLong();
+        days += sign * input.getLong();
+        micros.addSum(input, sign);
     }
 }

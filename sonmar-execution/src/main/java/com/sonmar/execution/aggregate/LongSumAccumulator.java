@@ -12,6 +12,7 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * {@code sum} and {@code avg} of integers and of decimals of up to 18 digits. The state columns are the count, {@code
@@ -48,6 +49,15 @@ final class LongSumAccumulator implements Accumulator {
         return 2 * pairCount <= pairs.length
                 ? pairs
                 : Arrays.copyOf(pairs, 2 * Accumulator.growLength(pairs.length / 2, pairCount));
+    }
+
+    static long[] selectPairs(long[] pairs, int[] indexes) {
+        long[] selected = new long[2 * indexes.length];
+        for (int pair = 0; pair < indexes.length; pair++) {
+            selected[2 * pair] = pairs[2 * indexes[pair]];
+            selected[2 * pair + 1] = pairs[2 * indexes[pair] + 1];
+        }
+        return selected;
     }
 
     /** Returns the sum of each pair of count and sum, or NULL where the count is 0. */
@@ -114,6 +124,22 @@ final class LongSumAccumulator implements Accumulator {
             lows[group] = countsAndLows[2 * group + 1];
         }
         return List.of(LongVector.of(counts), LongVector.of(lows), LongVector.of(Arrays.copyOf(highs, groupCount)));
+    }
+
+    @Override
+    public List<Vector> selectStates(int[] groups) {
+        LongSumAccumulator selected = new LongSumAccumulator(function, scale, resultType);
+        selected.groupCount = groups.length;
+        selected.countsAndLows = selectPairs(countsAndLows, groups);
+        for (int row = 0; highs.length > 0 && row < groups.length; row++) {
+            selected.addToHigh(row, groups[row] < highs.length ? highs[groups[row]] : 0);
+        }
+        return selected.getStates();
+    }
+
+    @Override
+    public @Nullable Totals findTotals() {
+        return highs.length == 0 ? new Totals(countsAndLows, true) : null;
     }
 
     @Override

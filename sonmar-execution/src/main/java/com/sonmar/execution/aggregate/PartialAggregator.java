@@ -41,7 +41,7 @@ public final class PartialAggregator {
                             ? null
                             : ExpressionCompiler.compile(call.arguments().getFirst(), context),
                     filter == null ? null : ExpressionCompiler.compileFilter(filter, context),
-                    AggregateFunction.forCall(call) == AggregateFunction.APPROX_COUNT_DISTINCT));
+                    AggregateFunction.forCall(call).isHashed()));
         }
     }
 

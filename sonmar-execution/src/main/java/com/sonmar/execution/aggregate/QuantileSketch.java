@@ -35,9 +35,17 @@ final class QuantileSketch implements GroupState {
         this.fraction = fraction;
     }
 
+    /** Returns the sortable bits of a row's value, with 0 in place of -0. */
+    static long getBits(Vector values, int row) {
+        return LongExtremumAccumulator.toSortableBits(((DoubleVector) values).values()[row] + 0.0);
+    }
+
     @Override
     public void addValue(Vector values, int row) {
-        long bits = LongExtremumAccumulator.toSortableBits(((DoubleVector) values).values()[row] + 0.0);
+        addBits(getBits(values, row));
+    }
+
+    void addBits(long bits) {
         minBits = Math.min(minBits, bits);
         maxBits = Math.max(maxBits, bits);
         addToBin(bits >> DROPPED_BIT_COUNT, 1);
@@ -49,10 +57,23 @@ final class QuantileSketch implements GroupState {
         maxBits = Math.max(maxBits, input.getLong());
         while (input.hasRemaining()) {
             int entry = input.getInt();
-            addToBin(
-                    entry >> COUNT_BIT_COUNT,
-                    (entry & MAX_INLINE_COUNT) == 0 ? input.getLong() : entry & MAX_INLINE_COUNT);
+            addToBin(entry >> COUNT_BIT_COUNT, readCount(entry, input));
         }
+    }
+
+    /** Undoes {@link #mergeState}, except for the extrema, which the caller passes to {@link #setExtrema}. */
+    void subtractBins(ByteBuffer input) {
+        input.position(input.position() + 2 * Long.BYTES);
+        countPendingEntries();
+        while (input.hasRemaining()) {
+            int entry = input.getInt();
+            countBin(entry >> COUNT_BIT_COUNT, -readCount(entry, input));
+        }
+    }
+
+    void setExtrema(long newMinBits, long newMaxBits) {
+        minBits = newMinBits;
+        maxBits = newMaxBits;
     }
 
     @Override
@@ -67,10 +88,10 @@ final class QuantileSketch implements GroupState {
         }
         for (int id = 0; id < keys.length; id++) {
             int entry = (int) keys[id] << COUNT_BIT_COUNT;
-            if (counts[id] <= MAX_INLINE_COUNT) {
-                entries.putInt(entry | (int) counts[id]);
-            } else {
+            if (counts[id] > MAX_INLINE_COUNT) {
                 entries.putInt(entry).putLong(counts[id]);
+            } else if (counts[id] > 0) {
+                entries.putInt(entry | (int) counts[id]);
             }
         }
         output.write(entries.array(), 0, entries.position());
@@ -104,6 +125,10 @@ final class QuantileSketch implements GroupState {
                 + bins.getSizeInBytes()
                 + (long) Long.BYTES * counts.length
                 + (long) Integer.BYTES * pending.length;
+    }
+
+    private static long readCount(int entry, ByteBuffer input) {
+        return (entry & MAX_INLINE_COUNT) == 0 ? input.getLong() : entry & MAX_INLINE_COUNT;
     }
 
     private void addToBin(long bin, long count) {

@@ -1,0 +1,137 @@
+package com.sonmar.execution.aggregate;
+
+import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.Vector;
+import com.sonmar.execution.fragment.FragmentOutput;
+import com.sonmar.execution.plan.AggregateCall;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** The states of a {@link RetractableAggregation} over a changing set of rows. Used by one thread at a time. */
+public final class RetractableTable {
+    /** Empty groups are dropped once they are more than one in this many. */
+    private static final int GROUPS_PER_EMPTY_GROUP = 4;
+
+    private final RetractableAggregation aggregation;
+    private final int rowCountIndex;
+    private final boolean isGlobal;
+    private GroupTable table;
+    private int emptyGroupCount;
+
+    RetractableTable(RetractableAggregation aggregation) {
+        this.aggregation = aggregation;
+        rowCountIndex = aggregation.getRowCountIndex();
+        isGlobal = aggregation.getOutput().groupKeys().isEmpty();
+        table = aggregation.createGroupTable();
+    }
+
+    /**
+     * Merges the states of added rows and subtracts those of removed rows, each of which is in the table or in {@code added}.
+     * Returns false if a group lost more rows than it had; the table must then be discarded.
+     */
+    public boolean applyDelta(List<Batch> added, List<Batch> removed) {
+        added.forEach(table::mergeStates);
+        for (Batch states : removed) {
+            table.subtractStates(states);
+            int[] groups = table.getAssignedGroups();
+            long[] rowCounts = getRowCounts();
+            for (int row = 0; row < states.rowCount(); row++) {
+                if (rowCounts[groups[row]] < 0) {
+                    return false;
+                }
+                emptyGroupCount += rowCounts[groups[row]] == 0 && !isGlobal ? 1 : 0;
+            }
+        }
+        dropEmptyGroups();
+        return true;
+    }
+
+    /** Returns the retractable states of the nonempty groups, or of the global group. Adding them to a new table copies this one. */
+    public Batch getStates() {
+        return table.selectStates(findNonemptyGroups());
+    }
+
+    /**
+     * Returns the original aggregation's partial states of the groups that {@link #getStates} has, or only of those that {@code
+     * limit} admits. The result is empty if a state depends on values that were not kept, such as the runner-up of many removed maximums.
+     */
+    public Optional<Batch> computeOriginalStates(FragmentOutput.@Nullable GroupLimit limit) {
+        int[] groups = limit == null || isGlobal || limit.count() >= table.getGroupCount()
+                ? findNonemptyGroups()
+                : findFirstGroups(limit);
+        if (groups == null) {
+            return Optional.empty();
+        }
+        List<Vector> columns = table.selectKeys(groups);
+        int originalCount = aggregation.getOriginalAggregates().size();
+        List<Integer> ambiguousKeys = aggregation.getAmbiguousKeys();
+        for (int index = 0; index < originalCount + ambiguousKeys.size(); index++) {
+            List<Vector> states = table.getAccumulator(index).computeOriginalStates(groups);
+            if (states == null) {
+                return Optional.empty();
+            } else if (index < originalCount) {
+                columns.addAll(states);
+            } else {
+                columns.set(ambiguousKeys.get(index - originalCount), states.getFirst());
+            }
+        }
+        return Optional.of(new Batch(columns, groups.length));
+    }
+
+    public long getSizeInBytes() {
+        return table.getSizeInBytes();
+    }
+
+    /** {@link #emptyGroupCount} includes groups that have gained rows again, so they are counted before the table is copied. */
+    private void dropEmptyGroups() {
+        int maxEmptyCount = table.getGroupCount() / GROUPS_PER_EMPTY_GROUP;
+        if (emptyGroupCount <= maxEmptyCount) {
+            return;
+        }
+        int[] groups = findNonemptyGroups();
+        emptyGroupCount = table.getGroupCount() - groups.length;
+        if (emptyGroupCount > maxEmptyCount / 2) {
+            Batch states = table.selectStates(groups);
+            table = aggregation.createGroupTable();
+            table.setExpectedGroupCount(groups.length);
+            table.mergeStates(states);
+            emptyGroupCount = 0;
+        }
+    }
+
+    private long[] getRowCounts() {
+        return ((CountAccumulator) table.getAccumulator(rowCountIndex)).getCounts();
+    }
+
+    private int[] findNonemptyGroups() {
+        long[] rowCounts = getRowCounts();
+        int[] groups = new int[table.getGroupCount()];
+        int count = 0;
+        for (int group = 0; group < groups.length; group++) {
+            if (isGlobal || rowCounts[group] != 0) {
+                groups[count++] = group;
+            }
+        }
+        return count == groups.length ? groups : Arrays.copyOf(groups, count);
+    }
+
+    /** Returns null if a result that {@code limit} orders by is unknown. */
+    private int @Nullable [] findFirstGroups(FragmentOutput.GroupLimit limit) {
+        if (limit.count() == 0) {
+            return new int[0];
+        }
+        AggregateCall call = aggregation.getOriginalAggregates().get(limit.key().column());
+        Accumulator accumulator = table.getAccumulator(limit.key().column());
+        if (AggregateFunction.forCall(call) != AggregateFunction.AVG
+                && accumulator.findTotals() instanceof Accumulator.Totals totals) {
+            return FirstGroups.selectByTotal(totals, getRowCounts(), table.getGroupCount(), limit);
+        }
+        int[] groups = findNonemptyGroups();
+        List<Vector> states = accumulator.computeOriginalStates(groups);
+        return states == null
+                ? null
+                : FirstGroups.selectByResult(call, new Batch(states, groups.length), groups, limit);
+    }
+}
