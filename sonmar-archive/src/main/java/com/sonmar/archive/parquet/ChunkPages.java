@@ -3,6 +3,7 @@ package com.sonmar.archive.parquet;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterators;
+import com.google.common.hash.Hashing;
 import com.sonmar.common.error.SqlState;
 import io.airlift.compress.v3.lz4.Lz4Decompressor;
 import io.airlift.slice.Slice;
@@ -54,10 +55,17 @@ final class ChunkPages {
         List<StoredPage> pages = new ArrayList<>();
         ByteArrayInputStream input = new ByteArrayInputStream(bytes);
         while (input.available() > 0) {
+            long pageOffset = chunk.offset() + bytes.length - input.available();
             PageHeader header = Util.readPageHeader(input);
             Slice body =
                     Slices.wrappedBuffer(bytes, bytes.length - input.available(), header.getCompressed_page_size());
             input.skipNBytes(body.length());
+            if (header.isSetCrc()
+                    && header.getCrc()
+                            != Hashing.crc32().hashBytes(body.toByteBuffer()).asInt()) {
+                throw SqlState.DATA_CORRUPTED.toException(
+                        "the page at offset %d does not match its checksum", pageOffset);
+            }
             if (header.getType() != PageType.INDEX_PAGE) {
                 pages.add(new StoredPage(header, body));
             }

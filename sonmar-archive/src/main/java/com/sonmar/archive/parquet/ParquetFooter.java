@@ -2,6 +2,7 @@ package com.sonmar.archive.parquet;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Strings;
 import com.sonmar.common.codec.ByteSink;
 import com.sonmar.common.codec.Checksums;
 import com.sonmar.common.error.SonmarException;
@@ -13,7 +14,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.CompressionCodec;
@@ -25,8 +28,17 @@ import org.apache.parquet.format.Statistics;
 import org.apache.parquet.format.Util;
 import org.jspecify.annotations.Nullable;
 
-/** What a reader needs from the footer of a Parquet file whose columns are not nested. */
-public record ParquetFooter(List<SchemaElement> columns, List<RowGroupMetadata> rowGroups) {
+/**
+ * What a reader needs from the footer of a Parquet file whose columns are not nested.
+ *
+ * @param createdBy the writer's name and version; empty if unknown
+ * @param properties the file's key-value metadata, in which a missing value is empty
+ */
+public record ParquetFooter(
+        List<SchemaElement> columns,
+        List<RowGroupMetadata> rowGroups,
+        String createdBy,
+        Map<String, String> properties) {
     static final byte[] MAGIC = "PAR1".getBytes(StandardCharsets.US_ASCII);
     /** The key, in a column chunk's metadata, of the CRC-32C of its pages and their headers. */
     static final String CHECKSUM_KEY = "sonmar.crc32c";
@@ -116,7 +128,13 @@ public record ParquetFooter(List<SchemaElement> columns, List<RowGroupMetadata> 
                 firstRow += rowGroup.getNum_rows();
             }
         }
-        return new ParquetFooter(columns, rowGroups);
+        Map<String, String> properties =
+                Objects.requireNonNullElse(metadata.getKey_value_metadata(), List.<KeyValue>of()).stream()
+                        .collect(Collectors.toUnmodifiableMap(
+                                entry -> requireNonNull(entry.getKey()),
+                                entry -> Strings.nullToEmpty(entry.getValue()),
+                                (_, last) -> last));
+        return new ParquetFooter(columns, rowGroups, Strings.nullToEmpty(metadata.getCreated_by()), properties);
     }
 
     private static ChunkMetadata convertChunk(ColumnChunk chunk) {

@@ -141,7 +141,10 @@ final class SourceFile {
             int index = column.orElseThrow(() -> SqlState.UNDEFINED_COLUMN.toException(
                     "%s: column \"%s\" does not exist in table \"%s\"", path, name, table.name()));
             SourceType type = SourceType.fromSchema(element);
-            ValueConverter converter = ValueConverter.find(type, table.getColumnType(index))
+            ValueConverter converter = ValueConverter.find(
+                            type,
+                            table.getColumnType(index),
+                            LegacyCalendar.createConversion(element, footer.properties()))
                     .orElseThrow(() -> SqlState.DATATYPE_MISMATCH.toException(
                             "%s: column \"%s\" has Parquet type %s, which cannot be converted to %s",
                             path, name, type, table.getColumnType(index)));
@@ -156,7 +159,12 @@ final class SourceFile {
             if (mappingsByTableColumn.containsKey(index)) {
                 continue;
             }
-            Value value = PartitionDirectories.findValue(path.toAbsolutePath(), column)
+            OptionalInt expectedColumn = OptionalInt.of(index);
+            Value value = PartitionDirectories.findValue(
+                            path.toAbsolutePath().normalize(),
+                            footer.createdBy(),
+                            column,
+                            name -> findTableColumn(name).equals(expectedColumn))
                     .orElse(Value.ofNull(column.type()));
             constantsByTableColumn.put(index, value);
             if (!column.nullable() && value.object() == null) {

@@ -37,6 +37,7 @@ final class SourcePaths {
             }
             files.addAll(Files.isDirectory(path) ? findInDirectory(path, progress) : List.of(path));
         }
+        TableFormat.checkStandaloneFiles(files);
         return List.copyOf(files);
     }
 

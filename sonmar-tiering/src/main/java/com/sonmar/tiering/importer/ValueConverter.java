@@ -18,6 +18,7 @@ import java.time.Instant;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Converts the non-null values of a Parquet column to a table column's type, and only without loss. */
@@ -27,8 +28,12 @@ interface ValueConverter {
     /** Appends a row's value. It throws a SonmarException, ArithmeticException or NumberFormatException if it does not fit. */
     void appendValue(Vector source, int row, VectorBuilder target);
 
-    /** Returns nothing if values of {@code source} cannot be values of {@code target}. Times without a zone are UTC. */
-    static Optional<ValueConverter> find(SourceType source, DataType target) {
+    /**
+     * Returns nothing if values of {@code source} cannot be values of {@code target}. Times without a zone are UTC.
+     *
+     * @param toGregorian converts days or microseconds from the file's calendar
+     */
+    static Optional<ValueConverter> find(SourceType source, DataType target, LongUnaryOperator toGregorian) {
         Kind kind = source.kind();
         ValueConverter copy = (vector, row, builder) -> builder.appendRow(vector, row);
         if (kind == Kind.NULL) {
@@ -45,8 +50,9 @@ interface ValueConverter {
             case TEXT, VARCHAR, JSONB -> isText ? createParser(target) : null;
             case UUID -> kind == Kind.UUID ? copy : kind == Kind.STRING ? createParser(target) : null;
             case BYTEA -> isText || kind == Kind.UUID ? copy : null;
-            case DATE -> kind == Kind.DATE ? createRescaler(0, 0, Dates.MIN_DAY, Dates.MAX_DATE_DAY) : null;
-            case TIMESTAMP, TIMESTAMPTZ -> createTimestampConverter(source);
+            case DATE ->
+                kind == Kind.DATE ? createRescaler(0, 0, Dates.MIN_DAY, Dates.MAX_DATE_DAY, toGregorian) : null;
+            case TIMESTAMP, TIMESTAMPTZ -> createTimestampConverter(source, toGregorian);
             default -> null;
         };
         return Optional.ofNullable(converter);
@@ -83,7 +89,8 @@ interface ValueConverter {
         }
         boolean hasLongFactor =
                 source.kind() == Kind.DECIMAL && Math.abs(source.scale() - scale) <= DataType.MAX_LONG_PRECISION;
-        ValueConverter rescaler = hasLongFactor ? createRescaler(source.scale(), scale, min, max) : null;
+        ValueConverter rescaler =
+                hasLongFactor ? createRescaler(source.scale(), scale, min, max, LongUnaryOperator.identity()) : null;
         return (vector, row, builder) -> {
             if (rescaler != null && vector instanceof LongVector) {
                 rescaler.appendValue(vector, row, builder);
@@ -99,14 +106,15 @@ interface ValueConverter {
         };
     }
 
-    private static ValueConverter createRescaler(int sourceScale, int targetScale, long min, long max) {
+    private static ValueConverter createRescaler(
+            int sourceScale, int targetScale, long min, long max, LongUnaryOperator finisher) {
         long factor = LongMath.pow(10, Math.abs(targetScale - sourceScale));
         return (vector, row, builder) -> {
             long value = ((LongVector) vector).values()[row];
             checkLossless(targetScale >= sourceScale || value % factor == 0);
             long scaled = targetScale >= sourceScale ? Math.multiplyExact(value, factor) : value / factor;
             checkLossless(scaled >= min && scaled <= max);
-            builder.appendLong(scaled);
+            builder.appendLong(finisher.applyAsLong(scaled));
         };
     }
 
@@ -128,11 +136,11 @@ interface ValueConverter {
         };
     }
 
-    private static @Nullable ValueConverter createTimestampConverter(SourceType source) {
+    private static @Nullable ValueConverter createTimestampConverter(SourceType source, LongUnaryOperator toGregorian) {
         long min = Dates.MIN_DAY * Dates.MICROS_PER_DAY;
         long max = (Dates.MAX_TIMESTAMP_DAY + 1) * Dates.MICROS_PER_DAY - 1;
         if (source.kind() == Kind.TIMESTAMP) {
-            return createRescaler(source.scale(), MICROS_SCALE, min, max);
+            return createRescaler(source.scale(), MICROS_SCALE, min, max, toGregorian);
         }
         if (source.kind() != Kind.INT96_TIMESTAMP) {
             return null;
@@ -142,7 +150,7 @@ interface ValueConverter {
             long micros =
                     TimeUnit.SECONDS.toMicros(time.getEpochSecond()) + TimeUnit.NANOSECONDS.toMicros(time.getNano());
             checkLossless(time.getNano() % TimeUnit.MICROSECONDS.toNanos(1) == 0 && micros >= min && micros <= max);
-            builder.appendLong(micros);
+            builder.appendLong(toGregorian.applyAsLong(micros));
         };
     }
 

@@ -1,8 +1,11 @@
 package com.sonmar.tiering.importer;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Splitter;
+import com.sonmar.archive.parquet.ParquetFileWriter;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.error.SonmarException;
@@ -18,7 +21,9 @@ import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -26,16 +31,8 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.parquet.column.ParquetProperties.WriterVersion;
-import org.apache.parquet.example.data.Group;
 import org.apache.parquet.example.data.simple.NanoTime;
-import org.apache.parquet.example.data.simple.SimpleGroup;
-import org.apache.parquet.hadoop.ParquetWriter;
-import org.apache.parquet.hadoop.example.ExampleParquetWriter;
 import org.apache.parquet.hadoop.metadata.CompressionCodecName;
-import org.apache.parquet.io.LocalOutputFile;
-import org.apache.parquet.io.api.Binary;
-import org.apache.parquet.schema.MessageType;
-import org.apache.parquet.schema.MessageTypeParser;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -248,6 +245,159 @@ class ImporterTest {
                 .containsExactlyInAnyOrder(ByteString.ofUtf8("a/b+c"), ByteString.ofUtf8("web"), null);
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "sales region, sales%20region=west, west",
+        "sales region, Sales Region=west, west",
+        "a=b, a%3Db=c%3Dd, c=d",
+        "région, r%C3%A9gion=%C3%A9, é",
+        "100%, 100%=west, west",
+        "region, region=NULL, NULL"
+    })
+    void decodesPartitionNamesAndValues(String column, String partition, String expected) throws IOException {
+        TableDefinition table =
+                fixture.createTable(List.of(ID, new Column(2, column, DataType.TEXT, true)), List.of(), null);
+        writeIds(partition + "/a.parquet", 1);
+
+        importDirectory(table);
+
+        assertThat(fixture.readRows(fixture.readHead(table), List.of(1)))
+                .containsExactly(List.of(ByteString.ofUtf8(expected)));
+    }
+
+    @Test
+    void partitionDirectorySetsOnlyTheColumnOfItsLetterCase() throws IOException {
+        TableDefinition table = fixture.createTable(
+                List.of(ID, new Column(2, "v", DataType.BIGINT, true), new Column(3, "V", DataType.BIGINT, true)),
+                List.of(),
+                null);
+        writeIds("V=7/a.parquet", 1);
+
+        importDirectory(table);
+
+        assertThat(fixture.readRows(fixture.readHead(table), List.of(1, 2))).containsExactly(Arrays.asList(null, 7L));
+    }
+
+    @Test
+    void nullPartitionOfOtherWritersIsAmbiguousOnlyForText() throws IOException {
+        TableDefinition textTable =
+                fixture.createTable(List.of(ID, new Column(2, "v", DataType.TEXT, true)), List.of(), null);
+        TableDefinition dateTable =
+                fixture.createTable(List.of(ID, new Column(2, "v", DataType.DATE, true)), List.of(), null);
+        ParquetFileWriter writer = new ParquetFileWriter(List.of(ID));
+        writer.writeRowGroup(Batch.of(LongVector.of(1)));
+        Path partition = Files.createDirectory(directory.resolve("v=NULL"));
+        Files.write(partition.resolve("a.parquet"), writer.finishFile());
+
+        assertThatThrownBy(() -> importDirectory(textTable))
+                .hasMessageContainingAll("a.parquet", "column \"v\"", "ambiguous", "%4EULL");
+        importDirectory(dateTable);
+        Files.move(partition, directory.resolve("v=%4EULL"));
+        importDirectory(textTable);
+
+        assertThat(fixture.readRows(fixture.readHead(dateTable), List.of(0, 1)))
+                .containsExactly(Arrays.asList(1L, null));
+        assertThat(fixture.readRows(fixture.readHead(textTable), List.of(1)))
+                .containsExactly(List.of(ByteString.ofUtf8("NULL")));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "_delta_log/00000000000000000000.json, Delta Lake",
+        ".hoodie/hoodie.properties, Hudi",
+        "metadata/v2.metadata.json, Iceberg",
+        "metadata/00001-0b0c9d1e-7a52-4a3e-9c1f-5d1e6f7a8b9c.gz.metadata.json, Iceberg",
+        "schema/schema-0, Paimon",
+        "_spark_metadata/0, Spark Structured Streaming"
+    })
+    void rejectsFilesOfTableFormats(String metadataFile, String format) throws IOException {
+        TableDefinition table = fixture.createTable(List.of(ID), List.of(), null);
+        writeIds("sales/data/a.parquet", 1);
+        Path metadataPath = directory.resolve("sales").resolve(metadataFile);
+        Files.createDirectories(metadataPath.getParent());
+        Files.createFile(metadataPath);
+        Files.createSymbolicLink(directory.resolve(".link"), directory.resolve("sales/data"));
+
+        for (String path : List.of("", "sales", "sales/data", "sales/data/a.parquet", ".link")) {
+            assertThatThrownBy(() -> importPath(table, directory.resolve(path)), "path %s", path)
+                    .hasMessageContainingAll("sales", format);
+        }
+        assertThat(fixture.readHead(table).archive()).isNull();
+    }
+
+    @Test
+    void acceptsMetadataDirectoryOfNoTableFormat() throws IOException {
+        writeIds("a.parquet", 1);
+        Files.createFile(Files.createDirectory(directory.resolve("metadata")).resolve("export.metadata.json"));
+
+        assertThat(importDirectory(fixture.createTable(List.of(ID), List.of(), null)))
+                .isEqualTo(new ImportResult(1, 1, 0));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"PARQUET_1_0, false", "PARQUET_1_0, true", "PARQUET_2_0, false"})
+    void rejectsPageWithWrongChecksum(WriterVersion version, boolean hasDictionary) throws IOException {
+        TableDefinition table = fixture.createTable(EVENT_COLUMNS, List.of(), 1);
+        Path file = directory.resolve("a.parquet");
+        ParquetFiles.writeFile(
+                file,
+                "required int64 id; required binary note (STRING);",
+                Collections.nCopies(100, List.of(1L, "original")),
+                writer -> writer.withWriterVersion(version).withDictionaryEncoding(hasDictionary));
+        Files.writeString(file, Files.readString(file, ISO_8859_1).replace("original", "modified"), ISO_8859_1);
+
+        assertThatThrownBy(() -> importDirectory(table))
+                .hasMessageContainingAll("a.parquet", "column \"note\"", "checksum");
+        assertThat(fixture.readHead(table).archive()).isNull();
+    }
+
+    /** Day -353914 is 1001-01-01 in the Julian calendar. {@code expected} is what Spark reads. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            DATE   | version=3.5.0 legacyDateTime=                       | 1001-01-01T00:00:00Z
+            DATE   | version=2.4.8                                       | 1001-01-01T00:00:00Z
+            DATE   | version=3.5.0 legacyINT96= timeZone=UTC             | 1001-01-07T00:00:00Z
+            DATE   | writer.date.proleptic=false                         | 1001-01-01T00:00:00Z
+            MICROS | version=3.5.0 legacyDateTime= timeZone=UTC          | 1001-01-01T00:00:00Z
+            MICROS | version=3.5.0 legacyDateTime= timeZone=Europe/Paris | 1001-01-01T00:50:39Z
+            LOCAL  | version=3.5.0 legacyDateTime= timeZone=UTC          | 1001-01-07T00:00:00Z
+            INT96  | version=3.5.0 legacyINT96= timeZone=UTC             | 1001-01-01T00:00:00Z
+            INT96  | version=3.5.0 legacyDateTime= timeZone=UTC          | 1001-01-07T00:00:00Z
+            INT96  | version=3.0.1                                       |
+            MICROS | version=3.1.0 legacyDateTime=                       |
+            """)
+    void convertsFromLegacyCalendar(String encoding, String properties, Instant expected) throws IOException {
+        int day = -353_914;
+        boolean isDate = encoding.equals("DATE");
+        TableDefinition table = fixture.createTable(
+                List.of(ID, new Column(2, "v", isDate ? DataType.DATE : DataType.TIMESTAMPTZ, true)), List.of(), null);
+        Map.Entry<String, Object> field = switch (encoding) {
+            case "DATE" -> Map.entry("int32 v (DATE)", day);
+            case "INT96" -> Map.entry("int96 v", new NanoTime(JULIAN_DAY_OF_EPOCH + day, 0));
+            default ->
+                Map.entry(
+                        "int64 v (TIMESTAMP(MICROS," + encoding.equals("MICROS") + "))", day * Interval.MICROS_PER_DAY);
+        };
+        Map<String, String> footer = Splitter.on(' ')
+                .withKeyValueSeparator('=')
+                .split(properties.replaceAll("version|legacy|timeZone", "org.apache.spark.$0"));
+        ParquetFiles.writeFile(
+                directory.resolve("a.parquet"),
+                "required int64 id; required " + field.getKey() + ";",
+                List.of(List.of(1L, field.getValue())),
+                writer -> writer.withExtraMetaData(footer));
+
+        if (expected == null) {
+            assertThatThrownBy(() -> importDirectory(table))
+                    .hasMessageContainingAll("row 1, column \"v\"", "org.apache.spark.timeZone");
+        } else {
+            importDirectory(table);
+            long micros = expected.getEpochSecond() * 1_000_000;
+            assertThat(fixture.readRows(fixture.readHead(table), List.of(1)))
+                    .containsExactly(List.of(isDate ? micros / Interval.MICROS_PER_DAY : micros));
+        }
+    }
+
     @Test
     void rejectsTruncatedFile() throws IOException {
         TableDefinition table = fixture.createTable(List.of(ID), List.of(), null);
@@ -257,8 +407,12 @@ class ImporterTest {
     }
 
     private ImportResult importDirectory(TableDefinition table) {
+        return importPath(table, directory);
+    }
+
+    private static ImportResult importPath(TableDefinition table, Path path) {
         return new Importer(fixture.metadata, fixture.log, fixture.store, line -> {})
-                .importFiles(table.name(), List.of(directory));
+                .importFiles(table.name(), List.of(path));
     }
 
     private static List<List<Object>> createEvents(int firstId, int endId) {
@@ -281,30 +435,10 @@ class ImporterTest {
     private void writeFile(
             String name, String fields, List<List<Object>> rows, CompressionCodecName codec, WriterVersion version)
             throws IOException {
-        MessageType schema = MessageTypeParser.parseMessageType("message source { " + fields + " }");
-        try (ParquetWriter<Group> writer = ExampleParquetWriter.builder(new LocalOutputFile(directory.resolve(name)))
-                .withType(schema)
-                .withCompressionCodec(codec)
-                .withWriterVersion(version)
-                .withPageRowCountLimit(3000)
-                .withRowGroupRowCountLimit(20_000)
-                .build()) {
-            for (List<Object> row : rows) {
-                Group group = new SimpleGroup(schema);
-                for (int field = 0; field < row.size(); field++) {
-                    switch (row.get(field)) {
-                        case null -> {}
-                        case Integer value -> group.add(field, value);
-                        case Long value -> group.add(field, value);
-                        case Float value -> group.add(field, value);
-                        case Double value -> group.add(field, value);
-                        case NanoTime value -> group.add(field, value);
-                        case byte[] value -> group.add(field, Binary.fromConstantByteArray(value));
-                        default -> group.add(field, row.get(field).toString());
-                    }
-                }
-                writer.write(group);
-            }
-        }
+        ParquetFiles.writeFile(
+                directory.resolve(name),
+                fields,
+                rows,
+                writer -> writer.withCompressionCodec(codec).withWriterVersion(version));
     }
 }
