@@ -14,6 +14,10 @@ record LongRange(long low, long high) {
                 high < -maxMagnitude || high > maxMagnitude ? Long.MAX_VALUE : highMapper.applyAsLong(high));
     }
 
+    LongRange shiftEnds(long distance) {
+        return mapMicros(low -> low + distance, high -> high + distance);
+    }
+
     LongRange mapMicros(LongUnaryOperator lowMapper, LongUnaryOperator highMapper) {
         return mapEnds(MAX_MICROS, lowMapper, highMapper);
     }

@@ -7,19 +7,31 @@ import com.sonmar.common.type.Representation;
 import com.sonmar.common.type.TypeKind;
 import com.sonmar.common.type.Value;
 import com.sonmar.execution.plan.Comparison;
+import com.sonmar.functions.expression.EvaluationContext;
 import com.sonmar.functions.expression.Expression;
+import com.sonmar.functions.expression.Expressions;
+import com.sonmar.functions.resolve.FunctionResolver;
+import com.sonmar.functions.resolve.Volatility;
 import com.sonmar.functions.scalar.ComparisonOperator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Derives the bounds that a predicate implies for the columns of a scan, given the values that are known. */
 final class PredicateBounds {
+    /** Limits the planning time for a large join side or IN list. */
+    private static final int MAX_SEARCH_COUNT = 512;
+
     private final List<Integer> scanColumns;
     private final KnownValues knownValues;
     private final RangeInverter inverter;
+    private final EvaluationContext context;
+    private int searchCount;
 
     /** The predicates' first columns are {@code scanColumns}. */
-    PredicateBounds(List<Integer> scanColumns, KnownValues knownValues, RangeInverter inverter) {
+    PredicateBounds(
+            List<Integer> scanColumns, KnownValues knownValues, RangeInverter inverter, EvaluationContext context) {
+        this.context = context;
         this.scanColumns = scanColumns;
         this.knownValues = knownValues;
         this.inverter = inverter;
@@ -47,6 +59,11 @@ final class PredicateBounds {
                         .map(candidate ->
                                 deriveComparison(new Comparison(operand, ComparisonOperator.EQUAL, candidate)))
                         .toList());
+            case Expression.Call call
+            when ComparisonOperator.find(call) == ComparisonOperator.NOT_EQUAL && readsTime(call) ->
+                ColumnRanges.uniteBounds(Stream.of("<", ">")
+                        .map(symbol -> derivePredicate(new Expression.Call(symbol, call.arguments(), call.type())))
+                        .toList());
             default -> {
                 Comparison comparison = Comparison.match(predicate, operand -> !knownValues.isKnown(operand));
                 yield comparison == null ? ScanBounds.ALL : deriveComparison(comparison);
@@ -55,6 +72,23 @@ final class PredicateBounds {
     }
 
     private ScanBounds deriveComparison(Comparison comparison) {
+        // Constant folding writes a comparison that never holds, such as that of a date with noon, as x <> x.
+        if (comparison.isStrict()
+                && comparison.left().equals(comparison.right())
+                && FunctionResolver.getVolatility(comparison.left()) != Volatility.VOLATILE) {
+            return ColumnRanges.NONE;
+        }
+        if (searchCount < MAX_SEARCH_COUNT
+                && readsTime(comparison.left())
+                && knownValues.findValue(comparison.right()) instanceof Object limit
+                && MonotoneFunction.match(comparison.left(), knownValues, context)
+                        instanceof MonotoneFunction function) {
+            searchCount++;
+            return deriveLongRange(
+                    function.time(),
+                    function.invertComparison(
+                            comparison, new Value(comparison.right().type(), limit), context));
+        }
         // File statistics leave out NaN, so floating-point columns get no bounds.
         if (!knownValues.isKnown(comparison.right())
                 || !comparison.hasOneEncoding()
@@ -98,6 +132,13 @@ final class PredicateBounds {
         long high = restriction.range().high();
         return createBounds(
                 restriction.expression(), low == Long.MIN_VALUE ? null : low, high == Long.MAX_VALUE ? null : high);
+    }
+
+    private static boolean readsTime(Expression expression) {
+        return Expressions.anyMatch(
+                expression,
+                node -> node instanceof Expression.ColumnReference
+                        && RangeInverter.isTimestampOrDate(node.type().kind()));
     }
 
     private ScanBounds createBounds(Expression expression, @Nullable Object low, @Nullable Object high) {

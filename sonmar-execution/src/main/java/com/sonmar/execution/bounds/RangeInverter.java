@@ -14,27 +14,18 @@ import com.sonmar.functions.expression.Expressions;
 import com.sonmar.functions.numeric.Numerics;
 import com.sonmar.functions.scalar.ComparisonOperator;
 import com.sonmar.functions.time.DateField;
+import com.sonmar.functions.time.Dates;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Turns a range of an expression's value into a range, possibly wider, of the operand from which it is computed. */
 final class RangeInverter {
     private static final long DAY = Interval.MICROS_PER_DAY;
     private static final long HOUR = DAY / 24;
-    private static final long SECOND = 1_000_000;
-    /** The longest duration of each unit of date_trunc, in local time. */
-    private static final Map<DateField, Long> UNIT_MICROS = Map.of(
-            DateField.MILLISECOND, SECOND / 1000,
-            DateField.SECOND, SECOND,
-            DateField.MINUTE, 60 * SECOND,
-            DateField.HOUR, HOUR,
-            DateField.DAY, DAY,
-            DateField.WEEK, 7 * DAY,
-            DateField.MONTH, 31 * DAY,
-            DateField.QUARTER, 92 * DAY,
-            DateField.YEAR, 366 * DAY);
+    private static final int MAX_MONTH_COUNT = 12_000;
 
     private final KnownValues knownValues;
     private final EvaluationContext context;
@@ -65,7 +56,7 @@ final class RangeInverter {
         LongRange range = restriction.range();
         return switch (restriction.expression()) {
             case Expression.Cast cast -> invertCast(cast.operand(), cast.type().kind(), range);
-            case Expression.Call call when isTimestamp(call.type().kind()) -> invertCall(call, range);
+            case Expression.Call call when isTimestampOrDate(call.type().kind()) -> invertCall(call, range);
             default -> null;
         };
     }
@@ -90,7 +81,7 @@ final class RangeInverter {
         return new Restriction(
                 operand,
                 switch (source) {
-                    case DATE -> local.mapMicros(low -> Math.floorDiv(low, DAY), high -> Math.floorDiv(high, DAY));
+                    case DATE -> findDays(local);
                     case TIMESTAMPTZ -> getOffsets(null).convertToUtc(local);
                     default -> local;
                 });
@@ -106,11 +97,12 @@ final class RangeInverter {
         return switch (call.function()) {
             case "timezone" -> invertZoneConversion(arguments.getFirst(), second, range);
             case "date_trunc" -> first instanceof ByteString unit ? invertTruncation(unit, arguments, range) : null;
-            case "date_bin" ->
-                first instanceof Interval stride && isShort(stride)
-                        ? new Restriction(second, range.mapMicros(low -> low, high -> high + getMicros(stride) - 1))
-                        : null;
-            case "+" -> invertShift(arguments.getFirst(), second, 1, range);
+            case "date_bin", "time_bucket" ->
+                first instanceof Interval stride ? invertBinning(stride, arguments, range) : null;
+            case "+" ->
+                first == null
+                        ? invertShift(arguments.getFirst(), second, 1, range)
+                        : invertShift(second, arguments.getFirst(), 1, range);
             case "-" -> invertShift(arguments.getFirst(), second, -1, range);
             default -> null;
         };
@@ -126,32 +118,97 @@ final class RangeInverter {
     }
 
     private @Nullable Restriction invertTruncation(ByteString unit, List<Expression> arguments, LongRange range) {
-        DateField field = DateField.find(unit.toString());
-        Long unitMicros = field == null ? null : UNIT_MICROS.get(field);
+        TimeBuckets buckets = TimeBuckets.findForUnit(unit.toString());
         Expression operand = arguments.get(1);
         Object zone = arguments.size() > 2 ? knownValues.findValue(arguments.get(2)) : null;
-        if (unitMicros == null || !isTimestamp(operand.type().kind()) || (arguments.size() > 2 && zone == null)) {
+        if (buckets == null || !isTimestamp(operand.type().kind()) || (arguments.size() > 2 && zone == null)) {
             return null;
         }
         ZoneOffsets offsets = getOffsets(zone == null ? null : new Value(DataType.TEXT, zone));
         LongRange truncated = hasZone(operand) ? offsets.convertToLocal(range) : range;
-        LongRange local = truncated.mapMicros(low -> low, high -> high + unitMicros - 1);
+        LongRange local = buckets.invertRange(truncated);
         if (zone == null) {
             local = narrowToHour(operand, local);
         }
         return new Restriction(operand, hasZone(operand) ? offsets.convertToUtc(local) : local);
     }
 
-    private @Nullable Restriction invertShift(Expression operand, Expression addend, int sign, LongRange range) {
-        if (!(knownValues.findValue(addend) instanceof Interval interval)
-                || !isShort(interval)
-                || !isTimestamp(operand.type().kind())) {
+    private @Nullable Restriction invertBinning(Interval stride, List<Expression> arguments, LongRange range) {
+        Expression operand = arguments.get(1);
+        if (!isShort(stride)) {
             return null;
         }
-        long shift = sign * getMicros(interval);
-        // Days are added in local time, and two offsets of a zone differ by less than two days.
-        long margin = interval.days() != 0 && hasZone(operand) ? 2 * DAY : 0;
-        return new Restriction(operand, range.mapMicros(low -> low - shift - margin, high -> high - shift + margin));
+        long strideMicros = getMicros(stride);
+        if (stride.months() > 0 && strideMicros == 0 && arguments.size() == 2) {
+            return new Restriction(
+                    operand, TimeBuckets.ofMonths(stride.months()).invertRange(range));
+        }
+        if (stride.months() != 0 || strideMicros <= 0) {
+            return null;
+        }
+        Object origin = arguments.size() > 2 ? knownValues.findValue(arguments.get(2)) : (Object) Dates.BUCKET_ORIGIN;
+        return new Restriction(
+                operand,
+                origin instanceof Long micros
+                        ? TimeBuckets.ofStride(strideMicros, micros).invertRange(range)
+                        : range.mapMicros(low -> low, high -> high + strideMicros - 1));
+    }
+
+    private @Nullable Restriction invertShift(Expression operand, Expression addend, int sign, LongRange range) {
+        Object value = knownValues.findValue(addend);
+        boolean isDate = operand.type().kind() == TypeKind.DATE;
+        if (isDate && value instanceof Long number) {
+            LongRange shifted = range.shiftEnds(-sign * number);
+            return new Restriction(operand, addend.type().kind() == TypeKind.TIME ? findDays(shifted) : shifted);
+        }
+        if (!(value instanceof Interval interval)
+                || !isShort(interval)
+                || !isTimestampOrDate(operand.type().kind())) {
+            return null;
+        }
+        // The months and then the days are added in local time, and the microseconds last.
+        LongRange result = range.shiftEnds(-sign * interval.micros());
+        if (interval.days() != 0) {
+            result = mapLocalRange(operand, result, local -> local.shiftEnds(-sign * DAY * interval.days()));
+        }
+        if (interval.months() != 0) {
+            result = mapLocalRange(
+                    operand,
+                    result,
+                    local -> local.mapMicros(
+                            low -> subtractMonths(low, sign * interval.months(), false),
+                            high -> subtractMonths(high, sign * interval.months(), true)));
+        }
+        return new Restriction(operand, isDate ? findDays(result) : result);
+    }
+
+    private LongRange mapLocalRange(Expression operand, LongRange range, UnaryOperator<LongRange> mapper) {
+        if (!hasZone(operand)) {
+            return mapper.apply(range);
+        }
+        ZoneOffsets offsets = getOffsets(null);
+        return offsets.convertToUtc(mapper.apply(offsets.convertToLocal(range)));
+    }
+
+    /**
+     * Returns the first timestamp that adding {@code monthCount} months takes to {@code end} or later, or if {@code isHigh}, the
+     * last that it takes to {@code end} or earlier. The days that a month lacks all become its last day.
+     */
+    private static long subtractMonths(long end, int monthCount, boolean isHigh) {
+        long day = Dates.getDay(end);
+        long monthIndex = Dates.getMonthIndex(day) - monthCount;
+        long sourceDay = Dates.getFirstDayOfMonth(monthIndex) + Dates.getDayOfMonth(day) - 1;
+        long nextMonthDay = Dates.getFirstDayOfMonth(monthIndex + 1);
+        if (sourceDay >= nextMonthDay) {
+            return nextMonthDay * DAY - (isHigh ? 1 : 0);
+        }
+        boolean isLastDay = Dates.getDayOfMonth(day + 1) == 1;
+        return (isHigh && isLastDay ? nextMonthDay - 1 : sourceDay) * DAY + Dates.getMicrosOfDay(end);
+    }
+
+    /** Returns the days whose midnight is in {@code local}. */
+    private static LongRange findDays(LongRange local) {
+        return local.mapMicros(low -> Math.ceilDiv(low, DAY), high -> Math.floorDiv(high, DAY));
     }
 
     /** Narrows a range of the local time of {@code timestamp} that lies within one day to the hour that is required. */
@@ -200,7 +257,7 @@ final class RangeInverter {
     }
 
     private static boolean isShort(Interval interval) {
-        return interval.months() == 0
+        return Math.abs((long) interval.months()) <= MAX_MONTH_COUNT
                 && Math.abs((double) interval.days() * DAY) + Math.abs((double) interval.micros())
                         < LongRange.MAX_MICROS;
     }
@@ -217,7 +274,7 @@ final class RangeInverter {
         return kind == TypeKind.TIMESTAMP || kind == TypeKind.TIMESTAMPTZ;
     }
 
-    private static boolean isTimestampOrDate(TypeKind kind) {
+    static boolean isTimestampOrDate(TypeKind kind) {
         return isTimestamp(kind) || kind == TypeKind.DATE;
     }
 }

@@ -71,8 +71,8 @@ public final class ScanBoundsBuilder {
 
     private void restrictByRows(Batch build, int firstColumn, List<Expression> predicates) {
         KnownValues knownValues = new KnownValues(build, firstColumn, context);
-        PredicateBounds predicateBounds =
-                new PredicateBounds(scanColumns, knownValues, new RangeInverter(conjuncts, knownValues, context));
+        PredicateBounds predicateBounds = new PredicateBounds(
+                scanColumns, knownValues, new RangeInverter(conjuncts, knownValues, context), context);
         List<ScanBounds> alternatives = new ArrayList<>(build.rowCount());
         for (int row = 0; row < build.rowCount(); row++) {
             knownValues.setRow(row);

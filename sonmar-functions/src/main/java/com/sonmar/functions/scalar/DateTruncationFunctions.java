@@ -19,9 +19,6 @@ import java.util.function.LongUnaryOperator;
 
 /** {@code date_trunc}, {@code date_bin} and TimescaleDB's {@code time_bucket}. */
 final class DateTruncationFunctions {
-    /** A Monday, so that weekly buckets start on Mondays. */
-    private static final long BUCKET_ORIGIN = Dates.toDay(2000, 1, 3) * Dates.MICROS_PER_DAY;
-
     private static final long POSTGRES_EPOCH = Dates.toDay(2000, 1, 1) * Dates.MICROS_PER_DAY;
 
     private DateTruncationFunctions() {}
@@ -126,10 +123,10 @@ final class DateTruncationFunctions {
 
     private static LongUnaryOperator createBucketOperator(Interval width) {
         if (width.months() > 0 && width.days() == 0 && width.micros() == 0) {
-            return truncateMonths(SqlTimeZone.UTC, width.months(), 2000);
+            return truncateMonths(SqlTimeZone.UTC, width.months(), Dates.BUCKET_ORIGIN_YEAR);
         }
         long stride = getStrideMicros(width);
-        return value -> floorToStride(value, stride, BUCKET_ORIGIN);
+        return value -> floorToStride(value, stride, Dates.BUCKET_ORIGIN);
     }
 
     private static long floorToStride(long value, long stride, long origin) {
