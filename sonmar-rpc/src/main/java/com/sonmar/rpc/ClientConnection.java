@@ -1,6 +1,7 @@
 package com.sonmar.rpc;
 
 import com.sonmar.common.codec.MessageCodec;
+import com.sonmar.common.codec.WireCodec;
 import com.sonmar.common.concurrent.HandoffBatch;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.rpc.RpcException.Delivery;
@@ -69,7 +70,7 @@ final class ClientConnection extends SimpleChannelInboundHandler<Frame> {
         void complete(Frame reply) {
             try {
                 if (reply.kind() == Frame.Kind.REPLY) {
-                    result.complete(MessageCodec.decodeTransient(reply.payload(), method.replyType()));
+                    result.complete(WireCodec.decode(reply.payload(), method.replyType()));
                 } else {
                     Frame.Failure failure = MessageCodec.decode(reply.payload(), Frame.Failure.class);
                     result.completeExceptionally(new SonmarException(failure.state(), failure.message()));

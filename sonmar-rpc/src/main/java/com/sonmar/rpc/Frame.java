@@ -1,6 +1,6 @@
 package com.sonmar.rpc;
 
-import com.sonmar.common.codec.MessageCodec;
+import com.sonmar.common.codec.WireCodec;
 import com.sonmar.common.error.SqlState;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -17,7 +17,7 @@ import java.util.zip.CRC32C;
 record Frame(Kind kind, long callId, String methodName, byte[] payload) {
     static final int HEADER_BYTES = 20;
     static final int MAX_PAYLOAD_BYTES = 64 << 20;
-    static final byte PROTOCOL_VERSION = 1;
+    static final byte PROTOCOL_VERSION = 2;
     static final byte[] NO_PAYLOAD = {};
 
     /** What a frame costs in memory besides its payload, so that a byte limit also bounds the number of calls. */
@@ -37,8 +37,8 @@ record Frame(Kind kind, long callId, String methodName, byte[] payload) {
     record Failure(SqlState state, String message) {}
 
     /** Encodes a request or reply, or throws SQLSTATE 54000 if it exceeds {@link #MAX_PAYLOAD_BYTES}. */
-    static byte[] encodePayload(Object message) {
-        byte[] payload = MessageCodec.encodeTransient(message);
+    static <T> byte[] encodePayload(T message, Class<T> type) {
+        byte[] payload = WireCodec.encode(message, type);
         if (payload.length > MAX_PAYLOAD_BYTES) {
             throw SqlState.PROGRAM_LIMIT_EXCEEDED.toException(
                     "a %s message of %d bytes exceeds the limit of %d bytes",

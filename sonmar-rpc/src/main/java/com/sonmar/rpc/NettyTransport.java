@@ -98,7 +98,7 @@ public final class NettyTransport implements RpcClient, RpcServer, AutoCloseable
     @Override
     public <Q, R> CompletableFuture<R> call(NodeAddress address, RpcMethod<Q, R> method, Q request, Duration timeout) {
         try {
-            return getConnection(address).send(method, Frame.encodePayload(request), timeout);
+            return getConnection(address).send(method, Frame.encodePayload(request, method.requestType()), timeout);
         } catch (SonmarException e) {
             return CompletableFuture.failedFuture(e);
         }

@@ -1,6 +1,7 @@
 package com.sonmar.rpc;
 
 import com.sonmar.common.codec.MessageCodec;
+import com.sonmar.common.codec.WireCodec;
 import com.sonmar.common.concurrent.HandoffBatch;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
@@ -32,8 +33,8 @@ final class ServerConnection extends SimpleChannelInboundHandler<Frame> {
     record Handler<Q, R>(RpcMethod<Q, R> method, Function<Q, CompletableFuture<R>> function) {
         CompletableFuture<byte[]> handleRequest(byte[] payload) {
             try {
-                return function.apply(MessageCodec.decodeTransient(payload, method.requestType()))
-                        .thenApply(Frame::encodePayload);
+                return function.apply(WireCodec.decode(payload, method.requestType()))
+                        .thenApply(reply -> Frame.encodePayload(reply, method.replyType()));
             } catch (RuntimeException | StackOverflowError e) {
                 return CompletableFuture.failedFuture(e);
             }

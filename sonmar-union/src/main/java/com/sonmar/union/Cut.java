@@ -3,6 +3,7 @@ package com.sonmar.union;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.sonmar.common.codec.Checksums;
+import com.sonmar.common.codec.Varints;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.CatalogObject.SavedCut;
 import java.nio.ByteBuffer;
@@ -54,11 +55,11 @@ public record Cut(long catalogVersion, List<Long> positions, long timestampMicro
 
     /** Returns the format version, then in URL-safe Base64 the fields as unsigned LEB128 and their CRC-32C. */
     public String toToken() {
-        ByteBuffer buffer = ByteBuffer.allocate(10 * (positions.size() + 2) + Integer.BYTES);
-        writeVarint(buffer, catalogVersion);
-        writeVarint(buffer, timestampMicros);
+        ByteBuffer buffer = ByteBuffer.allocate(Varints.MAX_BYTES * (positions.size() + 2) + Integer.BYTES);
+        Varints.writeUnsigned(buffer, catalogVersion);
+        Varints.writeUnsigned(buffer, timestampMicros);
         for (long position : positions) {
-            writeVarint(buffer, position);
+            Varints.writeUnsigned(buffer, position);
         }
         buffer.putInt(Checksums.computeCrc32c(buffer.array(), 0, buffer.position()));
         return TOKEN_PREFIX
@@ -67,23 +68,9 @@ public record Cut(long catalogVersion, List<Long> positions, long timestampMicro
                         .encodeToString(Arrays.copyOf(buffer.array(), buffer.position()));
     }
 
-    private static void writeVarint(ByteBuffer buffer, long value) {
-        long remaining = value;
-        for (; remaining >>> 7 != 0; remaining >>>= 7) {
-            buffer.put((byte) (remaining | 0x80));
-        }
-        buffer.put((byte) remaining);
-    }
-
     private static long readVarint(ByteBuffer buffer) {
-        long value = 0;
-        for (int shift = 0; ; shift += 7) {
-            checkArgument(buffer.hasRemaining() && shift < Long.SIZE - 1);
-            byte next = buffer.get();
-            value |= (next & 0x7fL) << shift;
-            if (next >= 0) {
-                return value;
-            }
-        }
+        long value = Varints.readUnsigned(buffer);
+        checkArgument(value >= 0);
+        return value;
     }
 }

@@ -1,6 +1,7 @@
 package com.sonmar.archive.parquet;
 
 import com.sonmar.common.codec.ByteSink;
+import com.sonmar.common.codec.Varints;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
@@ -93,10 +94,6 @@ final class IntegerEncodings {
     }
 
     private static void writeVarint(long value, ByteSink sink) {
-        long remaining = value;
-        for (; remaining >>> 7 != 0; remaining >>>= 7) {
-            sink.putByte((int) remaining | 0x80);
-        }
-        sink.putByte((int) remaining);
+        Varints.writeUnsigned(sink.reserve(Varints.MAX_BYTES), value);
     }
 }

@@ -17,47 +17,32 @@ import com.fasterxml.jackson.dataformat.cbor.databind.CBORMapper;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
-import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.ByteString;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Value;
 import java.io.IOException;
+import java.lang.reflect.Type;
 import java.time.Duration;
-import java.util.Map;
-import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Function;
 
 /** Encodes records as CBOR, by their components. These may be sealed interfaces, durations, values and batches. */
 public final class MessageCodec {
-    private static final int MAX_DEFINITION_COUNT = 1024;
-    private static final ObjectMapper MAPPER = createMapper(new SimpleModule());
-    private static final ObjectMapper TRANSIENT_MAPPER = createMapper(createDefinitionModule());
+    private static final ObjectMapper MAPPER = createMapper();
 
     private MessageCodec() {}
 
     private record EncodedValue(DataType type, byte[] object) {}
 
     public static byte[] encode(Object message) {
-        return writeMessage(MAPPER, message);
+        return encodeAs(message, message.getClass());
     }
 
-    /** Encodes a message that is not stored. Its table definitions, which are most of a typical request, are encoded only once. */
-    public static byte[] encodeTransient(Object message) {
-        return writeMessage(TRANSIENT_MAPPER, message);
-    }
-
-    public static <T> T decodeTransient(byte[] bytes, Class<T> type) {
-        return readMessage(TRANSIENT_MAPPER, bytes, 0, bytes.length, type);
-    }
-
-    private static byte[] writeMessage(ObjectMapper mapper, Object message) {
+    static byte[] encodeAs(Object message, Type type) {
         try {
-            return mapper.writeValueAsBytes(message);
+            return MAPPER.writerFor(MAPPER.constructType(type)).writeValueAsBytes(message);
         } catch (IOException e) {
             throw new SonmarException(
-                    SqlState.INTERNAL_ERROR,
-                    "cannot encode " + message.getClass().getName() + ": " + e.getMessage(),
-                    e);
+                    SqlState.INTERNAL_ERROR, "cannot encode " + type.getTypeName() + ": " + e.getMessage(), e);
         }
     }
 
@@ -66,46 +51,24 @@ public final class MessageCodec {
     }
 
     public static <T> T decode(byte[] bytes, int offset, int length, Class<T> type) {
-        return readMessage(MAPPER, bytes, offset, length, type);
+        return type.cast(readMessage(bytes, offset, length, type));
     }
 
-    private static <T> T readMessage(ObjectMapper mapper, byte[] bytes, int offset, int length, Class<T> type) {
+    static Object decodeAs(byte[] bytes, Type type) {
+        return readMessage(bytes, 0, bytes.length, type);
+    }
+
+    private static Object readMessage(byte[] bytes, int offset, int length, Type type) {
         try {
-            return mapper.readValue(bytes, offset, length, type);
+            return MAPPER.readValue(bytes, offset, length, MAPPER.constructType(type));
         } catch (IOException e) {
             throw new SonmarException(
-                    SqlState.DATA_CORRUPTED, "cannot decode " + type.getName() + ": " + e.getMessage(), e);
+                    SqlState.DATA_CORRUPTED, "cannot decode " + type.getTypeName() + ": " + e.getMessage(), e);
         }
     }
 
-    private static SimpleModule createDefinitionModule() {
-        Function<ByteString, TableDefinition> decoder =
-                memoize(encoded -> decode(encoded.bytes(), TableDefinition.class));
+    private static ObjectMapper createMapper() {
         SimpleModule module = new SimpleModule();
-        addConversion(
-                module,
-                TableDefinition.class,
-                byte[].class,
-                memoize(MessageCodec::encode),
-                bytes -> decoder.apply(new ByteString(bytes)));
-        return module;
-    }
-
-    /** The cache is direct-mapped and takes no lock, so that simulations in one JVM do not affect each other's schedules. */
-    private static <K, V> Function<K, V> memoize(Function<K, V> function) {
-        AtomicReferenceArray<Map.Entry<K, V>> entries = new AtomicReferenceArray<>(MAX_DEFINITION_COUNT);
-        return key -> {
-            int slot = Math.floorMod(key.hashCode(), entries.length());
-            Map.Entry<K, V> entry = entries.get(slot);
-            if (entry == null || !entry.getKey().equals(key)) {
-                entry = Map.entry(key, function.apply(key));
-                entries.set(slot, entry);
-            }
-            return entry.getValue();
-        };
-    }
-
-    private static ObjectMapper createMapper(SimpleModule module) {
         addConversion(module, Batch.class, byte[].class, BatchCodec::encodeTransient, BatchCodec::decode);
         addConversion(module, ByteString.class, byte[].class, ByteString::bytes, ByteString::new);
         addConversion(module, Duration.class, Long.class, Duration::toNanos, Duration::ofNanos);

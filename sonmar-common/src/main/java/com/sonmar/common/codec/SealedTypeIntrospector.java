@@ -40,7 +40,7 @@ final class SealedTypeIntrospector extends JacksonAnnotationIntrospector {
         return super.findSubtypes(annotated);
     }
 
-    private static boolean isSealedInterface(Class<?> type) {
+    static boolean isSealedInterface(Class<?> type) {
         return type.isSealed() && type.isInterface() && type.getName().startsWith("com.sonmar.");
     }
 }
