@@ -101,9 +101,6 @@ final class PlannedStatement implements SessionStatement {
             return executeRead(parameters);
         }
         session.getTransaction().checkWritable(statement.kind().name().replace('_', ' '));
-        if (statement.cutHint() != null) {
-            throw SqlState.FEATURE_NOT_SUPPORTED.toException("the cut hint is supported only in queries");
-        }
         BoundStatement bound = planStatement(session.getCuts().getSharedCut());
         List<Value> values =
                 createContext(session.getCuts().getSharedCut()).collectParameterValues(bound.parameters(), parameters);
@@ -125,7 +122,7 @@ final class PlannedStatement implements SessionStatement {
     }
 
     private boolean isRead() {
-        return statement.kind() == Kind.QUERY || statement.kind() == Kind.COPY_TO;
+        return statement.kind().isRead();
     }
 
     private StatementResult executeRead(List<Value> parameters) {

@@ -89,7 +89,9 @@ final class ExpressionBinder {
     Expression bind(ExpressionNode node) {
         context.enterNesting();
         try {
-            return bindNode(node);
+            Expression expression = bindNode(node);
+            environment.checkHintScope(node.offset(), expression);
+            return expression;
         } catch (SonmarException error) {
             throw error instanceof SqlException
                     ? error

@@ -118,6 +118,7 @@ final class FromBinder {
             case TableReference table -> {
                 BoundQuery commonTable = table.schema() == null ? environment.findCommonTable(table.name()) : null;
                 if (commonTable == null) {
+                    environment.checkHintScope(table.offset(), table.name());
                     commonTable = context.getNamedRelations().findRelation(context, table);
                 }
                 yield commonTable == null

@@ -66,7 +66,7 @@ public final class StatementBinder {
     }
 
     private BoundStatement.Query bindQuery(QueryNode node) {
-        BoundQuery bound = new QueryBinder(Environment.of(context)).bindResolved(node);
+        BoundQuery bound = new QueryBinder(Environment.of(context, statement.unhintedRanges())).bindResolved(node);
         BoundQuery query = new BoundQuery(
                 bound.input(),
                 bound.names(),

@@ -126,8 +126,12 @@ final class Lexer {
                 position++;
             }
         } while (depth > 0);
-        if (text.charAt(start + 2) == '+') {
-            hints.put(start, text.substring(start + 3, position - 2));
+        // A row of plus or minus signs decorates a comment.
+        if (text.charAt(start + 2) == '+' && "+-".indexOf(text.charAt(start + 3)) < 0) {
+            String body = text.substring(start + 3, position - 2).strip();
+            if (!body.isEmpty()) {
+                hints.put(start, body);
+            }
         }
     }
 

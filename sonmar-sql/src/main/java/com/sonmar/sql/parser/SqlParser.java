@@ -1,6 +1,6 @@
 package com.sonmar.sql.parser;
 
-import com.sonmar.common.error.SqlState;
+import com.google.common.collect.ImmutableRangeSet;
 import com.sonmar.common.type.DataType;
 import com.sonmar.sql.statement.Command;
 import com.sonmar.sql.statement.DataStatement;
@@ -21,17 +21,12 @@ import com.sonmar.sql.syntax.StatementNode.UpdateNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Parses PostgreSQL 15's dialect. Malformed SQL is SQLSTATE 42601, and valid SQL that is not implemented is 0A000. */
 public final class SqlParser {
-    private static final Pattern CUT_HINT_START = Pattern.compile("(?i)\\bcut\\b");
-    private static final Pattern CUT_HINT = Pattern.compile("(?i)\\bcut\\s*\\(\\s*'((?:[^']++|'')*+)'\\s*\\)");
     private static final Set<String> UNSUPPORTED_STATEMENTS = Keywords.toSet("""
             alter checkpoint cluster comment do grant import listen
             load lock merge notify reassign refresh reindex revoke security""");
@@ -60,7 +55,8 @@ public final class SqlParser {
         ShapeBuilder shape = new ShapeBuilder();
         shape.disable();
         QueryParser queries = new QueryParser(new SqlParser(text).tokens, shape);
-        return new DataStatement(Kind.QUERY, null, 0, queries.parseQuery(queries.parseCommonTables()), null);
+        return new DataStatement(
+                Kind.QUERY, null, ImmutableRangeSet.of(), 0, queries.parseQuery(queries.parseCommonTables()), null);
     }
 
     /** Parses an expression whose literals are constants. */
@@ -78,18 +74,22 @@ public final class SqlParser {
 
     private List<Statement> parseStatements() {
         List<Statement> statements = new ArrayList<>();
-        int startOffset = 0;
-        while (tokens.peek().kind() != Token.Kind.END) {
-            if (tokens.isAt(";")) {
-                startOffset = tokens.next().end();
-                continue;
+        for (int startOffset = 0; ; startOffset = tokens.next().end()) {
+            if (tokens.isAtStatementEnd()) {
+                refuseHints(startOffset);
+            } else {
+                statements.add(parseStatement(startOffset));
+                if (!tokens.isAtStatementEnd()) {
+                    throw tokens.createSyntaxError();
+                }
+                if (!isRead(statements.getLast())) {
+                    refuseHints(startOffset);
+                }
             }
-            statements.add(parseStatement(startOffset));
-            if (!tokens.isAtStatementEnd()) {
-                throw tokens.createSyntaxError();
+            if (!tokens.isAt(";")) {
+                return statements;
             }
         }
-        return statements;
     }
 
     private Statement parseStatement(int startOffset) {
@@ -121,9 +121,6 @@ public final class SqlParser {
                 ? new SchemaCommandParser(tokens).tryParseCommand()
                 : null;
         if (schemaCommand != null) {
-            if (findCutHint(startOffset, tokens.getOffset()) != null) {
-                throw SqlException.forUnsupported(startOffset, "a cut hint in a statement that is not a query");
-            }
             return schemaCommand;
         }
         ShapeBuilder shape = new ShapeBuilder();
@@ -132,12 +129,21 @@ public final class SqlParser {
         int startIndex = tokens.getIndex();
         StatementNode syntax = parseSyntax(queries, shape);
         Kind kind = getKind(syntax);
-        String cutHint = findCutHint(startOffset, tokens.getOffset());
-        if (cutHint != null && kind != Kind.QUERY && kind != Kind.COPY_TO) {
-            throw SqlException.forUnsupported(startOffset, "a cut hint in a statement that is not a query");
+        List<Token> statementTokens = tokens.getTokensSince(startIndex);
+        CutHint hint = kind.isRead() ? findCutHint(startOffset) : null;
+        ImmutableRangeSet<Integer> unhintedRanges =
+                hint == null ? ImmutableRangeSet.of() : HintScopes.findUnhintedRanges(statementTokens, hint);
+        if (!unhintedRanges.isEmpty()) {
+            // The binder checks these ranges, and a cached plan would bypass it.
+            shape.disable();
         }
         return new DataStatement(
-                kind, cutHint, shape.getParameterCount(), syntax, shape.build(tokens.getTokensSince(startIndex)));
+                kind,
+                hint == null ? null : hint.reference(),
+                unhintedRanges,
+                shape.getParameterCount(),
+                syntax,
+                shape.build(statementTokens));
     }
 
     private Command parsePrepare(int startOffset) {
@@ -213,24 +219,22 @@ public final class SqlParser {
         };
     }
 
-    /** A malformed cut hint is an error, because ignoring it would answer at another cut. Other hints are comments. */
-    private @Nullable String findCutHint(int startOffset, int endOffset) {
-        String token = null;
-        for (Map.Entry<Integer, String> hint :
-                hints.subMap(startOffset, endOffset).entrySet()) {
-            Matcher start = CUT_HINT_START.matcher(hint.getValue());
-            Matcher cut = CUT_HINT.matcher(hint.getValue());
-            for (int index = 0; start.find(index); index = cut.end()) {
-                if (!cut.region(start.start(), hint.getValue().length()).lookingAt()) {
-                    throw new SqlException(SqlState.SYNTAX_ERROR, hint.getKey(), "a cut hint must be cut('<token>')");
-                }
-                String argument = cut.group(1).replace("''", "'");
-                if (token != null && !token.equals(argument)) {
-                    throw new SqlException(SqlState.SYNTAX_ERROR, hint.getKey(), "statement has conflicting cut hints");
-                }
-                token = argument;
-            }
+    /** Parses the hints between {@code startOffset} and the current token. */
+    private @Nullable CutHint findCutHint(int startOffset) {
+        return hints.isEmpty() ? null : CutHint.parseHints(hints.subMap(startOffset, true, tokens.getOffset(), false));
+    }
+
+    private void refuseHints(int startOffset) {
+        if (findCutHint(startOffset) instanceof CutHint hint) {
+            throw SqlException.forUnsupported(hint.offsets().first(), "a cut hint in a statement that is not a query");
         }
-        return token;
+    }
+
+    private static boolean isRead(Statement statement) {
+        return switch (statement) {
+            case DataStatement data -> data.kind().isRead();
+            case Command.Prepare prepare -> isRead(prepare.statement());
+            case Command command -> command instanceof Command.DeclareCursor;
+        };
     }
 }

@@ -1,5 +1,6 @@
 package com.sonmar.sql.statement;
 
+import com.google.common.collect.ImmutableRangeSet;
 import com.sonmar.sql.syntax.Shape;
 import com.sonmar.sql.syntax.StatementNode;
 import org.jspecify.annotations.Nullable;
@@ -8,15 +9,18 @@ import org.jspecify.annotations.Nullable;
  * A statement whose names and types the planner must resolve.
  *
  * @param cutHint the argument of the {@code cut('token')} hint, which selects the catalog to plan with
+ * @param unhintedRanges the offsets in the text to which {@code cutHint} does not apply; none if there is no hint
  * @param parameterCount the highest {@code $n} in the text
  * @param shape null for statements whose plans are not cached
  */
 public record DataStatement(
         Kind kind,
         @Nullable String cutHint,
+        ImmutableRangeSet<Integer> unhintedRanges,
         int parameterCount,
         StatementNode syntax,
-        @Nullable Shape shape) implements Statement {
+        @Nullable Shape shape)
+        implements Statement {
     public enum Kind {
         QUERY,
         INSERT,
@@ -25,6 +29,10 @@ public record DataStatement(
         COPY_FROM,
         COPY_TO,
         CREATE_TABLE,
-        CALL
+        CALL;
+
+        public boolean isRead() {
+            return this == QUERY || this == COPY_TO;
+        }
     }
 }
