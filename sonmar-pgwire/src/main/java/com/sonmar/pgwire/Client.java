@@ -19,6 +19,9 @@ public interface Client {
 
     PreparedStatements getPreparedStatements();
 
+    /** Refuses {@code feature}, which changes the session, if the session ends with the current statement. */
+    default void checkKeepsSession(String feature) {}
+
     enum Severity {
         NOTICE,
         WARNING

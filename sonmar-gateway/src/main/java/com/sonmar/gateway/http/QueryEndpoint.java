@@ -32,19 +32,16 @@ record QueryEndpoint(SessionServices services, HttpApi.Limits limits) {
 
     byte[] runQuery(User user, InetSocketAddress client, InputStream body) throws IOException {
         JsonNode request = readRequest(body);
-        Map<String, String> settings =
-                request.hasNonNull("cut") ? Map.of("sonmar.cut", getText(request, "cut")) : Map.of();
+        String sql = getText(request, "sql");
+        String cut = request.hasNonNull("cut") ? getText(request, "cut") : "";
         ByteArrayOutputStream output = new ByteArrayOutputStream();
-        try (var _ = services.sessions().trackHttpStatement(user.name(), client, getText(request, "sql"));
-                GatewaySession session = new GatewaySession(services, user, settings, new RequestClient());
+        try (var _ = services.sessions().trackHttpStatement(user.name(), client, sql);
+                GatewaySession session =
+                        new GatewaySession(services, user, Map.of("sonmar.cut", cut), new RequestClient());
                 JsonGenerator json = MAPPER.createGenerator(output)) {
-            List<SessionStatement> statements = session.parse(getText(request, "sql"));
-            if (statements.size() != 1) {
-                throw SqlState.SYNTAX_ERROR.toException(
-                        "field \"sql\" has %d statements; expected 1", statements.size());
-            }
+            SessionStatement statement = session.createStatement(RequestStatements.parseStatement(sql, cut), sql);
             json.writeStartObject();
-            switch (statements.getFirst().execute(List.of())) {
+            switch (statement.execute(List.of())) {
                 case StatementResult.Rows rows -> writeRows(rows.columns(), rows.batches(), json, output);
                 case StatementResult.Completion completion -> {
                     writeRows(List.of(), BatchStream.of(List.of()), json, output);

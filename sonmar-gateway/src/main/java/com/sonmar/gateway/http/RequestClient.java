@@ -9,8 +9,6 @@ import java.io.InputStream;
 
 /** The client of an HTTP query, which has no connection state and no channel for notices or COPY. */
 final class RequestClient implements Client {
-    private final PreparedStatements statements = new PreparedStatements();
-
     @Override
     public int getProcessId() {
         throw toUnsupported("pg_backend_pid()");
@@ -31,7 +29,17 @@ final class RequestClient implements Client {
 
     @Override
     public PreparedStatements getPreparedStatements() {
-        return statements;
+        throw toSessionError("a prepared statement");
+    }
+
+    @Override
+    public void checkKeepsSession(String feature) {
+        throw toSessionError(feature);
+    }
+
+    static SonmarException toSessionError(String feature) {
+        return SqlState.FEATURE_NOT_SUPPORTED.toException(
+                "%s needs the PostgreSQL protocol: each HTTP request has its own session and commits at once", feature);
     }
 
     private static SonmarException toUnsupported(String feature) {

@@ -68,15 +68,20 @@ public final class GatewaySession implements Session {
             throw new PositionedException(e, e.getPosition(sql));
         }
         return statements.stream()
-                .<SessionStatement>map(statement -> switch (statement) {
-                    case Command.DeclareCursor declare ->
-                        new DeclareStatement(this, declare, new PlannedStatement(this, declare.query(), sql));
-                    case Command.Prepare prepare -> new PrepareStatement(this, prepare, sql);
-                    case Command.Execute execute -> new ExecuteStatement(this, execute);
-                    case Command command -> new CommandStatement(this, command);
-                    case DataStatement data -> new PlannedStatement(this, data, sql);
-                })
+                .map(statement -> createStatement(statement, sql))
                 .toList();
+    }
+
+    /** Returns the executable form of {@code statement}, which was parsed from {@code sql}. */
+    public SessionStatement createStatement(Statement statement, String sql) {
+        return switch (statement) {
+            case Command.DeclareCursor declare ->
+                new DeclareStatement(this, declare, new PlannedStatement(this, declare.query(), sql));
+            case Command.Prepare prepare -> new PrepareStatement(this, prepare, sql);
+            case Command.Execute execute -> new ExecuteStatement(this, execute);
+            case Command command -> new CommandStatement(this, command);
+            case DataStatement data -> new PlannedStatement(this, data, sql);
+        };
     }
 
     @Override

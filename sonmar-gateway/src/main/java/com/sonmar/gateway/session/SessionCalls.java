@@ -96,6 +96,7 @@ final class SessionCalls {
         if (!function.equals("set_config")) {
             return Value.ofBoolean(signalSession(Integer.parseInt(first), function.equals("pg_terminate_backend")));
         }
+        session.getClient().checkKeepsSession("set_config()");
         session.setVariable(
                 first,
                 Objects.toString(arguments.get(1), null),

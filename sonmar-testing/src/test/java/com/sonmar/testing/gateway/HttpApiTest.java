@@ -19,6 +19,8 @@ import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code /v1/query} and {@code /v1/tables/{table}/events}. */
 class HttpApiTest {
@@ -99,6 +101,54 @@ class HttpApiTest {
         assertError(cluster.sendGet(GATEWAY, "/v1/query"), 405, "08P01");
         assertError(cluster.sendGet(GATEWAY, "/v2"), 404, "42704");
         assertThat(cluster.sendGet(GATEWAY, "/").body()).contains("<title>Sonmar</title>");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "BEGIN",
+                "START TRANSACTION READ ONLY",
+                "COMMIT",
+                "ROLLBACK",
+                "SAVEPOINT s",
+                "RELEASE s",
+                "ROLLBACK TO s",
+                "SET TimeZone = 'Asia/Tokyo'",
+                "SET LOCAL sonmar.cache = off",
+                "SET sonmar.idempotency_key = 'k'",
+                "SET TRANSACTION READ ONLY",
+                "SET SESSION CHARACTERISTICS AS TRANSACTION READ ONLY",
+                "SELECT set_config('TimeZone', 'Asia/Tokyo', false)",
+                "RESET TimeZone",
+                "RESET ALL",
+                "DISCARD ALL",
+                "PREPARE p AS SELECT 1",
+                "EXECUTE p",
+                "DEALLOCATE ALL",
+                "DECLARE c CURSOR WITH HOLD FOR SELECT 1",
+                "FETCH c",
+                "CLOSE ALL",
+                "SHOW sonmar.last_cut"
+            })
+    void refusesStatementThatNeedsSession(String sql) throws Exception {
+        assertError(sendQuery(Map.of("sql", sql)), 400, "0A000");
+    }
+
+    @Test
+    void refusesCutForStatementThatIsNotQuery() throws Exception {
+        cluster.execute("CREATE TABLE kept (id integer PRIMARY KEY)");
+        String token = MAPPER.readTree(sendQuery(Map.of("sql", "TABLE kept")).body())
+                .get("cut")
+                .asText();
+        cluster.execute("INSERT INTO kept VALUES (1)");
+        for (String sql : List.of("DELETE FROM kept", "INSERT INTO kept VALUES (2)", "TRUNCATE kept")) {
+            assertError(sendQuery(Map.of("sql", sql, "cut", token)), 400, "0A000");
+        }
+        assertThat(cluster.queryRows("TABLE kept")).containsExactly(List.of("1"));
+        for (String sql : List.of("SHOW TimeZone", "SHOW ALL", "ANALYZE", "TRUNCATE kept")) {
+            assertThat(sendQuery(Map.of("sql", sql)).statusCode()).as(sql).isEqualTo(200);
+        }
+        assertThat(cluster.queryRows("TABLE kept")).isEmpty();
     }
 
     @Test

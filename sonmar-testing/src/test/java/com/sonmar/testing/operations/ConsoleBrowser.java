@@ -6,8 +6,10 @@ import static org.awaitility.Awaitility.await;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
+import org.openqa.selenium.Rectangle;
 import org.openqa.selenium.StaleElementReferenceException;
 import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
@@ -18,6 +20,8 @@ import org.openqa.selenium.logging.LogType;
 
 /** The console in headless Chromium, which can resolve no host but loopback. */
 record ConsoleBrowser(ChromeDriver driver) implements AutoCloseable {
+    private static final int CONTROL_MODIFIER = 2;
+
     static ConsoleBrowser openPage(URI uri) {
         ChromeOptions options = new ChromeOptions()
                 .setBinary(OutsidePrograms.findOnPath("chromium"))
@@ -47,6 +51,40 @@ record ConsoleBrowser(ChromeDriver driver) implements AutoCloseable {
         editor.clear();
         editor.sendKeys(sql, Keys.chord(Keys.CONTROL, Keys.ENTER));
         waitUntilIdle();
+    }
+
+    /** The second click arrives after the statement has ended, as it does for a fast statement. */
+    void doubleClickRun() {
+        Rectangle button = driver.findElement(By.id("run")).getRect();
+        for (int clickCount = 1; clickCount <= 2; clickCount++) {
+            for (String type : List.of("mousePressed", "mouseReleased")) {
+                driver.executeCdpCommand(
+                        "Input.dispatchMouseEvent",
+                        Map.of(
+                                "type",
+                                type,
+                                "x",
+                                button.x + button.width / 2,
+                                "y",
+                                button.y + button.height / 2,
+                                "button",
+                                "left",
+                                "clickCount",
+                                clickCount));
+            }
+            waitUntilIdle();
+        }
+    }
+
+    /** Holds Ctrl+Enter in the editor until the key repeats. */
+    void holdRunShortcut() {
+        driver.findElement(By.id("sql")).click();
+        for (boolean isRepeat : List.of(false, true)) {
+            driver.executeCdpCommand(
+                    "Input.dispatchKeyEvent",
+                    Map.of("type", "keyDown", "key", "Enter", "modifiers", CONTROL_MODIFIER, "autoRepeat", isRepeat));
+            waitUntilIdle();
+        }
     }
 
     void clickLabel(String label) {

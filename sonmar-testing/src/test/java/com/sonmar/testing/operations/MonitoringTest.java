@@ -168,6 +168,22 @@ class MonitoringTest {
 
     @Test
     @OutsidePrograms.Required
+    void consoleRunsWriteOnceForEachGesture() throws SQLException {
+        cluster.execute("CREATE TABLE gestures (id integer)");
+        try (ConsoleBrowser browser = ConsoleBrowser.openPage(getConsoleUri())) {
+            browser.runStatement("INSERT INTO gestures VALUES (1)");
+            browser.doubleClickRun();
+            assertThat(cluster.queryRows("TABLE gestures")).hasSize(2);
+            browser.holdRunShortcut();
+            assertThat(cluster.queryRows("TABLE gestures")).hasSize(3);
+
+            browser.runStatement("BEGIN");
+            browser.waitForText("#answer .error", "0A000", "transaction");
+        }
+    }
+
+    @Test
+    @OutsidePrograms.Required
     void consoleChartsTheDemoTables() throws SQLException {
         cluster.execute(
                 "CREATE TABLE stores (store_id integer)",

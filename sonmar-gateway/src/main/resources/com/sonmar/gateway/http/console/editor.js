@@ -13,9 +13,18 @@ form.onsubmit = event => {
   event.preventDefault();
   showAnswer(sqlInput.value, cutInput.value.trim(), null);
 };
-sqlInput.onkeydown = event => {
-  if (event.key === 'Enter' && (event.ctrlKey || event.metaKey)) {
-    form.requestSubmit();
+// A statement can end between the clicks of a double click or the repetitions of a held key, and must not run again.
+runButton.onclick = event => {
+  if (event.detail > 1) {
+    event.preventDefault();
+  }
+};
+form.onkeydown = event => {
+  if (event.key === 'Enter' && (event.target !== sqlInput || event.ctrlKey || event.metaKey)) {
+    event.preventDefault();
+    if (!event.repeat) {
+      form.requestSubmit();
+    }
   }
 };
 
