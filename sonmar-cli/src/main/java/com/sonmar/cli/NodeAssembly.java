@@ -10,8 +10,8 @@ import com.sonmar.gateway.GatewaySettings;
 import com.sonmar.incremental.IncrementalSettings;
 import com.sonmar.ingest.IngestSettings;
 import com.sonmar.log.LogSettings;
-import com.sonmar.logserver.LogNode;
 import com.sonmar.logserver.LogServerSettings;
+import com.sonmar.logserver.restore.RestorableLogNode;
 import com.sonmar.node.Node;
 import com.sonmar.node.NodeContext;
 import com.sonmar.node.RoleService;
@@ -48,7 +48,7 @@ final class NodeAssembly {
     static RoleService startRole(NodeContext context) {
         return switch (context.self().role()) {
             case METADATA -> Node.NO_SERVICE;
-            case LOG -> LogNode.start(context);
+            case LOG -> RestorableLogNode.start(context);
             case WORKER, SCANNER -> WorkerNode.start(context);
             case GATEWAY -> GatewayNode.start(context);
             case TIERING -> TieringNode.start(context);

@@ -1,7 +1,9 @@
 package com.sonmar.cli;
 
 import com.sonmar.archive.ObjectStore;
+import com.sonmar.common.codec.MessageCodec;
 import com.sonmar.common.settings.Settings;
+import com.sonmar.kafka.TaskProgress;
 import com.sonmar.metadata.zookeeper.ZooKeeperMetadataClient;
 import com.sonmar.rpc.NettyTransport;
 import com.sonmar.tiering.ClusterRestore;
@@ -15,7 +17,7 @@ import picocli.CommandLine.Spec;
 @Command(
         name = "restore",
         description =
-                "Rebuild a cluster that has lost all its metadata from the backup in the object store. Rows that only the log nodes had are not recovered.")
+                "Rebuild a cluster that has lost all its metadata from the object store and the disks of the running log nodes.")
 final class RestoreCommand implements Runnable {
     @Option(
             names = "--config",
@@ -31,6 +33,11 @@ final class RestoreCommand implements Runnable {
     @Nullable
     String clusterId;
 
+    @Option(
+            names = "--allow-data-loss",
+            description = "Continue although the running log nodes' disks may lack acknowledged writes.")
+    boolean allowsDataLoss;
+
     @Spec
     CommandSpec command = CommandSpec.create();
 
@@ -40,8 +47,15 @@ final class RestoreCommand implements Runnable {
         try (NettyTransport transport = new NettyTransport(settings);
                 ZooKeeperMetadataClient metadata = ZooKeeperMetadataClient.connectTool("restore", settings, transport);
                 ObjectStore store = new ObjectStore(settings)) {
-            new ClusterRestore(store, clusterId)
-                    .restoreCluster(metadata, command.commandLine().getOut()::println);
+            ClusterRestore restore = new ClusterRestore(store, metadata, transport, clusterId);
+            if (!allowsDataLoss) {
+                restore.checkDisksComplete();
+            }
+            restore.restoreCluster(
+                    register -> MessageCodec.decode(register.value(), TaskProgress.class)
+                                    .pendingBatch()
+                            == null,
+                    command.commandLine().getOut()::println);
         }
     }
 }

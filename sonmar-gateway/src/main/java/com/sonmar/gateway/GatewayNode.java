@@ -30,8 +30,10 @@ import com.sonmar.kafka.ClientSecrets;
 import com.sonmar.kafka.SourceCatalog;
 import com.sonmar.kafka.SourceRunner;
 import com.sonmar.log.client.RemoteLogClient;
+import com.sonmar.log.restore.LoggedRegisterStore;
 import com.sonmar.metadata.MetadataClient;
 import com.sonmar.metadata.MetadataSettings;
+import com.sonmar.metadata.RegisterStore;
 import com.sonmar.node.NodeContext;
 import com.sonmar.node.RoleService;
 import com.sonmar.pgwire.ClientSecurity;
@@ -75,8 +77,10 @@ public final class GatewayNode implements RoleService {
         new StorageTables(metadata, context.rpcClient(), archive, coordinator).registerTables(systemTables);
         AccountTables.registerTables(systemTables);
         ClientSecrets secrets = new ClientSecrets(settings);
-        sourceRunner =
-                new SourceRunner(metadata, context.self().name(), coordinator.getCutResolver(), writeService, secrets);
+        RegisterStore registers = new LoggedRegisterStore(
+                metadata.getRegisterStore(), log, metadata.getClusterInfo().logId());
+        sourceRunner = new SourceRunner(
+                metadata, registers, context.self().name(), coordinator.getCutResolver(), writeService, secrets);
         KafkaMonitoring.registerSources(sourceRunner, systemTables, context.meterRegistry());
         PostgresCatalog postgresCatalog = new PostgresCatalog(systemTables, archive);
         postgresCatalog.registerTables();
@@ -98,8 +102,7 @@ public final class GatewayNode implements RoleService {
                 postgresCatalog,
                 new ClusterSessions(metadata.getMembership(), context.rpcClient()),
                 authenticator,
-                new SourceCatalog(
-                        metadata.getCatalogStore(), metadata.getRegisterStore(), coordinator.getCutResolver(), secrets),
+                new SourceCatalog(metadata.getCatalogStore(), registers, coordinator.getCutResolver(), secrets),
                 Map.of(
                         "sonmar.metadata_address", joinItems(settings.get(MetadataSettings.SERVERS)),
                         "sonmar.object_store_endpoints", joinItems(settings.get(ArchiveSettings.ENDPOINTS))));

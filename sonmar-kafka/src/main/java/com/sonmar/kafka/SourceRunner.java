@@ -27,6 +27,7 @@ public final class SourceRunner implements AutoCloseable {
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(5);
 
     private final MetadataClient metadata;
+    private final RegisterStore taskRegisters;
     private final String gatewayName;
     private final CutResolver cuts;
     private final LogWriteService writer;
@@ -47,11 +48,13 @@ public final class SourceRunner implements AutoCloseable {
 
     public SourceRunner(
             MetadataClient metadata,
+            RegisterStore taskRegisters,
             String gatewayName,
             CutResolver cuts,
             LogWriteService writer,
             ClientSecrets secrets) {
         this.metadata = metadata;
+        this.taskRegisters = taskRegisters;
         this.gatewayName = gatewayName;
         this.cuts = cuts;
         this.writer = writer;
@@ -117,7 +120,7 @@ public final class SourceRunner implements AutoCloseable {
             }
         });
         for (TaskId id : assigned) {
-            SourceTask task = new SourceTask(id, metadata.getRegisterStore(), cuts, writer, secrets);
+            SourceTask task = new SourceTask(id, taskRegisters, cuts, writer, secrets);
             tasks.put(id, task);
             threads.execute(task);
         }

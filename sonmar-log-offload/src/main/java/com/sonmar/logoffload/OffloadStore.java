@@ -5,6 +5,7 @@ import com.google.common.collect.Range;
 import com.google.common.primitives.Bytes;
 import com.sonmar.archive.Caches;
 import com.sonmar.archive.ObjectStore;
+import com.sonmar.common.codec.ChecksummedCodec;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.concurrent.TaskGroup;
 import com.sonmar.common.error.SonmarException;
@@ -90,7 +91,7 @@ public final class OffloadStore {
                 store.write(getEntriesLocation(range, table.getKey()), bytes);
             }
         });
-        store.write(getIndexLocation(range), RecordCodec.encodeObject(new Index(List.copyOf(blocks))));
+        store.write(getIndexLocation(range), ChecksummedCodec.encodeObject(new Index(List.copyOf(blocks))));
     }
 
     /** Returns the object of one table's {@code entries}, and adds its blocks to {@code blocks}. */
@@ -101,7 +102,7 @@ public final class OffloadStore {
             for (long byteCount = 0; end < entries.size() && byteCount < BLOCK_BYTES; end++) {
                 byteCount += getSizeInBytes(entries.get(end));
             }
-            byte[] bytes = RecordCodec.encodeObject(new BlockEntries(entries.subList(start, end)));
+            byte[] bytes = ChecksummedCodec.encodeObject(new BlockEntries(entries.subList(start, end)));
             DataEntry first = entries.get(start);
             blocks.add(new Block(
                     first.tableId(), first.position(), entries.get(end - 1).position(), offset, offset + bytes.length));
@@ -113,7 +114,7 @@ public final class OffloadStore {
 
     /** Declares that {@code range}, whose entries are lost, has none. */
     public void writeEmptySegment(SegmentRange range) {
-        store.write(getIndexLocation(range), RecordCodec.encodeObject(new Index(List.of())));
+        store.write(getIndexLocation(range), ChecksummedCodec.encodeObject(new Index(List.of())));
     }
 
     /** Returns the end of the last stored segment, or 0. */
@@ -172,7 +173,7 @@ public final class OffloadStore {
     private ReadResult readSegment(SegmentRange range, ReadRequest request) {
         Index index = Futures.getResult(indexes.get(
                 getIndexLocation(range),
-                location -> RecordCodec.decodeObject(location, store.read(location), Index.class)));
+                location -> ChecksummedCodec.decodeObject(location, store.read(location), Index.class)));
         Map<Long, List<Block>> blocksByTable = new TreeMap<>();
         long byteCount = 0;
         long end = range.end();
@@ -207,7 +208,8 @@ public final class OffloadStore {
         byte[] bytes = store.readRange(location, offset, blocks.getLast().endOffset() - offset);
         return blocks.stream()
                 .map(block -> Arrays.copyOfRange(bytes, block.startOffset() - offset, block.endOffset() - offset))
-                .flatMap(block -> RecordCodec.decodeObject(location, block, BlockEntries.class).entries().stream());
+                .flatMap(
+                        block -> ChecksummedCodec.decodeObject(location, block, BlockEntries.class).entries().stream());
     }
 
     private NavigableMap<Long, SegmentRange> listSegments(int shard) {

@@ -12,6 +12,7 @@ import com.sonmar.node.RoleService;
 import com.sonmar.rpc.NodeAddress;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
@@ -33,7 +34,7 @@ public final class LogNode implements RoleService {
     private final LogServer server;
 
     private LogNode(NodeContext context) throws IOException {
-        disk = new FileDisk(context.dataDirectory().resolve("wal"));
+        disk = new FileDisk(getWalDirectory(context));
         Membership membership = context.metadata().getMembership();
         Supplier<List<NodeAddress>> memberAddresses = () ->
                 membership.getMembers(Role.LOG).stream().map(Member::rpcAddress).toList();
@@ -63,6 +64,10 @@ public final class LogNode implements RoleService {
             throw new SonmarException(
                     SqlState.IO_ERROR, "cannot open the log in " + context.dataDirectory() + ": " + e, e);
         }
+    }
+
+    public static Path getWalDirectory(NodeContext context) {
+        return context.dataDirectory().resolve("wal");
     }
 
     private static ExecutorService createExecutor(String threadName, int threadCount) {

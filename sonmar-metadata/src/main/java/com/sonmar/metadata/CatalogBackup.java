@@ -1,6 +1,10 @@
 package com.sonmar.metadata;
 
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
@@ -24,6 +28,18 @@ public record CatalogBackup(ClusterInfo cluster, List<Version> versions) {
                 version,
                 included.isEmpty() ? 0 : included.getLast().contentVersion(),
                 included.stream().map(Version::edit).toList());
+    }
+
+    /** Returns this backup with the {@code commits} that followed it. */
+    public CatalogBackup withCommits(Collection<CommitCopy> commits) {
+        Map<Long, Version> merged = new TreeMap<>();
+        commits.stream()
+                .flatMap(commit -> Stream.of(commit.versions(), commit.cutVersions()))
+                .filter(Objects::nonNull)
+                .flatMap(List::stream)
+                .forEach(change -> merged.put(change.number(), change));
+        versions.forEach(change -> merged.put(change.number(), change));
+        return new CatalogBackup(cluster, List.copyOf(merged.values()));
     }
 
     /** Returns this backup with one more content version, whose {@code number} is above all others. */

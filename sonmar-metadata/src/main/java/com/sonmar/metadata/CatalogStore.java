@@ -68,6 +68,9 @@ public interface CatalogStore {
     /** Returns a backup of the latest version, with a linearizable read. */
     CatalogBackup createBackup(ClusterInfo cluster);
 
+    /** Returns the commits of content changes above {@code startVersion} and up to {@code endVersion} that this process knows, in order. */
+    List<CommitCopy> copyCommits(long startVersion, long endVersion);
+
     /** Returns the history of each table that has a stored entry, dropped tables too, with a linearizable read. */
     List<TableHistory> readHistory();
 

@@ -6,6 +6,9 @@ import java.time.InstantSource;
 public interface MetadataClient {
     ClusterInfo getClusterInfo();
 
+    /** Updates and returns {@link #getClusterInfo}, for a process that runs during a restore. It blocks. */
+    ClusterInfo reloadClusterInfo();
+
     CatalogStore getCatalogStore();
 
     Membership getMembership();

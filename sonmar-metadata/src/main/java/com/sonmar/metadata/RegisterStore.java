@@ -1,5 +1,6 @@
 package com.sonmar.metadata;
 
+import java.util.List;
 import java.util.Optional;
 
 /** Named linearizable registers of at most 512 KiB. Methods block, and after a failure a write's outcome is unknown. */
@@ -16,4 +17,7 @@ public interface RegisterStore {
     boolean compareAndSet(String name, int expectedVersion, Object value);
 
     void deleteRegister(String name);
+
+    /** Returns every register, each with a linearizable read. */
+    List<RegisterCopy> copyRegisters();
 }

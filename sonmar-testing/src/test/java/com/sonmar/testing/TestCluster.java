@@ -91,8 +91,11 @@ public final class TestCluster implements AutoCloseable {
 
     /** Deletes a stopped node's data directory. */
     public void wipeNode(String name) {
-        NodeStatus node = processes.getNode(name);
-        checkState(!node.isRunning(), "node %s is running", name);
+        wipeNode(processes.getNode(name));
+    }
+
+    static void wipeNode(NodeStatus node) {
+        checkState(!node.isRunning(), "node %s is running", node.name());
         try {
             if (Files.exists(node.dataDirectory())) {
                 MoreFiles.deleteRecursively(node.dataDirectory(), RecursiveDeleteOption.ALLOW_INSECURE);

@@ -1,8 +1,8 @@
 package com.sonmar.tiering;
 
 import com.sonmar.archive.ObjectStore;
+import com.sonmar.common.codec.ChecksummedCodec;
 import com.sonmar.common.error.SqlState;
-import com.sonmar.logoffload.RecordCodec;
 import com.sonmar.metadata.CatalogBackup;
 import com.sonmar.metadata.MetadataClient;
 import com.sonmar.metadata.TableHistory;
@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class BackupStore {
     private final ObjectStore store;
     private final String rootLocation;
+    private final Runnable backUpRegisters;
 
     /** A version that this process has seen stored. */
     private final AtomicLong storedVersion = new AtomicLong();
@@ -29,6 +30,12 @@ public final class BackupStore {
     record Name(String clusterId, long version) {}
 
     public BackupStore(ObjectStore store) {
+        this(store, () -> {});
+    }
+
+    /** @param backUpRegisters runs between reading a catalog and storing it */
+    BackupStore(ObjectStore store, Runnable backUpRegisters) {
+        this.backUpRegisters = backUpRegisters;
         this.store = store;
         rootLocation = store.toLocation("backups/");
     }
@@ -47,14 +54,16 @@ public final class BackupStore {
                     .ifPresent(version -> storedVersion.accumulateAndGet(version, Math::max));
         }
         if (storedVersion.get() < minVersion) {
-            writeBackup(metadata.getCatalogStore().createBackup(metadata.getClusterInfo()));
+            CatalogBackup backup = metadata.getCatalogStore().createBackup(metadata.getClusterInfo());
+            backUpRegisters.run();
+            writeBackup(backup);
         }
     }
 
     /** Stores {@code backup}, and then deletes its cluster's older ones. */
     void writeBackup(CatalogBackup backup) {
         String clusterId = backup.cluster().clusterId();
-        store.write(getLocation(new Name(clusterId, backup.getVersion())), RecordCodec.encodeObject(backup));
+        store.write(getLocation(new Name(clusterId, backup.getVersion())), ChecksummedCodec.encodeObject(backup));
         storedVersion.accumulateAndGet(backup.getVersion(), Math::max);
         listBackups(clusterId + "/").stream()
                 .filter(name -> name.version() < backup.getVersion())
@@ -74,7 +83,7 @@ public final class BackupStore {
                     "%s has backups of several clusters; choose one of %s with --cluster-id", rootLocation, clusterIds);
         }
         String location = getLocation(Collections.max(names, Comparator.comparingLong(Name::version)));
-        return RecordCodec.decodeObject(location, store.read(location), CatalogBackup.class);
+        return ChecksummedCodec.decodeObject(location, store.read(location), CatalogBackup.class);
     }
 
     private OptionalLong findNewestVersion(String clusterId) {

@@ -1,101 +1,181 @@
 package com.sonmar.tiering;
 
-import com.sonmar.archive.Archive;
+import com.google.common.collect.Maps;
 import com.sonmar.archive.ObjectStore;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.CatalogObject.KafkaSource;
 import com.sonmar.common.schema.CatalogObject.SavedCut;
-import com.sonmar.logoffload.OffloadStore;
-import com.sonmar.logoffload.SegmentRange;
+import com.sonmar.log.protocol.Replica;
 import com.sonmar.metadata.Catalog;
 import com.sonmar.metadata.CatalogBackup;
 import com.sonmar.metadata.CatalogEdit;
 import com.sonmar.metadata.ClusterInfo;
 import com.sonmar.metadata.MetadataSettings;
-import com.sonmar.metadata.TableEntry;
+import com.sonmar.metadata.RegisterCopy;
+import com.sonmar.metadata.Role;
 import com.sonmar.metadata.zookeeper.ZooKeeperMetadataClient;
+import com.sonmar.rpc.RpcClient;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
-import java.util.LongSummaryStatistics;
+import java.util.Map;
 import java.util.UUID;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Rebuilds a cluster from the object store alone: the newest backup's tables, their archives and the offloaded log. The
- * new log starts after all of that. Rows that only the log nodes had are not recovered.
+ * Rebuilds a cluster's metadata from the newest backup in the object store, and from the disks of the log nodes that are running.
+ * Those hold the later entries, catalog commits and registers.
  */
 public final class ClusterRestore {
     /** Far more than a catalog gains between backups, so that no version, table ID or cut token is used twice. */
     private static final long VERSION_GAP = 1_000_000;
 
-    private final Archive archive;
-    private final BackupStore backups;
+    private final ObjectStore store;
+    private final ZooKeeperMetadataClient metadata;
+    private final LogDisks disks;
     private final CatalogBackup backup;
     private final Catalog catalog;
-    private final OffloadStore offloadStore;
+    private final RestoredLog log;
 
-    /** Reads the newest backup of {@code clusterId}, which may be null if the store has only one cluster. */
-    public ClusterRestore(ObjectStore store, @Nullable String clusterId) {
-        archive = new Archive(store);
-        backups = new BackupStore(store);
-        backup = backups.readNewestBackup(clusterId);
-        catalog = backup.buildCatalog(backup.getVersion());
-        offloadStore = new OffloadStore(store, backup.cluster());
-    }
-
-    /** Restores into an unused ensemble, and passes lines of text to {@code report}. A failed call can be repeated. */
-    public void restoreCluster(ZooKeeperMetadataClient metadata, Consumer<String> report) {
-        int shardCount = backup.cluster().shardCount();
-        if (metadata.getClusterInfo().shardCount() != shardCount) {
+    /**
+     * Reads the backup and the disks, and changes nothing.
+     *
+     * @param metadata is connected to an unused ensemble
+     * @param clusterId may be null if the store has only one cluster
+     */
+    public ClusterRestore(
+            ObjectStore store, ZooKeeperMetadataClient metadata, RpcClient rpc, @Nullable String clusterId) {
+        this.store = store;
+        this.metadata = metadata;
+        CatalogBackup stored = new BackupStore(store).readNewestBackup(clusterId);
+        if (metadata.getClusterInfo().shardCount() != stored.cluster().shardCount()) {
             throw SqlState.CONFIG_FILE_ERROR.toException(
                     "the backup has %d shards; create the metadata nodes with %s=%1$d",
-                    shardCount, MetadataSettings.SHARD_COUNT.key());
+                    stored.cluster().shardCount(), MetadataSettings.SHARD_COUNT.key());
         }
         metadata.checkUnused();
-        List<SegmentRange> lostRanges =
-                IntStream.range(0, shardCount).mapToObj(this::findLostRange).toList();
-        CatalogBackup restored = new CatalogBackup(
-                new ClusterInfo(
-                        backup.cluster().clusterId(),
-                        shardCount,
-                        UUID.randomUUID().toString(),
-                        lostRanges.stream().map(SegmentRange::end).toList()),
-                backup.versions());
+        disks = LogDisks.scanDisks(rpc, metadata.getMembership().getMembers(Role.LOG), stored);
+        backup = stored.withCommits(disks.listCommits());
+        catalog = backup.buildCatalog(backup.getVersion());
+        log = new RestoredLog(store, backup.cluster(), catalog, disks);
+    }
+
+    /** Throws SQLSTATE 55000 if log nodes are running, but their disks may lack acknowledged entries. */
+    public void checkDisksComplete() {
+        if (!disks.inventories().isEmpty() && log.describeLoss().isPresent()) {
+            throw SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.toException(
+                    "acknowledged writes may be missing from %s. Start every log node that has its disk, or pass --allow-data-loss",
+                    log.describeLoss().orElseThrow());
+        }
+    }
+
+    /**
+     * Restores the cluster, and passes lines of text to {@code report}. After a failure, a new restore can start over.
+     *
+     * @param isIdle tells whether a Kafka task had no append in progress at a value of its register
+     */
+    public void restoreCluster(Predicate<RegisterCopy> isIdle, Consumer<String> report) {
+        List<Replica> nodes = disks.listNodes();
+        ClusterInfo cluster = new ClusterInfo(
+                backup.cluster().clusterId(),
+                backup.cluster().shardCount(),
+                UUID.randomUUID().toString(),
+                log.getEndPositions());
+        CatalogBackup restored = new CatalogBackup(cluster, backup.versions());
+        restored = restored.withEdit(restored.getVersion() + VERSION_GAP, CatalogEdit.NONE);
         for (SavedCut cut : catalog.getSavedCuts()) {
-            if (!isOffloaded(cut)) {
+            if (!isComplete(cut)) {
                 restored = restored.withEdit(restored.getVersion() + 1, CatalogEdit.forRemoval(cut.id()));
-                report.accept("Dropped the saved cut " + cut.name() + ": only the log nodes had some of its rows.");
+                report.accept("Dropped the saved cut " + cut.name() + ": part of it is lost.");
             }
         }
-        restored = restored.withEdit(restored.getVersion() + VERSION_GAP, CatalogEdit.NONE);
-        // The empty segments would make the dropped cuts look complete to a repeated restore, so the backup comes
-        // first.
-        backups.writeBackup(restored);
-        lostRanges.stream().filter(range -> range.start() < range.end()).forEach(offloadStore::writeEmptySegment);
-        metadata.restoreCatalog(restored);
+        List<RegisterBackups.Backup> registers = recoverRegisters(isIdle, report);
+
+        // A repeated restore looks for the disks and registers under the log ID of the newest backup, so they precede
+        // it.
+        // The empty segments would make the dropped cuts look complete, so they follow it.
+        disks.addLogId(cluster.logId());
+        registers.forEach(new RegisterBackups(store, cluster)::writeBackup);
+        new BackupStore(store).writeBackup(restored);
+        log.fillLostRanges();
+        metadata.restoreCatalog(
+                restored,
+                registers.stream().map(RegisterBackups.Backup::register).toList(),
+                nodes.isEmpty()
+                        ? List.of()
+                        : log.getShards().stream()
+                                .map(shard -> shard.toRecord(nodes).encode())
+                                .toList());
+        report.accept(describeLog());
         report.accept("Restored %d tables of cluster %s from catalog version %d."
-                .formatted(catalog.getTables().size(), backup.cluster().clusterId(), backup.getVersion()));
+                .formatted(catalog.getTables().size(), cluster.clusterId(), backup.getVersion()));
     }
 
-    /** Returns the positions that some table lacks and that no segment holds, up to the last position in any use. */
-    private SegmentRange findLostRange(int shard) {
-        LongSummaryStatistics coverages = catalog.getTables().stream()
-                .mapToLong(table -> getCoveredPosition(table, shard))
-                .summaryStatistics();
-        long end = catalog.getSavedCuts().stream()
-                .mapToLong(cut -> cut.positions().get(shard))
-                .reduce(Math.max(coverages.getMax(), offloadStore.findEnd(shard)), Math::max);
-        return new SegmentRange(shard, offloadStore.findFirstGap(shard, Math.min(coverages.getMin(), end)), end);
+    private String describeLog() {
+        if (disks.inventories().isEmpty()) {
+            return "No log node is running, so only what the object store holds is restored.";
+        }
+        return "Recovered the log from the disks of %s. %s."
+                .formatted(
+                        disks.listNodes().stream().map(Replica::name).toList(),
+                        log.describeLoss()
+                                .map(loss -> "Acknowledged writes may be missing from " + loss)
+                                .orElse("No acknowledged write is lost"));
     }
 
-    private boolean isOffloaded(SavedCut cut) {
-        return backup.buildCatalog(cut.catalogVersion()).getTables().stream()
-                .allMatch(table -> IntStream.range(0, cut.positions().size())
-                        .allMatch(shard -> offloadStore.findFirstGap(shard, getCoveredPosition(table, shard))
-                                >= cut.positions().get(shard)));
+    private boolean isComplete(SavedCut cut) {
+        boolean hasCatalog = disks.listCommits().stream()
+                .filter(commit -> commit.cutVersions() == null)
+                .flatMap(commit -> commit.versions().stream())
+                .noneMatch(change -> change.edit().id() == cut.id());
+        return hasCatalog
+                && backup.buildCatalog(cut.catalogVersion()).getTables().stream()
+                        .allMatch(table -> log.hasEntries(table, cut.positions()));
     }
 
-    private long getCoveredPosition(TableEntry table, int shard) {
-        return archive.loadCoverage(table).positions().get(shard);
+    /** Returns, as version 0, the registers of the Kafka sources that can continue with no record missing or repeated. */
+    private List<RegisterBackups.Backup> recoverRegisters(Predicate<RegisterCopy> isIdle, Consumer<String> report) {
+        Map<String, RegisterBackups.Backup> newest = new HashMap<>();
+        Stream.concat(
+                        new RegisterBackups(store, backup.cluster()).readBackups().stream(),
+                        disks.streamRegisters()
+                                .map(register -> new RegisterBackups.Backup(register, log.getEndPositions())))
+                .sorted(Comparator.comparingInt(copy -> copy.register().version()))
+                .forEach(copy -> newest.put(
+                        copy.register().name(),
+                        new RegisterBackups.Backup(
+                                new RegisterCopy(
+                                        copy.register().name(),
+                                        0,
+                                        copy.register().value()),
+                                copy.positions())));
+        List<RegisterBackups.Backup> recovered = new ArrayList<>();
+        for (KafkaSource source : catalog.getKafkaSources()) {
+            Collection<RegisterBackups.Backup> copies = Maps.filterKeys(
+                            newest, name -> name.startsWith(source.streamName()))
+                    .values();
+            if (!copies.isEmpty() && copies.stream().allMatch(copy -> matchesRows(source, copy, isIdle))) {
+                recovered.addAll(copies);
+            } else {
+                report.accept(
+                        "The offsets of Kafka source " + source.name() + " are lost: drop it and create it again.");
+            }
+        }
+        return recovered;
+    }
+
+    /** Only a complete log can deduplicate a batch in progress, and an incomplete disk may have rows without their register. */
+    private boolean matchesRows(KafkaSource source, RegisterBackups.Backup copy, Predicate<RegisterCopy> isIdle) {
+        if (!disks.inventories().isEmpty()) {
+            return log.describeLoss().isEmpty();
+        }
+        return isIdle.test(copy.register())
+                && log.hasEntries(catalog.getTable(source.tableId()), copy.positions())
+                && log.hasEntries(catalog.getTable(source.errorTableId()), copy.positions());
     }
 }

@@ -2,6 +2,8 @@ package com.sonmar.tiering;
 
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.concurrent.TaskGroup;
+import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.error.SqlState;
 import com.sonmar.log.DataEntry;
 import com.sonmar.log.LogClient;
 import com.sonmar.log.ReadRequest;
@@ -13,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 
 /**
@@ -32,12 +35,14 @@ final class LogOffloader {
 
     private final TieringContext context;
     private final LogClient walClient;
+    private final Runnable backUpRegisters;
     private final IntPredicate isAssignedShard;
 
     /** The committed ends at the previous successful run; empty before it. */
     private List<Long> previousEnds = List.of();
 
-    LogOffloader(TieringContext context, LogClient walClient, IntPredicate isAssignedShard) {
+    LogOffloader(TieringContext context, LogClient walClient, Runnable backUpRegisters, IntPredicate isAssignedShard) {
+        this.backUpRegisters = backUpRegisters;
         this.context = context;
         this.walClient = walClient;
         this.isAssignedShard = isAssignedShard;
@@ -49,29 +54,58 @@ final class LogOffloader {
         List<Long> ends = previousEnds;
         int[] shards = IntStream.range(0, ends.size()).filter(isAssignedShard).toArray();
         if (shards.length > 0) {
-            long horizon = context.advanceHorizon();
-            LogRetention retention = new LogRetention(
-                    horizon, context.backups().readBackedUpHistory(context.metadata()), context.archive());
-            // A restore must know the tables and schemas of all offloaded entries.
-            context.backUpLatestCatalog();
-            try (TaskGroup tasks = new TaskGroup(SHARD_PARALLELISM)) {
-                Arrays.stream(shards)
-                        .forEach(shard -> tasks.submit(() -> offloadShard(shard, ends.get(shard), retention)));
-                tasks.awaitCompletion();
-            }
+            processShards(shards, (retention, shard) -> {
+                if (copyShard(shard, ends.get(shard), retention)) {
+                    Futures.getResult(walClient.trim(shard, ends.get(shard)));
+                }
+            });
         }
         previousEnds = currentEnds;
     }
 
-    private void offloadShard(int shard, long endPosition, LogRetention retention) {
-        long start = retention.findFirstNeededPosition(shard, Futures.getResult(walClient.readTrimPosition(shard)));
+    /** Stores the catalog, the registers and the committed entries of all shards. It trims nothing, so readers are unaffected. */
+    void copyAllEntries() {
+        // A restore uses a register only with the log up to the positions that were stored with it.
+        backUpRegisters.run();
+        List<Long> ends = Futures.getResult(walClient.runCutRound()).positions();
+        processShards(
+                IntStream.range(0, ends.size()).toArray(),
+                (retention, shard) -> copyShard(shard, ends.get(shard), retention));
+    }
+
+    /** Runs one at a time, which bounds the memory of the segments. */
+    private synchronized void processShards(int[] shards, ObjIntConsumer<LogRetention> action) {
+        long horizon = context.advanceHorizon();
+        LogRetention retention =
+                new LogRetention(horizon, context.backups().readBackedUpHistory(context.metadata()), context.archive());
+        // A restore must know the tables, schemas and registers of all offloaded entries.
+        context.backUpLatestCatalog();
+        backUpRegisters.run();
+        try (TaskGroup tasks = new TaskGroup(SHARD_PARALLELISM)) {
+            Arrays.stream(shards).forEach(shard -> tasks.submit(() -> action.accept(retention, shard)));
+            tasks.awaitCompletion();
+        }
+    }
+
+    /** Stores the needed entries before {@code endPosition}, and returns whether the log nodes have any. */
+    private boolean copyShard(int shard, long endPosition, LogRetention retention) {
+        long trimPosition = Futures.getResult(walClient.readTrimPosition(shard));
+        long start = retention.findFirstNeededPosition(shard, trimPosition);
         if (start >= endPosition) {
-            return;
+            return false;
         }
-        for (long position = context.offloadStore().findFirstGap(shard, start); position < endPosition; ) {
-            position = writeSegment(shard, position, endPosition, retention);
+        try {
+            for (long position = context.offloadStore().findFirstGap(shard, start); position < endPosition; ) {
+                position = writeSegment(shard, position, endPosition, retention);
+            }
+            return true;
+        } catch (SonmarException e) {
+            if (e.getState() != SqlState.SNAPSHOT_TOO_OLD) {
+                throw e;
+            }
+            // Another job has trimmed the entries, so they are stored or unneeded.
+            return copyShard(shard, endPosition, retention);
         }
-        Futures.getResult(walClient.trim(shard, endPosition));
     }
 
     /** Returns the end of the segment, which is at most {@code maxEnd}. */

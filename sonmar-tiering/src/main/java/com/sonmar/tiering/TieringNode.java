@@ -6,6 +6,7 @@ import com.sonmar.archive.ObjectStore;
 import com.sonmar.archive.maintenance.MaintenanceRequest;
 import com.sonmar.archive.maintenance.TaskNames;
 import com.sonmar.common.batch.VectorHashes;
+import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.memory.SpillableMemory;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.settings.Settings;
@@ -66,7 +67,7 @@ public final class TieringNode implements RoleService {
                 node.metadata(),
                 new OffloadingLogClient(log, offloadStore),
                 offloadStore,
-                new BackupStore(store),
+                new BackupStore(store, this::backUpRegisters),
                 new Archive(store),
                 reader,
                 memory,
@@ -128,10 +129,32 @@ public final class TieringNode implements RoleService {
             }
         }));
         // Table IDs are positive, so the shards are assigned under negative ones.
-        LogOffloader offloader = new LogOffloader(context, walClient, shard -> isAssignedHere(-1L - shard));
+        LogOffloader offloader =
+                new LogOffloader(context, walClient, this::backUpRegisters, shard -> isAssignedHere(-1L - shard));
+        node.rpcServer()
+                .register(
+                        MaintenanceRequest.BACKUP_METHOD,
+                        _ -> CompletableFuture.supplyAsync(() -> backUpCluster(offloader), executor));
         executor.execute(new PeriodicJob(
                 "Log offload", context.settings().get(TieringSettings.OFFLOAD_INTERVAL), offloader::offloadOldEntries));
         return this;
+    }
+
+    private void backUpRegisters() {
+        new RegisterBackups(context.archive().getStore(), context.metadata().getClusterInfo())
+                .backUpRegisters(context.metadata().getRegisterStore(), walClient);
+    }
+
+    private boolean backUpCluster(LogOffloader offloader) {
+        try {
+            offloader.copyAllEntries();
+            return true;
+        } catch (SonmarException e) {
+            if (executor.isShutdown()) {
+                return false;
+            }
+            throw e;
+        }
     }
 
     private void updateTasks() {

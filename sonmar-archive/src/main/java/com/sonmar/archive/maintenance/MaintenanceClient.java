@@ -5,6 +5,7 @@ import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.metadata.Member;
 import com.sonmar.metadata.MetadataClient;
+import com.sonmar.metadata.Role;
 import com.sonmar.metadata.TableEntry;
 import com.sonmar.rpc.RpcClient;
 import com.sonmar.rpc.RpcException;
@@ -16,6 +17,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /**
  * Runs procedures on the node that holds a table's tiering task, and follows the task when it moves. Methods block;
@@ -54,19 +57,41 @@ public final class MaintenanceClient {
         runProcedure(new MaintenanceRequest.Expire(tableId));
     }
 
+    /** Returns when the object store alone can restore all that was acknowledged before this call. */
+    public void backUpCluster() {
+        Supplier<List<Member>> listNodes = () -> metadata.getMembership().getMembers(Role.TIERING);
+        repeatUntilRun(
+                () -> listNodes.get().stream()
+                        .anyMatch(node -> awaitReply(
+                                rpcClient.call(
+                                        node.rpcAddress(), MaintenanceRequest.BACKUP_METHOD, true, PROCEDURE_TIMEOUT),
+                                () -> listNodes.get().contains(node))),
+                () -> "the backup");
+    }
+
     private void runProcedure(MaintenanceRequest request) {
-        String taskName = TaskNames.getTieringTask(request.tableId());
+        Supplier<Optional<Member>> findHolder =
+                () -> metadata.getTaskLeases().findHolder(TaskNames.getTieringTask(request.tableId()));
+        repeatUntilRun(
+                () -> findHolder.get().stream()
+                        .anyMatch(holder -> awaitReply(
+                                rpcClient.call(
+                                        holder.rpcAddress(), MaintenanceRequest.METHOD, request, PROCEDURE_TIMEOUT),
+                                () -> findHolder.get().equals(Optional.of(holder)))),
+                () -> {
+                    TableEntry table = metadata.getCatalogStore().readLatest().getTable(request.tableId());
+                    return "the task of table \"" + table.definition().name() + "\"";
+                });
+    }
+
+    /** @param describeTask is called after each failed attempt, and throws if the task no longer exists */
+    private static void repeatUntilRun(BooleanSupplier attempt, Supplier<String> describeTask) {
         Duration waitedTime = Duration.ZERO;
-        while (true) {
-            Optional<Member> holder = metadata.getTaskLeases().findHolder(taskName);
-            if (holder.isPresent() && callHolder(holder.get(), taskName, request)) {
-                return;
-            }
-            TableEntry table = metadata.getCatalogStore().readLatest().getTable(request.tableId());
+        while (!attempt.getAsBoolean()) {
+            String task = describeTask.get();
             if (waitedTime.compareTo(FAILOVER_TIMEOUT) > 0) {
                 throw SqlState.SYSTEM_ERROR.toException(
-                        "no tiering node ran the task of table \"%s\" within %d seconds",
-                        table.definition().name(), FAILOVER_TIMEOUT.toSeconds());
+                        "no tiering node ran %s within %d seconds", task, FAILOVER_TIMEOUT.toSeconds());
             }
             Duration delay = Collections.min(List.of(MIN_RETRY_DELAY.plus(waitedTime.dividedBy(4)), MAX_RETRY_DELAY));
             Futures.sleep(delay);
@@ -74,15 +99,13 @@ public final class MaintenanceClient {
         }
     }
 
-    /** Returns whether {@code holder} ran the procedure. A paused node sends no reply, so the lease is polled too. */
-    private boolean callHolder(Member holder, String taskName, MaintenanceRequest request) {
-        CompletableFuture<Boolean> reply =
-                rpcClient.call(holder.rpcAddress(), MaintenanceRequest.METHOD, request, PROCEDURE_TIMEOUT);
+    /** Returns whether the node ran the procedure. A paused node sends no reply, so {@code isResponsible} is polled too. */
+    private static boolean awaitReply(CompletableFuture<Boolean> reply, BooleanSupplier isResponsible) {
         while (true) {
             try {
                 return reply.get(HOLDER_CHECK_SECONDS, TimeUnit.SECONDS);
             } catch (TimeoutException e) {
-                if (!metadata.getTaskLeases().findHolder(taskName).equals(Optional.of(holder))) {
+                if (!isResponsible.getAsBoolean()) {
                     return false;
                 }
             } catch (InterruptedException e) {

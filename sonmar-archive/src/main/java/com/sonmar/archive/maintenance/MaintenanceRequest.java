@@ -9,6 +9,9 @@ public sealed interface MaintenanceRequest {
     RpcMethod<MaintenanceRequest, Boolean> METHOD =
             new RpcMethod<>("tiering.maintain", MaintenanceRequest.class, Boolean.class);
 
+    /** Backs up the whole cluster, on any tiering node. The request has no meaning, and the reply is false if the node is stopping. */
+    RpcMethod<Boolean, Boolean> BACKUP_METHOD = new RpcMethod<>("tiering.backup", Boolean.class, Boolean.class);
+
     long tableId();
 
     /** Archives the log up to at least {@code positions}, which has an exclusive end for each shard. */

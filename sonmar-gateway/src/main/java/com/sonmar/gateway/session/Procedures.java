@@ -42,6 +42,12 @@ record Procedures(GatewaySession session) {
             case "sonmar.drop_cut" ->
                 new SavedCuts(session)
                         .dropCut(evaluateArguments(call, values, 1).getFirst());
+            case "sonmar.backup" -> {
+                if (!call.arguments().isEmpty()) {
+                    throw toUndefinedProcedure(call);
+                }
+                session.getServices().maintenanceClient().backUpCluster();
+            }
             default -> callTableProcedure(call, values);
         }
     }

@@ -19,7 +19,7 @@ final class SealQuorum {
                 .filter(responder -> epoch.hasNode(responder.name()))
                 .count();
         int replicaCount = epoch.replicas().size();
-        return originalCount >= replicaCount - 1
+        return originalCount >= Math.max(1, replicaCount - 1)
                 || (answerCount == replicaCount
                         && findLostDisks(epoch, responders).size() < 2);
     }

@@ -5,6 +5,8 @@ import com.sonmar.common.error.SqlState;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.HexFormat;
+import java.util.List;
 import java.util.random.RandomGenerator;
 
 /** The file that ties a WAL directory to its cluster and gives it a random disk ID. */
@@ -17,25 +19,46 @@ public final class DiskIdentity {
 
     /** Returns the stored disk ID, or stores a new one if the file is missing or corrupt. */
     public static long loadDiskId(Disk disk, String clusterId, RandomGenerator random) throws IOException {
-        long clusterHash =
-                Hashing.sha256().hashString(clusterId, StandardCharsets.UTF_8).asLong();
+        if (belongsToOtherLog(disk, clusterId)) {
+            throw SqlState.CONFIG_FILE_ERROR.toException(
+                    "the log's data directory belongs to another cluster than %s", clusterId);
+        }
         disk.createFile(FILE_NAME);
         ByteBuffer stored = ByteBuffer.wrap(disk.readFile(FILE_NAME));
         long diskId;
         if (SegmentFormat.hasTrailingChecksum(stored, CONTENT_BYTES)) {
-            SegmentFormat.checkVersion(FILE_NAME, stored.getInt(), FORMAT_VERSION);
-            if (stored.getLong() != clusterHash) {
-                throw SqlState.CONFIG_FILE_ERROR.toException(
-                        "the log's data directory belongs to another cluster than %s", clusterId);
-            }
-            diskId = stored.getLong();
+            diskId = stored.getLong(CONTENT_BYTES - Long.BYTES);
         } else {
             diskId = random.nextLong();
             ByteBuffer content = ByteBuffer.allocate(CONTENT_BYTES + Integer.BYTES);
-            content.putInt(FORMAT_VERSION).putLong(clusterHash).putLong(diskId);
+            content.putInt(FORMAT_VERSION).putLong(hashLogId(clusterId)).putLong(diskId);
             disk.write(FILE_NAME, 0, SegmentFormat.appendChecksum(content).flip());
         }
         disk.force(FILE_NAME);
         return diskId;
+    }
+
+    /** Returns whether the disk has an identity, and neither it nor {@link #addLogId} ties the disk to {@code logId}. */
+    public static boolean belongsToOtherLog(Disk disk, String logId) throws IOException {
+        List<String> fileNames = disk.listFiles();
+        ByteBuffer stored = ByteBuffer.wrap(fileNames.contains(FILE_NAME) ? disk.readFile(FILE_NAME) : new byte[0]);
+        if (!SegmentFormat.hasTrailingChecksum(stored, CONTENT_BYTES)) {
+            return false;
+        }
+        SegmentFormat.checkVersion(FILE_NAME, stored.getInt(), FORMAT_VERSION);
+        return stored.getLong() != hashLogId(logId) && !fileNames.contains(getMarkerName(logId));
+    }
+
+    /** Ties the disk also to {@code logId}, the new ID that a restore gives to its log. */
+    public static void addLogId(Disk disk, String logId) throws IOException {
+        disk.createFile(getMarkerName(logId));
+    }
+
+    private static String getMarkerName(String logId) {
+        return "restored-" + HexFormat.of().toHexDigits(hashLogId(logId));
+    }
+
+    private static long hashLogId(String logId) {
+        return Hashing.sha256().hashString(logId, StandardCharsets.UTF_8).asLong();
     }
 }

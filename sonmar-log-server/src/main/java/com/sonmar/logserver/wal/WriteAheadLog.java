@@ -112,19 +112,10 @@ public final class WriteAheadLog {
         }
         Segment segment = new Segment(id, salt.getAsLong(), content.limit());
         segments.put(id, segment);
-        int offset = SegmentFormat.HEADER_BYTES;
-        SegmentFormat.FrameHeader header;
-        while ((header = SegmentFormat.decodeFrameHeader(segment.salt, content, offset)) != null) {
-            byte[] entry = SegmentFormat.copyEntry(content, offset, header);
-            if (entry == null) {
-                LOGGER.warn("skipping torn or corrupt {} at offset {} of {}", header.key(), offset, segment.fileName);
-            } else {
-                EntryLocation location = new EntryLocation(id, offset, entry.length);
-                segment.addEntry(header.key(), location);
-                visitor.visitEntry(header.key(), entry, location);
-            }
-            offset += SegmentFormat.FRAME_HEADER_BYTES + header.entryBytes();
-        }
+        SegmentScanner.scanSegment(id, segment.salt, content, (key, entry, location) -> {
+            segment.addEntry(key, location);
+            visitor.visitEntry(key, entry, location);
+        });
     }
 
     /** Queues an entry. Callers test {@link #isQueueFull} first. Callbacks run in the order of the appends. */

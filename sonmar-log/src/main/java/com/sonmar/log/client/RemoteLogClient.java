@@ -21,6 +21,7 @@ import com.sonmar.log.protocol.ShardRecord;
 import com.sonmar.log.protocol.WriteId;
 import com.sonmar.log.runtime.EventLoop;
 import com.sonmar.log.runtime.ThreadEventLoop;
+import com.sonmar.metadata.CatalogStore;
 import com.sonmar.metadata.EpochStore;
 import com.sonmar.metadata.MetadataClient;
 import com.sonmar.rpc.RpcClient;
@@ -36,6 +37,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -47,6 +49,9 @@ public final class RemoteLogClient implements LogClient, AutoCloseable {
     private final ClientContext context;
     private final CutRoundRunner cutRoundRunner;
     private final List<ProducerSequences> sequencesByShard;
+    /** Null in a client of a log that has no catalog. */
+    private final @Nullable BarrierWriter barrierWriter;
+
     private final long maxPendingBytes;
     private final AtomicLong pendingBytes = new AtomicLong();
 
@@ -57,7 +62,7 @@ public final class RemoteLogClient implements LogClient, AutoCloseable {
      */
     public RemoteLogClient(
             EventLoop loop, RpcClient rpc, EpochStore epochStore, int shardCount, long producerId, Settings settings) {
-        this(loop, rpc, epochStore, shardCount, producerId, settings, ShardDirectory::start);
+        this(loop, rpc, epochStore, shardCount, producerId, settings, null, ShardDirectory::start);
     }
 
     private RemoteLogClient(
@@ -67,6 +72,7 @@ public final class RemoteLogClient implements LogClient, AutoCloseable {
             int shardCount,
             long producerId,
             Settings settings,
+            @Nullable CatalogStore catalog,
             BiConsumer<ShardDirectory, Consumer<ShardRecord>> startDirectory) {
         context = new ClientContext(
                 loop,
@@ -77,6 +83,7 @@ public final class RemoteLogClient implements LogClient, AutoCloseable {
                         .limit(shardCount)
                         .toList());
         cutRoundRunner = new CutRoundRunner(context);
+        barrierWriter = catalog == null ? null : new BarrierWriter(this, catalog, this::appendBarrier);
         sequencesByShard = Stream.generate(() -> new ProducerSequences(producerId))
                 .limit(shardCount)
                 .toList();
@@ -106,6 +113,7 @@ public final class RemoteLogClient implements LogClient, AutoCloseable {
                 metadata.getClusterInfo().shardCount(),
                 new SecureRandom().nextLong(),
                 settings,
+                metadata.getCatalogStore(),
                 startDirectory);
     }
 
@@ -198,8 +206,14 @@ public final class RemoteLogClient implements LogClient, AutoCloseable {
 
     @Override
     public CompletableFuture<Void> writeBarrier(long catalogVersion) {
+        return barrierWriter == null
+                ? appendBarrier(catalogVersion, new byte[0])
+                : barrierWriter.writeBarriers(catalogVersion);
+    }
+
+    private CompletableFuture<Void> appendBarrier(long catalogVersion, byte[] payload) {
         EntryHeader header = new EntryHeader(EntryHeader.Kind.BARRIER, 0, catalogVersion, 0, null);
-        byte[] entry = EntryCodec.encode(header, new byte[0]);
+        byte[] entry = EntryCodec.encode(header, payload);
         return CompletableFuture.allOf(IntStream.range(0, getShardCount())
                 .mapToObj(shard -> appendControlEntry(shard, entry))
                 .toArray(CompletableFuture<?>[]::new));

@@ -2,16 +2,19 @@ package com.sonmar.metadata.zookeeper;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Maps;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.CatalogObject.SavedCut;
 import com.sonmar.metadata.Catalog;
 import com.sonmar.metadata.CatalogBackup;
 import com.sonmar.metadata.CatalogEdit;
+import com.sonmar.metadata.CommitCopy;
 import com.sonmar.metadata.TableEntry;
 import com.sonmar.metadata.TableHistory;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -142,7 +145,51 @@ final class CatalogHistory {
         new CatalogHistory(remaining, latest.getVersion())
                 .listObsoleteVersions()
                 .forEach(remaining::remove);
-        return remaining.entrySet().stream()
+        return toBackupVersions(remaining);
+    }
+
+    /** Leaves out the changes that a restore wrote, which its backup has. */
+    List<CommitCopy> copyCommits(long startVersion, long endVersion) {
+        Map<Long, NavigableMap<Long, CatalogChange>> commits = new LinkedHashMap<>();
+        changes.subMap(startVersion, false, endVersion, true).forEach((version, change) -> {
+            if (change.contentVersion() == version && change.commitId() != CatalogRestore.COMMIT_ID) {
+                commits.computeIfAbsent(change.commitId(), _ -> new TreeMap<>()).put(version, change);
+            }
+        });
+        return commits.values().stream()
+                .map(commit -> new CommitCopy(toBackupVersions(commit), toBackupVersions(findCutChanges(commit))))
+                .toList();
+    }
+
+    /**
+     * Returns the changes of the cuts in {@code commit} that were replaced before it, so that a backup between a cut and its
+     * commit lacks them. The later removals of their IDs come with them, or a restore would revive what was dropped.
+     */
+    private NavigableMap<Long, CatalogChange> findCutChanges(NavigableMap<Long, CatalogChange> commit) {
+        NavigableMap<Long, CatalogChange> found = new TreeMap<>();
+        for (CatalogChange change : commit.values()) {
+            if (!(change.edit().object() instanceof SavedCut cut)) {
+                continue;
+            }
+            for (NavigableMap<Long, CatalogChange> changesOfId :
+                    groupChangesById().values()) {
+                Map.Entry<Long, CatalogChange> visible = changesOfId.floorEntry(cut.catalogVersion());
+                Map<Long, CatalogChange> later =
+                        changesOfId.subMap(cut.catalogVersion(), false, commit.firstKey(), false);
+                if (visible != null && (!later.isEmpty() || visible.getKey() == cut.catalogVersion())) {
+                    found.put(visible.getKey(), visible.getValue());
+                    found.putAll(Maps.filterValues(
+                            later,
+                            other ->
+                                    other.edit().entry() == null && other.edit().object() == null));
+                }
+            }
+        }
+        return found;
+    }
+
+    private static List<CatalogBackup.Version> toBackupVersions(NavigableMap<Long, CatalogChange> changes) {
+        return changes.entrySet().stream()
                 .map(change -> new CatalogBackup.Version(
                         change.getKey(),
                         change.getValue().contentVersion(),

@@ -2,7 +2,9 @@ package com.sonmar.metadata.zookeeper;
 
 import com.sonmar.common.error.SqlState;
 import com.sonmar.metadata.CatalogBackup;
+import com.sonmar.metadata.RegisterCopy;
 import com.sonmar.metadata.Role;
+import java.util.ArrayList;
 import java.util.List;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.Op;
@@ -10,11 +12,14 @@ import org.apache.zookeeper.ZooKeeper;
 
 /** Loads a backup into an ensemble that nothing has used yet. */
 final class CatalogRestore {
-    private static final List<Role> DATA_ROLES = List.of(Role.LOG, Role.WORKER, Role.GATEWAY, Role.TIERING);
+    /** The commit ID of every restored change. */
+    static final long COMMIT_ID = 0;
+
+    private static final List<Role> DATA_ROLES = List.of(Role.WORKER, Role.GATEWAY, Role.TIERING);
 
     private CatalogRestore() {}
 
-    /** Throws SQLSTATE 55000 unless the ensemble has no catalog, no log and no node that would create either. */
+    /** Throws SQLSTATE 55000 unless the ensemble has no catalog, no log and no node that would use them. */
     static void checkUnused(ZooKeeper zooKeeper) throws KeeperException, InterruptedException {
         ZooKeeperSession.synchronize(zooKeeper);
         for (Role role : DATA_ROLES) {
@@ -22,7 +27,7 @@ final class CatalogRestore {
                     .getChildren(ZooKeeperMembership.getRolePath(role), false)
                     .isEmpty()) {
                 throw SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.toException(
-                        "cannot restore while a %s node is running; only metadata and object-store nodes may run",
+                        "cannot restore while a %s node is running; only metadata, log and object-store nodes may run",
                         role.getLabel());
             }
         }
@@ -37,20 +42,44 @@ final class CatalogRestore {
     }
 
     /** The changes have no effect until the last operation, so a failed call can be repeated. */
-    static void writeCatalog(ZooKeeper zooKeeper, CatalogBackup backup) throws KeeperException, InterruptedException {
+    static void writeCatalog(
+            ZooKeeper zooKeeper, CatalogBackup backup, List<RegisterCopy> registers, List<byte[]> shardRecords)
+            throws KeeperException, InterruptedException {
         checkUnused(zooKeeper);
-        for (String child : zooKeeper.getChildren(Znodes.CATALOG, false)) {
-            zooKeeper.delete(Znodes.getPath(Znodes.CATALOG, child), Znodes.ANY_VERSION);
-        }
+        writeRegisters(zooKeeper, registers);
+        deleteChildren(zooKeeper, Znodes.CATALOG);
         for (CatalogBackup.Version version : backup.versions()) {
             zooKeeper.multi(List.of(Znodes.createPersistent(
                     Znodes.getPath(Znodes.CATALOG, version.number()),
-                    Znodes.encode(new CatalogChange(0, version.contentVersion(), version.edit())))));
+                    Znodes.encode(new CatalogChange(COMMIT_ID, version.contentVersion(), version.edit())))));
         }
         long version = backup.getVersion();
-        zooKeeper.multi(List.of(
+        List<Op> operations = new ArrayList<>(List.of(
                 Op.setData(Znodes.CATALOG, Znodes.encode(version - 1), 0),
                 Op.setData(Znodes.HORIZON, Znodes.encode(new Horizon(version, version)), Znodes.ANY_VERSION),
                 Op.setData(Znodes.ROOT, Znodes.encode(backup.cluster()), Znodes.ANY_VERSION)));
+        for (int shard = 0; shard < shardRecords.size(); shard++) {
+            operations.add(Op.setData(Znodes.getPath(Znodes.EPOCHS, shard), shardRecords.get(shard), 0));
+        }
+        Znodes.checkTransactionSize(operations);
+        zooKeeper.multi(operations);
+    }
+
+    private static void writeRegisters(ZooKeeper zooKeeper, List<RegisterCopy> registers)
+            throws KeeperException, InterruptedException {
+        if (zooKeeper.exists(Znodes.REGISTERS, false) == null) {
+            zooKeeper.multi(List.of(Znodes.createPersistent(Znodes.REGISTERS, Znodes.NO_DATA)));
+        }
+        deleteChildren(zooKeeper, Znodes.REGISTERS);
+        for (RegisterCopy register : registers) {
+            zooKeeper.multi(List.of(Znodes.createPersistent(
+                    Znodes.getPath(Znodes.REGISTERS, register.name()), Znodes.wrapMessage(register.value()))));
+        }
+    }
+
+    private static void deleteChildren(ZooKeeper zooKeeper, String path) throws KeeperException, InterruptedException {
+        for (String child : zooKeeper.getChildren(path, false)) {
+            zooKeeper.delete(Znodes.getPath(path, child), Znodes.ANY_VERSION);
+        }
     }
 }

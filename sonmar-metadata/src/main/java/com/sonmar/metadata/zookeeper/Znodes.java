@@ -3,6 +3,7 @@ package com.sonmar.metadata.zookeeper;
 import com.sonmar.common.codec.MessageCodec;
 import com.sonmar.common.error.SqlState;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.MultiOperationRecord;
@@ -51,7 +52,16 @@ final class Znodes {
     }
 
     static byte[] encode(Object value) {
-        byte[] message = MessageCodec.encode(value);
+        return wrapMessage(MessageCodec.encode(value));
+    }
+
+    /** Returns {@code data} without its format version. */
+    static byte[] unwrapMessage(byte[] data) {
+        return Arrays.copyOfRange(data, 1, data.length);
+    }
+
+    /** Returns the value that stores an encoded {@code message}. */
+    static byte[] wrapMessage(byte[] message) {
         return checkSize(ByteBuffer.allocate(message.length + 1)
                 .put(FORMAT_VERSION)
                 .put(message)

@@ -9,6 +9,7 @@ import com.sonmar.metadata.CatalogBackup;
 import com.sonmar.metadata.CatalogEdit;
 import com.sonmar.metadata.CatalogStore;
 import com.sonmar.metadata.ClusterInfo;
+import com.sonmar.metadata.CommitCopy;
 import com.sonmar.metadata.CommitOutcome;
 import com.sonmar.metadata.Subscription;
 import com.sonmar.metadata.TableEntry;
@@ -148,6 +149,11 @@ final class ZooKeeperCatalogStore implements CatalogStore {
     @Override
     public CatalogBackup createBackup(ClusterInfo cluster) {
         return new CatalogBackup(cluster, cache.readHistory(Scope.NEW_CHANGES).listBackupVersions());
+    }
+
+    @Override
+    public List<CommitCopy> copyCommits(long startVersion, long endVersion) {
+        return cache.getHistory().copyCommits(startVersion, endVersion);
     }
 
     @Override

@@ -12,6 +12,7 @@ import com.sonmar.metadata.Membership;
 import com.sonmar.metadata.MetadataClient;
 import com.sonmar.metadata.MetadataSettings;
 import com.sonmar.metadata.PinRegistry;
+import com.sonmar.metadata.RegisterCopy;
 import com.sonmar.metadata.RegisterStore;
 import com.sonmar.metadata.Role;
 import com.sonmar.metadata.TaskLeases;
@@ -31,7 +32,7 @@ import org.apache.zookeeper.ZooKeeper;
 public final class ZooKeeperMetadataClient implements MetadataClient, AutoCloseable {
     private final ZooKeeperSession session;
     private final Member self;
-    private final ClusterInfo clusterInfo;
+    private volatile ClusterInfo clusterInfo;
     private final CatalogStore catalogStore;
     private final ZooKeeperMembership membership;
     private final PinRegistry pinRegistry;
@@ -93,9 +94,15 @@ public final class ZooKeeperMetadataClient implements MetadataClient, AutoClosea
         session.runUpdate("inspect the metadata", CatalogRestore::checkUnused);
     }
 
-    /** Replaces the metadata of an unused ensemble. Only clients that connect afterwards may use it. */
-    public void restoreCatalog(CatalogBackup backup) {
-        session.runUpdate("restore the catalog", zooKeeper -> CatalogRestore.writeCatalog(zooKeeper, backup));
+    /**
+     * Replaces the metadata of an unused ensemble. Only clients that connect afterwards may use the catalog.
+     *
+     * @param shardRecords the first value of each shard in the {@link EpochStore}; empty if the log nodes are to create them
+     */
+    public void restoreCatalog(CatalogBackup backup, List<RegisterCopy> registers, List<byte[]> shardRecords) {
+        session.runUpdate(
+                "restore the catalog",
+                zooKeeper -> CatalogRestore.writeCatalog(zooKeeper, backup, registers, shardRecords));
     }
 
     public void unregisterMember() {
@@ -109,6 +116,13 @@ public final class ZooKeeperMetadataClient implements MetadataClient, AutoClosea
 
     @Override
     public ClusterInfo getClusterInfo() {
+        return clusterInfo;
+    }
+
+    @Override
+    public ClusterInfo reloadClusterInfo() {
+        clusterInfo = session.run(
+                "read the cluster's constants", zooKeeper -> readOrCreateRoot(zooKeeper, clusterInfo.shardCount()));
         return clusterInfo;
     }
 

@@ -1,6 +1,8 @@
 package com.sonmar.metadata.zookeeper;
 
+import com.sonmar.metadata.RegisterCopy;
 import com.sonmar.metadata.RegisterStore;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.apache.zookeeper.KeeperException;
@@ -45,6 +47,22 @@ record ZooKeeperRegisterStore(ZooKeeperSession session) implements RegisterStore
             if (zooKeeper.exists(getPath(name), false) != null) {
                 zooKeeper.delete(getPath(name), Znodes.ANY_VERSION);
             }
+        });
+    }
+
+    @Override
+    public List<RegisterCopy> copyRegisters() {
+        return session.run("read the registers", zooKeeper -> {
+            ZooKeeperSession.synchronize(zooKeeper);
+            List<RegisterCopy> copies = new ArrayList<>();
+            if (zooKeeper.exists(Znodes.REGISTERS, false) != null) {
+                for (String name : zooKeeper.getChildren(Znodes.REGISTERS, false)) {
+                    Stat stat = new Stat();
+                    byte[] value = Znodes.unwrapMessage(zooKeeper.getData(getPath(name), false, stat));
+                    copies.add(new RegisterCopy(name, stat.getVersion(), value));
+                }
+            }
+            return copies;
         });
     }
 

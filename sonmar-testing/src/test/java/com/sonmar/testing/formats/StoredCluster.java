@@ -10,6 +10,8 @@ import com.sonmar.metadata.Role;
 import com.sonmar.testing.SqlClient;
 import com.sonmar.testing.TestCluster;
 import java.io.IOException;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.DriverManager;
@@ -39,6 +41,12 @@ record StoredCluster(PortRange ports, LocalCluster processes) implements AutoClo
                 .putSetting("tiering.interval", "24h")
                 .putSetting("tiering.offload-interval", offloadInterval);
         return new StoredCluster(ports, LocalCluster.startOwned(directory, options));
+    }
+
+    static void extractFixture(Path directory) throws IOException {
+        try (FileSystem zip = FileSystems.newFileSystem(FIXTURE)) {
+            copyData(zip.getPath("/"), directory);
+        }
     }
 
     /** Copies the nodes' data directories from one cluster directory to another. */

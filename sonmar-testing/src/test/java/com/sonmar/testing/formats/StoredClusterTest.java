@@ -2,16 +2,20 @@ package com.sonmar.testing.formats;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import com.sonmar.testing.RestoreSteps;
 import com.sonmar.testing.SqlClient;
 import java.io.IOException;
-import java.nio.file.FileSystem;
-import java.nio.file.FileSystems;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Opens a cluster directory that an earlier build wrote, so that a stored format cannot change unnoticed. */
 class StoredClusterTest {
@@ -21,9 +25,7 @@ class StoredClusterTest {
     @Test
     void readsAndExtendsStoredCluster(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory)
             throws IOException, SQLException {
-        try (FileSystem zip = FileSystems.newFileSystem(StoredCluster.FIXTURE)) {
-            StoredCluster.copyData(zip.getPath("/"), directory);
-        }
+        StoredCluster.extractFixture(directory);
         assertThat(String.join(" ", StoredCluster.listDataFiles(directory)))
                 .contains(".wal", ".parquet", ".puffin", "/entries/", "/backups/");
 
@@ -45,6 +47,39 @@ class StoredClusterTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void restoresStoredBackup(boolean hasLogDisks, @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory)
+            throws IOException, SQLException {
+        // The start only creates the configuration, so that no node of this build opens the data before the restore.
+        try (StoredCluster cluster = StoredCluster.start(directory, "1h")) {
+            cluster.processes().getNodes().forEach(node -> cluster.processes().killNode(node.name()));
+            MoreFiles.deleteRecursively(directory.resolve("data"), RecursiveDeleteOption.ALLOW_INSECURE);
+            Files.delete(directory.resolve("cluster.json"));
+            StoredCluster.extractFixture(directory);
+
+            RestoreSteps steps = new RestoreSteps(directory, cluster.processes());
+            if (hasLogDisks) {
+                steps.replaceMetadata("log-1", "log-2", "log-3");
+                assertThat(steps.runRestore("--allow-data-loss")).contains("Restored 2 tables");
+            } else {
+                steps.replaceMetadata();
+                assertThat(steps.runRestore()).contains("Restored 2 tables");
+            }
+            steps.startRemainingNodes();
+
+            try (SqlClient client = cluster.openClient("sonmar")) {
+                if (hasLogDisks) {
+                    assertContent(client, "870 870");
+                } else {
+                    assertContentOfSavedCut(client);
+                    client.execute("SET sonmar.cut = 'month_end'");
+                    assertContentOfSavedCut(client);
+                }
+            }
+        }
+    }
+
     private static void assertContent(SqlClient client, String expectedWithoutNote) throws SQLException {
         assertThat(client.queryRows("TABLE events ORDER BY id"))
                 .hasSize(3000)
@@ -54,8 +89,12 @@ class StoredClusterTest {
                 .containsExactly("archived 10 20", "logged 20 100", expectedWithoutNote);
 
         client.execute("SET sonmar.cut = 'month_end'");
+        assertContentOfSavedCut(client);
+        client.execute("RESET sonmar.cut");
+    }
+
+    private static void assertContentOfSavedCut(SqlClient client) throws SQLException {
         assertThat(client.queryValue("SELECT count(*) FROM events")).isEqualTo("2500");
         assertThat(client.queryRows(ORDERS_QUERY)).map(List::getFirst).containsExactly("archived 20 40", "970 970");
-        client.execute("RESET sonmar.cut");
     }
 }

@@ -5,18 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import com.sonmar.cli.Sonmar;
 import com.sonmar.localcluster.ClusterOptions;
 import com.sonmar.localcluster.LocalCluster;
-import com.sonmar.metadata.Role;
+import com.sonmar.testing.RestoreSteps;
 import com.sonmar.testing.SqlClient;
 import com.sonmar.testing.TestCluster;
-import java.io.PrintWriter;
-import java.io.StringWriter;
+import java.sql.DriverManager;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Loses every disk but the object store's, and follows the restore procedure of docs/operations.md. */
@@ -55,20 +51,14 @@ class RestoreTest {
             LocalCluster.startOwned(
                     cluster.getDirectory(), new ClusterOptions().putSetting("tiering.offload-interval", "1h"));
             cluster.execute("CALL sonmar.tier('tiered')", "CALL sonmar.expire('tiered')");
-            assertThat(runRestore(cluster)).contains("cannot restore while");
+            RestoreSteps steps = new RestoreSteps(cluster);
+            assertThat(steps.runRestore()).contains("cannot restore while");
 
-            processes.getNodes().forEach(node -> processes.killNode(node.name()));
-            processes.getNodes(Role.METADATA).forEach(node -> cluster.wipeNode(node.name()));
-            Stream.of("metadata-1", "metadata-2", "metadata-3", "object-store-1")
-                    .map(name ->
-                            CompletableFuture.runAsync(() -> processes.startNode(name), Thread::startVirtualThread))
-                    .toList()
-                    .forEach(CompletableFuture::join);
-            assertThat(runRestore(cluster)).contains("Dropped the saved cut incomplete", "Restored 2 tables");
-            assertThat(runRestore(cluster)).contains("already hold a cluster");
+            steps.replaceMetadata();
+            assertThat(steps.runRestore()).contains("Dropped the saved cut incomplete", "Restored 2 tables");
+            assertThat(steps.runRestore()).contains("already hold a cluster");
             assertThatThrownBy(() -> processes.startNode("log-1")).hasMessageContaining("belongs to another cluster");
-            processes.getNodes(Role.LOG).forEach(node -> cluster.wipeNode(node.name()));
-            LocalCluster.startOwned(cluster.getDirectory(), new ClusterOptions());
+            steps.startRemainingNodes();
 
             try (SqlClient client = new SqlClient(cluster.openConnection())) {
                 assertThat(client.queryRows(TOTALS_QUERY)).containsExactly(List.of("100", "200"), List.of("30", "30"));
@@ -84,18 +74,42 @@ class RestoreTest {
         }
     }
 
-    private static String runRestore(TestCluster cluster) {
-        StringWriter output = new StringWriter();
-        PrintWriter writer = new PrintWriter(output, true);
-        Sonmar.createCommandLine()
-                .setOut(writer)
-                .setErr(writer)
-                .execute(
-                        "restore",
-                        "--config",
-                        cluster.getDirectory()
-                                .resolve("config/tiering-1.properties")
-                                .toString());
-        return output.toString();
+    @Test
+    void backupProcedureStoresEverythingThatWasAcknowledged() throws Exception {
+        try (TestCluster cluster = TestCluster.start(options -> options.putSetting("log.shards", "2")
+                .putSetting("tiering.interval", "1h")
+                .putSetting("tiering.expiry-interval", "1h")
+                .putSetting("tiering.offload-interval", "1h"))) {
+            cluster.execute(
+                    "CREATE TABLE tiered (id bigint PRIMARY KEY, amount bigint)",
+                    "INSERT INTO tiered SELECT id, 1 FROM generate_series(1, 100) AS id",
+                    "CALL sonmar.backup()",
+                    "CALL sonmar.tier('tiered')",
+                    "CREATE TABLE paused (id bigint, amount bigint)",
+                    "CALL sonmar.pause_tiering('paused')",
+                    "INSERT INTO paused SELECT id, 1 FROM generate_series(1, 30) AS id",
+                    "CALL sonmar.save_cut('recent', sonmar.current_cut())",
+                    "UPDATE tiered SET amount = 2",
+                    "CREATE USER analyst",
+                    "CALL sonmar.backup()",
+                    "INSERT INTO paused VALUES (0, 1000)");
+
+            RestoreSteps steps = new RestoreSteps(cluster);
+            steps.replaceMetadata();
+            assertThat(steps.runRestore()).contains("No log node is running", "Restored 2 tables");
+            steps.startRemainingNodes();
+
+            assertThat(cluster.queryRows(TOTALS_QUERY)).containsExactly(List.of("100", "200"), List.of("30", "30"));
+            assertThat(cluster.queryRows(addCutHint(TOTALS_QUERY, "recent")))
+                    .containsExactly(List.of("100", "100"), List.of("30", "30"));
+            assertThatThrownBy(() -> cluster.execute("CALL sonmar.backup('tiered')"))
+                    .hasMessageContaining("does not exist");
+            String url =
+                    cluster.getProcesses().getNode(TestCluster.FIRST_GATEWAY).getJdbcUrl();
+            try (SqlClient analyst =
+                    new SqlClient(DriverManager.getConnection(url.replace("user=sonmar", "user=analyst")))) {
+                analyst.assertFails("42501", "CALL sonmar.backup()");
+            }
+        }
     }
 }

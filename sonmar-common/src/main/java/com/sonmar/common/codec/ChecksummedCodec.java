@@ -1,15 +1,13 @@
-package com.sonmar.logoffload;
+package com.sonmar.common.codec;
 
-import com.sonmar.common.codec.Checksums;
-import com.sonmar.common.codec.MessageCodec;
 import com.sonmar.common.error.SqlState;
 import java.nio.ByteBuffer;
 
-/** The bytes of a segment's objects and of a catalog backup: a format version, a CBOR record and the CRC-32C of both. */
-public final class RecordCodec {
+/** The bytes of a stored record: a format version, a CBOR record and the CRC-32C of both. */
+public final class ChecksummedCodec {
     private static final byte FORMAT_VERSION = 1;
 
-    private RecordCodec() {}
+    private ChecksummedCodec() {}
 
     public static byte[] encodeObject(Record content) {
         byte[] message = MessageCodec.encode(content);

@@ -1,0 +1,135 @@
+package com.sonmar.log.restore;
+
+import com.google.common.collect.ImmutableRangeSet;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
+import com.sonmar.log.protocol.Replica;
+import com.sonmar.log.protocol.SealedEpoch;
+import com.sonmar.log.protocol.ShardRecord;
+import com.sonmar.log.restore.RestoreProtocol.EntryRange;
+import com.sonmar.log.restore.RestoreProtocol.Inventory;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Rebuilds one shard's chain of epochs from the disks. The newest stored record gives the epochs up to its open one. A later
+ * epoch starts at its lowest stored position. The last epoch ends at its first gap, as it would in a seal.
+ */
+public final class ChainBuilder {
+    private final int shard;
+    private final List<Inventory> disks;
+    private final @Nullable ShardRecord record;
+    private final NavigableMap<Long, RangeSet<Long>> positionsByEpoch = new TreeMap<>();
+    private final NavigableMap<Long, Long> startsByEpoch = new TreeMap<>();
+    /** The starts of the epochs that {@code record} does not list. */
+    private final List<Long> inferredStarts = new ArrayList<>();
+
+    public ChainBuilder(int shard, List<Inventory> disks) {
+        this.shard = shard;
+        this.disks = disks;
+        // A restore starts the versions over, in a higher epoch.
+        record = disks.stream()
+                .flatMap(disk -> disk.records().stream())
+                .filter(stored -> stored.shard() == shard)
+                .max(Comparator.comparingLong(
+                                (ShardRecord stored) -> stored.epoch().number())
+                        .thenComparingInt(ShardRecord::version))
+                .orElse(null);
+        disks.stream()
+                .flatMap(this::streamRanges)
+                .forEach(range -> positionsByEpoch
+                        .computeIfAbsent(range.epoch(), _ -> TreeRangeSet.create())
+                        .add(Range.closedOpen(range.startPosition(), range.endPosition())));
+        if (record != null) {
+            record.sealedEpochs().forEach(past -> startsByEpoch.put(past.number(), past.startPosition()));
+            startsByEpoch.put(record.epoch().number(), record.epoch().startPosition());
+        }
+        positionsByEpoch
+                .tailMap(record == null ? 0 : record.epoch().number(), false)
+                .forEach((epoch, positions) -> {
+                    inferredStarts.add(positions.span().lowerEndpoint());
+                    startsByEpoch.put(epoch, inferredStarts.getLast());
+                });
+    }
+
+    /** Returns the first untrimmed position of the last epoch. */
+    public long getLastEpochStart() {
+        return startsByEpoch.isEmpty()
+                ? 0
+                : Math.max(getRecordedTrimPosition(), startsByEpoch.lastEntry().getValue());
+    }
+
+    /** Returns the longest chain that reaches {@code neededPosition}, from which on the log was never trimmed. */
+    public RecoveredShard buildChain(long neededPosition) {
+        // An inferred start may be the result of a trim. The preceding epoch's entries before it may then be
+        // uncommitted.
+        long minPosition = inferredStarts.stream()
+                .filter(start -> start <= neededPosition)
+                .reduce(getRecordedTrimPosition(), Math::max);
+        List<SealedEpoch> epochs = listEpochs(minPosition, Long.MAX_VALUE);
+        RangeSet<Long> stored = TreeRangeSet.create();
+        for (SealedEpoch epoch : epochs) {
+            stored.addAll(positionsByEpoch
+                    .getOrDefault(epoch.number(), ImmutableRangeSet.of())
+                    .subRangeSet(Range.closedOpen(epoch.startPosition(), epoch.endPosition())));
+        }
+        Range<Long> preceding = stored.rangeContaining(neededPosition - 1);
+        Range<Long> following = stored.rangeContaining(neededPosition);
+        long start = preceding == null ? neededPosition : preceding.lowerEndpoint();
+        long end = following == null ? neededPosition : following.upperEndpoint();
+        long nextEpoch = startsByEpoch.isEmpty() ? 1 : startsByEpoch.lastKey() + 1;
+        return new RecoveredShard(shard, start, end, listEpochs(start, end), nextEpoch, findLossReason(start, end));
+    }
+
+    /** Divides the positions from {@code start} to {@code end} among the epochs. A later epoch takes precedence. */
+    private List<SealedEpoch> listEpochs(long start, long end) {
+        List<SealedEpoch> epochs = new ArrayList<>();
+        startsByEpoch.descendingMap().forEach((number, epochStart) -> {
+            long epochEnd = epochs.isEmpty() ? end : epochs.getFirst().startPosition();
+            if (Math.max(start, epochStart) < epochEnd) {
+                epochs.addFirst(new SealedEpoch(number, Math.max(start, epochStart), epochEnd));
+            }
+        });
+        return epochs;
+    }
+
+    private @Nullable String findLossReason(long start, long end) {
+        if (record == null) {
+            return "no disk records which nodes were its replicas";
+        }
+        List<String> absentNames = record.epoch().replicas().stream()
+                .filter(replica -> disks.stream().noneMatch(disk -> disk.node().diskId() == replica.diskId()))
+                .map(Replica::name)
+                .sorted()
+                .toList();
+        // Any two replicas may have acknowledged an entry, and those of an inferred epoch are unknown.
+        if (absentNames.size() > (inferredStarts.isEmpty() ? 1 : 0)) {
+            return "the disks of " + absentNames + " are absent";
+        }
+        if (start > record.trimPosition()) {
+            return "no disk has the committed entry at position " + (start - 1);
+        }
+        // On a single disk, entries after a gap are a torn write.
+        long laterCopyCount = disks.stream()
+                .filter(disk -> streamRanges(disk)
+                        .anyMatch(range -> range.epoch() == startsByEpoch.lastKey() && range.endPosition() > end))
+                .count();
+        return end < getLastEpochStart() || laterCopyCount + absentNames.size() >= 2
+                ? "no disk has the entry at position " + end
+                : null;
+    }
+
+    private long getRecordedTrimPosition() {
+        return record == null ? 0 : record.trimPosition();
+    }
+
+    private Stream<EntryRange> streamRanges(Inventory disk) {
+        return disk.ranges().stream().filter(range -> range.shard() == shard);
+    }
+}

@@ -1,0 +1,39 @@
+package com.sonmar.log.restore;
+
+import com.sonmar.log.protocol.Replica;
+import com.sonmar.log.protocol.ShardRecord;
+import com.sonmar.metadata.CommitCopy;
+import com.sonmar.metadata.RegisterCopy;
+import com.sonmar.rpc.RpcMethod;
+import java.util.List;
+
+/** The calls from a restore to a log node whose disk has outlived the metadata. */
+public final class RestoreProtocol {
+    public static final RpcMethod<Scan, Inventory> SCAN = new RpcMethod<>("log.scanDisk", Scan.class, Inventory.class);
+
+    /** Makes the disk belong also to the log with the given ID. */
+    public static final RpcMethod<String, Boolean> ADD_LOG_ID =
+            new RpcMethod<>("log.addLogId", String.class, Boolean.class);
+
+    private RestoreProtocol() {}
+
+    /** Names the log and the catalog version of the backup. */
+    public record Scan(String logId, long catalogVersion) {}
+
+    /**
+     * What one disk holds.
+     *
+     * @param records the last record of each shard that the node has seen
+     * @param commits the commits after the backup
+     * @param registers the newest copy of each register
+     */
+    public record Inventory(
+            Replica node,
+            List<ShardRecord> records,
+            List<EntryRange> ranges,
+            List<CommitCopy> commits,
+            List<RegisterCopy> registers) {}
+
+    /** Consecutive intact entries, committed or not. */
+    public record EntryRange(int shard, long epoch, long startPosition, long endPosition) {}
+}

@@ -1,0 +1,59 @@
+package com.sonmar.tiering;
+
+import com.sonmar.common.concurrent.Futures;
+import com.sonmar.common.error.SonmarException;
+import com.sonmar.log.protocol.Replica;
+import com.sonmar.log.restore.RestoreProtocol;
+import com.sonmar.log.restore.RestoreProtocol.Inventory;
+import com.sonmar.metadata.CatalogBackup;
+import com.sonmar.metadata.CommitCopy;
+import com.sonmar.metadata.Member;
+import com.sonmar.metadata.RegisterCopy;
+import com.sonmar.rpc.RpcClient;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/** The disks of the log nodes that wait for a restore. Methods block. */
+record LogDisks(RpcClient rpc, List<Inventory> inventories) {
+    /** A scan reads the whole write-ahead log. */
+    private static final Duration TIMEOUT = Duration.ofMinutes(30);
+
+    /** Throws unless each of {@code nodes} waits for a restore with a disk of the log of {@code backup}. */
+    static LogDisks scanDisks(RpcClient rpc, List<Member> nodes, CatalogBackup backup) {
+        var request = new RestoreProtocol.Scan(backup.cluster().logId(), backup.getVersion());
+        List<CompletableFuture<Inventory>> replies = nodes.stream()
+                .map(node -> rpc.call(node.rpcAddress(), RestoreProtocol.SCAN, request, TIMEOUT)
+                        .exceptionally(failure -> {
+                            SonmarException cause = SonmarException.from(failure);
+                            throw new SonmarException(
+                                    cause.getState(),
+                                    "cannot scan the disk of " + node.name() + ": " + cause.getMessage(),
+                                    cause);
+                        }))
+                .toList();
+        return new LogDisks(rpc, replies.stream().map(Futures::getResult).toList());
+    }
+
+    List<Replica> listNodes() {
+        return inventories.stream().map(Inventory::node).toList();
+    }
+
+    /** Returns the commits after the backup, some repeatedly. */
+    List<CommitCopy> listCommits() {
+        return inventories.stream().flatMap(disk -> disk.commits().stream()).toList();
+    }
+
+    /** Returns each disk's newest copy of each register. */
+    Stream<RegisterCopy> streamRegisters() {
+        return inventories.stream().flatMap(disk -> disk.registers().stream());
+    }
+
+    /** Ties the disks to the restored log. Every other disk is refused by it. */
+    void addLogId(String logId) {
+        listNodes()
+                .forEach(node ->
+                        Futures.getResult(rpc.call(node.address(), RestoreProtocol.ADD_LOG_ID, logId, TIMEOUT)));
+    }
+}
