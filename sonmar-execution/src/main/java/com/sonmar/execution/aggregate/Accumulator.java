@@ -17,6 +17,10 @@ interface Accumulator {
             return hasSums && slots[2 * group] == 0;
         }
 
+        double getAverage(int group) {
+            return (double) slots[2 * group + 1] / slots[2 * group];
+        }
+
         long getTotal(int group) {
             return slots[hasSums ? 2 * group + 1 : group];
         }

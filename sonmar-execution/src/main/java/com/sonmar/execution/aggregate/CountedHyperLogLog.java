@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
  * and rank. The result is unknown while too few pairs remain to prove that a {@link HyperLogLog} would use registers.
  */
 final class CountedHyperLogLog implements GroupState {
-    /** The most that a {@link LongCounts} of 64 KiB holds. */
-    private static final int MAX_HASH_COUNT = 3072;
+    /** The most that a {@link LongCounts} of 32 KiB holds. */
+    private static final int MAX_HASH_COUNT = 1536;
 
     private static final long FIXED_BYTES = 96;
 

@@ -96,7 +96,11 @@ final class CountedLongExtremum implements GroupState {
 
     @Override
     public void appendOriginalState(VectorBuilder states) {
-        states.appendObject(getResult());
+        if (isDouble) {
+            states.appendDouble(LongExtremumAccumulator.fromSortableBits(getBits()));
+        } else {
+            states.appendLong(getBits());
+        }
     }
 
     @Override

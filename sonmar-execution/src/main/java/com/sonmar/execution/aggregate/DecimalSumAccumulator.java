@@ -18,10 +18,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * {@code sum} and {@code avg} of wide decimals. The state columns are the count and the sum, which is NULL for a group
  * without values. Unscaled values of the first scale that occurs are added as longs, and all others as BigDecimal.
+ * {@code COUNTED_SUM} has its scales elsewhere, so it converts all values to the largest scale.
  */
 final class DecimalSumAccumulator implements Accumulator {
     private static final int NO_SCALE = -1;
     private static final long BOXED_SUM_BYTES = 128;
+
+    /** A larger scale, such as that of a quotient, would leave too few digits in a long. */
+    private static final int MAX_COMMON_SCALE = 8;
 
     private final AggregateFunction function;
     private int scale = NO_SCALE;
@@ -57,7 +61,7 @@ final class DecimalSumAccumulator implements Accumulator {
             addUnscaled(groups[row], 1, unscaled[row]);
         }
         for (int row = 0; unscaled == null && row < count; row++) {
-            addBoxed(groups[row], 1, (BigDecimal) requireNonNull(vector.getObject(row)));
+            addDecimal(groups[row], 1, (BigDecimal) requireNonNull(vector.getObject(row)));
         }
     }
 
@@ -79,7 +83,7 @@ final class DecimalSumAccumulator implements Accumulator {
             if (unscaled != null && counts[row] > 0 && unscaled[row] != Long.MIN_VALUE) {
                 addUnscaled(groups[row], sign * counts[row], sign * unscaled[row]);
             } else if (sums.getObject(row) instanceof BigDecimal sum) {
-                addBoxed(groups[row], sign * counts[row], sign < 0 ? sum.negate() : sum);
+                addDecimal(groups[row], sign * counts[row], sign < 0 ? sum.negate() : sum);
             }
         }
     }
@@ -138,12 +142,40 @@ final class DecimalSumAccumulator implements Accumulator {
 
     private long @Nullable [] findUnscaledValues(Vector vector) {
         Decimals decimals = ObjectVector.getDecimals(vector);
-        if (decimals != null && scale == NO_SCALE) {
-            scale = decimals.scale();
+        if (decimals != null) {
+            adoptScale(decimals.scale());
         }
         return decimals != null && decimals.scale() == scale
                 ? decimals.unscaled().values()
                 : null;
+    }
+
+    private void adoptScale(int valueScale) {
+        if (scale == NO_SCALE) {
+            scale = Math.max(0, valueScale);
+        } else if (function == AggregateFunction.COUNTED_SUM && valueScale > scale && valueScale <= MAX_COMMON_SCALE) {
+            int previousScale = scale;
+            scale = valueScale;
+            for (int group = 0; group < groupCount; group++) {
+                BigDecimal sum = BigDecimal.valueOf(countsAndSums[2 * group + 1], previousScale);
+                countsAndSums[2 * group + 1] = 0;
+                addDecimal(group, 0, sum);
+            }
+        }
+    }
+
+    private void addDecimal(int group, long count, BigDecimal value) {
+        // An integer is often a default, as in coalesce(amount, 0), whose scale few values have.
+        if (value.scale() != 0 || function == AggregateFunction.COUNTED_SUM) {
+            adoptScale(value.scale());
+        }
+        int addedDigitCount = scale - value.scale();
+        if ((function == AggregateFunction.COUNTED_SUM ? addedDigitCount >= 0 : addedDigitCount == 0)
+                && value.precision() + addedDigitCount <= DataType.MAX_LONG_PRECISION) {
+            addUnscaled(group, count, value.movePointRight(scale).longValue());
+        } else {
+            addBoxed(group, count, value);
+        }
     }
 
     private void addUnscaled(int group, long count, long value) {

@@ -1,6 +1,7 @@
 package com.sonmar.execution.aggregate;
 
 import com.google.common.collect.Comparators;
+import com.google.common.math.LongMath;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.execution.fragment.FragmentOutput;
 import com.sonmar.execution.plan.AggregateCall;
@@ -13,7 +14,11 @@ import java.util.stream.IntStream;
 final class FirstGroups {
     private static final int MIN_CAPACITY = 64;
 
+    /** In units of the last place. A double is within 2 of the exact average, and a numeric result has at least 16 digits. */
+    private static final int AVERAGE_TOLERANCE = 1024;
+
     private final int limit;
+    private final int tolerance;
     private int[] groups = new int[MIN_CAPACITY];
 
     /** The first group has the highest priority. */
@@ -22,18 +27,29 @@ final class FirstGroups {
     private int candidateCount;
     private long minPriority = Long.MIN_VALUE;
 
-    private FirstGroups(int limit) {
+    private FirstGroups(int limit, int tolerance) {
+        this.tolerance = tolerance;
         this.limit = limit;
     }
 
-    /** Selects among the groups below {@code groupCount} whose element of {@code rowCounts} is not 0. */
+    /**
+     * Selects among the groups below {@code groupCount} whose element of {@code rowCounts} is not 0. If {@code isAverage}, the
+     * result also has the groups that nearly tie.
+     */
     static int[] selectByTotal(
-            Accumulator.Totals totals, long[] rowCounts, int groupCount, FragmentOutput.GroupLimit limit) {
-        FirstGroups first = new FirstGroups(Math.toIntExact(limit.count()));
+            Accumulator.Totals totals,
+            boolean isAverage,
+            long[] rowCounts,
+            int groupCount,
+            FragmentOutput.GroupLimit limit) {
+        FirstGroups first = new FirstGroups(Math.toIntExact(limit.count()), isAverage ? AVERAGE_TOLERANCE : 0);
         long orderMask = limit.key().descending() ? 0 : -1;
         long nullPriority = limit.key().nullsFirst() ? Long.MAX_VALUE : Long.MIN_VALUE;
         for (int group = 0; group < groupCount; group++) {
-            long priority = totals.isNull(group) ? nullPriority : totals.getTotal(group) ^ orderMask;
+            long value = isAverage
+                    ? LongExtremumAccumulator.toSortableBits(totals.getAverage(group))
+                    : totals.getTotal(group);
+            long priority = totals.isNull(group) ? nullPriority : value ^ orderMask;
             if (priority >= first.minPriority && rowCounts[group] != 0) {
                 first.addCandidate(group, priority);
             }
@@ -81,7 +97,7 @@ final class FirstGroups {
         }
         long[] sorted = Arrays.copyOf(priorities, candidateCount);
         Arrays.sort(sorted);
-        minPriority = sorted[candidateCount - limit];
+        minPriority = LongMath.saturatedSubtract(sorted[candidateCount - limit], tolerance);
         candidateCount = 0;
         for (int index = 0; index < sorted.length; index++) {
             if (priorities[index] >= minPriority) {

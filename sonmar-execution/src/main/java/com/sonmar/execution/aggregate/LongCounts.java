@@ -1,18 +1,32 @@
 package com.sonmar.execution.aggregate;
 
+import com.sonmar.common.batch.VectorHashes;
+import java.util.concurrent.ThreadLocalRandom;
+
 /** A count for each 64-bit key, in a hash table with linear probing. A key is removed when its count becomes 0. */
 final class LongCounts {
-    private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
     private static final int MIN_CAPACITY = 4;
 
+    /** Keys arrive in the slot order of other tables, and would form long clusters under the same hash function. */
+    private final long seed = ThreadLocalRandom.current().nextLong();
+
     /** Pairs of key and count; the count of an empty slot is 0. */
-    private long[] slots = new long[2 * MIN_CAPACITY];
+    private long[] slots;
 
     private int size;
 
     @FunctionalInterface
     interface CountConsumer {
         void acceptCount(long key, long count);
+    }
+
+    LongCounts() {
+        this(MIN_CAPACITY);
+    }
+
+    /** {@code capacity} is a power of 2, of which three quarters are filled before the table grows. */
+    LongCounts(int capacity) {
+        slots = new long[2 * capacity];
     }
 
     /** Returns the new count of {@code key}. */
@@ -59,9 +73,8 @@ final class LongCounts {
         return slot;
     }
 
-    /** Uses middle bits of the product: with the highest, keys in the slot order of a larger table would form one cluster. */
     private int getHomeSlot(long key) {
-        return (int) (key * HASH_MULTIPLIER >>> Integer.SIZE) & (slots.length - 2);
+        return (int) VectorHashes.hashLong(key ^ seed) & (slots.length - 2);
     }
 
     private void growTable() {

@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 final class RegisterCounts {
     private static final int REGISTER_COUNT = HyperLogLog.REGISTER_COUNT;
 
-    /** Beyond this, the next rank takes no more memory in the array than in the hash table. */
-    private static final int MAX_SPARSE_CELL_COUNT = 1500;
+    /** A hash table of this capacity is as large as one rank in the array. Once it is half full, the next rank moves there. */
+    private static final int SPARSE_CAPACITY = 2048;
 
     /** A written cell shares an int with its count, which is 0 if a long follows. */
     private static final int COUNT_BIT_COUNT = 12;
@@ -25,7 +25,7 @@ final class RegisterCounts {
     /** What the counts in {@link #denseCounts} have beyond {@link Character#MAX_VALUE}. */
     private final LongCounts excessCounts = new LongCounts();
 
-    private LongCounts sparseCounts = new LongCounts();
+    private LongCounts sparseCounts = new LongCounts(SPARSE_CAPACITY);
     private int denseCellCount;
 
     /** The highest rank of each register; maintained from the first {@link #getRegisters} on. */
@@ -104,9 +104,9 @@ final class RegisterCounts {
 
     private long addSparseCount(int cell, long addend) {
         long count = sparseCounts.addCount(cell, addend);
-        if (sparseCounts.size() > MAX_SPARSE_CELL_COUNT) {
+        if (sparseCounts.size() > SPARSE_CAPACITY / 2) {
             LongCounts previous = sparseCounts;
-            sparseCounts = new LongCounts();
+            sparseCounts = new LongCounts(SPARSE_CAPACITY);
             denseCounts = Arrays.copyOf(denseCounts, denseCounts.length + REGISTER_COUNT);
             // Moving counts changes no register, and must not reenter this method.
             previous.forEachCount((movedCell, movedCount) -> {

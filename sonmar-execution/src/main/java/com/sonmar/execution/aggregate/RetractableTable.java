@@ -56,6 +56,7 @@ public final class RetractableTable {
     /**
      * Returns the original aggregation's partial states of the groups that {@link #getStates} has, or only of those that {@code
      * limit} admits. The result is empty if a state depends on values that were not kept, such as the runner-up of many removed maximums.
+     * Such a group is known again after one delta removes all of its rows and the next adds them.
      */
     public Optional<Batch> computeOriginalStates(FragmentOutput.@Nullable GroupLimit limit) {
         int[] groups = limit == null || isGlobal || limit.count() >= table.getGroupCount()
@@ -124,11 +125,14 @@ public final class RetractableTable {
         }
         AggregateCall call = aggregation.getOriginalAggregates().get(limit.key().column());
         Accumulator accumulator = table.getAccumulator(limit.key().column());
-        if (AggregateFunction.forCall(call) != AggregateFunction.AVG
-                && accumulator.findTotals() instanceof Accumulator.Totals totals) {
-            return FirstGroups.selectByTotal(totals, getRowCounts(), table.getGroupCount(), limit);
+        boolean isAverage = AggregateFunction.forCall(call) == AggregateFunction.AVG;
+        Accumulator.Totals totals = accumulator.findTotals();
+        int[] groups = totals == null
+                ? findNonemptyGroups()
+                : FirstGroups.selectByTotal(totals, isAverage, getRowCounts(), table.getGroupCount(), limit);
+        if (totals != null && !isAverage) {
+            return groups;
         }
-        int[] groups = findNonemptyGroups();
         List<Vector> states = accumulator.computeOriginalStates(groups);
         return states == null
                 ? null

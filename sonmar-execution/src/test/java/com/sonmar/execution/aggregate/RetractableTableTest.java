@@ -153,6 +153,32 @@ class RetractableTableTest {
     }
 
     @Test
+    void knowsGroupAgainAfterItsRowsAreReplaced() {
+        for (String function : List.of("min", "approx_count_distinct")) {
+            Model model = new Model(DataType.BIGINT, true, createCall(function, DataType.BIGINT));
+            model.applyChanges(createRows(LongStream.range(0, 5000)), 4900);
+            assertThat(model.isKnown()).isFalse();
+            model.applyChanges(List.of(), 100);
+            model.applyChanges(createRows(LongStream.range(4900, 5000)), 0);
+            model.checkResults();
+        }
+    }
+
+    @Test
+    void ranksAveragesThatDoublesCannotDistinguish() {
+        Random random = new Random(1);
+        Model model = new Model(DataType.BIGINT, false, createCall("avg", DataType.BIGINT));
+        model.applyChanges(
+                Stream.generate(() -> List.<Object>of(random.nextLong(100), (1L << 58) + random.nextInt(200)))
+                        .limit(500)
+                        .toList(),
+                0);
+        for (int count = 1; count < 100; count++) {
+            model.checkLimit(new GroupLimit(new SortKey(0, true, true), count));
+        }
+    }
+
+    @Test
     void dropsEmptyGroups() {
         Model model = new Model(DataType.BIGINT, false, createCall("sum", DataType.BIGINT));
         model.applyChanges(createRows(LongStream.range(0, 1000)), 0);

@@ -74,8 +74,7 @@ class SqlParserTest {
 
     @Test
     void assignsCutHintToItsOwnStatement() {
-        assertThat(SqlParser.parse(
-                        "SELECT /*+ cut('a cut') */ 1; SELECT /* cut(1) */ 2; /*+ CUT ( 'b' ) */ SELECT 3"))
+        assertThat(SqlParser.parse("SELECT /*+ cut('a cut') */ 1; SELECT /* cut(1) */ 2; /*+ CUT ( 'b' ) */ SELECT 3"))
                 .extracting(statement -> ((DataStatement) statement).cutHint())
                 .containsExactly("a cut", null, "b");
     }
