@@ -8,11 +8,15 @@ import com.sonmar.benchmark.data.Table;
 import com.sonmar.benchmark.load.Console;
 import com.sonmar.benchmark.load.LiveIngest;
 import com.sonmar.benchmark.load.MeasuredInterval;
+import com.sonmar.benchmark.load.PanelWorkload;
 import com.sonmar.benchmark.load.Target;
+import com.sonmar.benchmark.load.TemplateDashboards;
+import com.sonmar.benchmark.model.CheckResult;
 import com.sonmar.benchmark.model.Sample;
 import com.sonmar.benchmark.target.ClusterMonitor;
 import com.sonmar.benchmark.target.SonmarTarget;
 import com.sonmar.benchmark.target.TemporaryCluster;
+import com.sonmar.benchmark.varied.VariedWorkload;
 import com.sonmar.common.settings.Settings;
 import com.sonmar.metadata.MetadataSettings;
 import java.time.Duration;
@@ -30,6 +34,12 @@ public final class DashboardBenchmark {
     private final Options options;
     private final Scenario scenario;
     private final Console console;
+
+    /** Where the panels come from: a list of templates, or a grammar. */
+    public enum Workload {
+        STANDARD,
+        VARIED
+    }
 
     /** How the last ten minutes of rows are loaded before the queries start. */
     public enum Fill {
@@ -67,13 +77,15 @@ public final class DashboardBenchmark {
     }
 
     /** Runs the workload on Sonmar and prints its report. Returns whether every checked answer was right. */
-    public boolean runWorkload(TemporaryCluster.Options clusterOptions) {
-        Dataset history = createHistory();
+    public boolean runWorkload(TemporaryCluster.Options clusterOptions, Workload workload) {
+        Dataset history = workload == Workload.VARIED
+                ? VariedWorkload.addDenseRange(createHistory(), options.warmUp.plus(options.duration))
+                : createHistory();
+        Duration cutRetention =
+                new Settings(clusterOptions.cluster().getSettings()).get(MetadataSettings.CUT_RETENTION);
         ResourceEstimate estimate = ResourceEstimate.estimateRun(
-                options,
-                history.getHistoryRowCount(),
-                scenario.getLoadDuration(),
-                new Settings(clusterOptions.cluster().getSettings()).get(MetadataSettings.CUT_RETENTION));
+                options, history.getHistoryRowCount(), scenario.getLoadDuration(), cutRetention);
+        CheckResult scanChecks;
         Dataset dataset;
         String figure;
         List<Sample> samples;
@@ -89,18 +101,24 @@ public final class DashboardBenchmark {
                     : history.withStart(now - Dataset.WINDOW_MICROS);
             // A keyed table takes imports only before its first write.
             importWindow(target, Table.ORDERS, history, dataset);
-            try (DashboardRun run =
-                    startRun(loadTarget, dataset, interval -> new ClusterMonitor(cluster, target, interval))) {
-                importWindow(target, Table.EVENTS, history, dataset);
-                run.fillWindow();
-                // Catching up leaves a longer tail than steady ingest does.
-                console.printProgress("Waiting for tiering to catch up");
-                Arrays.stream(Table.values()).forEach(table -> target.callProcedure("tier", table));
-                figure = scenario.measureLoad(run);
-                samples = run.getSamples();
+            try (PanelWorkload panels = workload == Workload.VARIED
+                    ? new VariedWorkload(
+                            target, dataset, options.checkCount, scenario.getLoadDuration(), cutRetention, console)
+                    : createStandardWorkload(dataset)) {
+                try (DashboardRun run = startRun(
+                        loadTarget, dataset, panels, interval -> new ClusterMonitor(cluster, target, interval))) {
+                    importWindow(target, Table.EVENTS, history, dataset);
+                    run.fillWindow();
+                    // Catching up leaves a longer tail than steady ingest does.
+                    console.printProgress("Waiting for tiering to catch up");
+                    Arrays.stream(Table.values()).forEach(table -> target.callProcedure("tier", table));
+                    figure = scenario.measureLoad(run);
+                    samples = run.getSamples();
+                }
+                scanChecks = panels.checkAnswers();
             }
         }
-        return printFigure(dataset, samples, figure);
+        return printFigure(dataset, samples, scanChecks, figure);
     }
 
     /** Is like {@link #runWorkload} for ClickHouse, which has no cuts: its answers are checked after ingest has stopped. */
@@ -116,14 +134,14 @@ public final class DashboardBenchmark {
             loadHistory(target, history);
             dataset = history.withStart(Micros.readClock() - Dataset.WINDOW_MICROS);
             LiveIngest ingest;
-            try (DashboardRun run = startRun(target, dataset, ClusterMonitor::new)) {
+            try (DashboardRun run = startRun(target, dataset, createStandardWorkload(dataset), ClusterMonitor::new)) {
                 run.fillWindow();
                 figure = scenario.measureLoad(run);
                 ingest = run.getIngest();
             }
             samples = target.sampleFinalAnswers(dataset, ingest::getAcknowledged);
         }
-        return printFigure(dataset, samples, figure);
+        return printFigure(dataset, samples, CheckResult.EMPTY, figure);
     }
 
     private Dataset createHistory() {
@@ -141,15 +159,26 @@ public final class DashboardBenchmark {
         target.importRows(table, chunks.subList(history.listHistory(table).size(), chunks.size()));
     }
 
-    private DashboardRun startRun(
-            Target target, Dataset dataset, Function<MeasuredInterval, ClusterMonitor> monitorFactory) {
-        return new DashboardRun(target, dataset, options, scenario.getLoadDuration(), monitorFactory, console);
+    private static PanelWorkload createStandardWorkload(Dataset dataset) {
+        return (client, queryRate, _, hourShiftSeconds) -> new TemplateDashboards(
+                client, dataset, dataset.getSeed(), TemplateDashboards.countDashboards(queryRate), hourShiftSeconds);
     }
 
-    private boolean printFigure(Dataset dataset, List<Sample> samples, String figure) {
+    private DashboardRun startRun(
+            Target target,
+            Dataset dataset,
+            PanelWorkload panels,
+            Function<MeasuredInterval, ClusterMonitor> monitorFactory) {
+        return new DashboardRun(target, dataset, panels, options, scenario.getLoadDuration(), monitorFactory, console);
+    }
+
+    private boolean printFigure(Dataset dataset, List<Sample> samples, CheckResult scanChecks, String figure) {
+        Workloads.printProblems(scanChecks.problems(), console);
         console.printProgress("Checking %d answers against the model", samples.size());
-        int wrongCount = Workloads.countWrongAnswers(dataset, samples, console);
-        console.printProgress("Checked %d answers at their own cuts: %d wrong", samples.size(), wrongCount);
+        int wrongCount = scanChecks.problems().size() + Workloads.countWrongAnswers(dataset, samples, console);
+        console.printProgress(
+                "Checked %d answers at their own cuts: %d wrong",
+                scanChecks.checkedCount() + samples.size(), wrongCount);
         console.printLine("%s", wrongCount == 0 ? figure : "invalid: " + wrongCount + " wrong answers");
         return wrongCount == 0;
     }

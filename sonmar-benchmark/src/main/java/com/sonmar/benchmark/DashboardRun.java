@@ -11,9 +11,9 @@ import com.sonmar.benchmark.load.Latencies;
 import com.sonmar.benchmark.load.LiveIngest;
 import com.sonmar.benchmark.load.LoadPart;
 import com.sonmar.benchmark.load.MeasuredInterval;
+import com.sonmar.benchmark.load.PanelWorkload;
 import com.sonmar.benchmark.load.QueryClient;
 import com.sonmar.benchmark.load.Target;
-import com.sonmar.benchmark.load.TemplateDashboards;
 import com.sonmar.benchmark.load.Timeline;
 import com.sonmar.benchmark.model.Sample;
 import com.sonmar.benchmark.target.ClusterMonitor;
@@ -37,6 +37,7 @@ final class DashboardRun implements AutoCloseable {
     private static final long FILL_TIMEOUT_MICROS = 10 * Micros.MINUTE;
 
     private final Dataset dataset;
+    private final PanelWorkload workload;
     private final DashboardBenchmark.Options options;
     private final Function<MeasuredInterval, ClusterMonitor> monitorFactory;
     private final Console console;
@@ -62,11 +63,13 @@ final class DashboardRun implements AutoCloseable {
     DashboardRun(
             Target target,
             Dataset dataset,
+            PanelWorkload workload,
             DashboardBenchmark.Options options,
             Duration loadDuration,
             Function<MeasuredInterval, ClusterMonitor> monitorFactory,
             Console console) {
         this.dataset = dataset;
+        this.workload = workload;
         this.options = options;
         this.monitorFactory = monitorFactory;
         this.console = console;
@@ -92,12 +95,7 @@ final class DashboardRun implements AutoCloseable {
         long start = loadStart + Micros.fromDuration(warmUp);
         MeasuredInterval interval = new MeasuredInterval(start, start + Micros.fromDuration(options.duration()));
         DashboardLoad dashboards = new DashboardLoad(
-                new TemplateDashboards(
-                        client,
-                        dataset,
-                        options.seed(),
-                        TemplateDashboards.countDashboards(queryRate),
-                        computeHourShiftSeconds(interval)),
+                workload.createSource(client, queryRate, loadStart, computeHourShiftSeconds(interval)),
                 options.seed(),
                 loadStart,
                 options.timeout());

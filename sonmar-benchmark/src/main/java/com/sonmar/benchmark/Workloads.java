@@ -36,10 +36,14 @@ final class Workloads {
     /** Checks {@code samples} against the model, prints the first wrong ones, and returns how many are wrong. */
     static int countWrongAnswers(Dataset dataset, List<Sample> samples, Console console) {
         List<String> problems = new AnswerChecker(dataset).findWrongAnswers(samples);
+        printProblems(problems, console);
+        return problems.size();
+    }
+
+    static void printProblems(List<String> problems, Console console) {
         problems.stream()
                 .limit(MAX_PRINTED_PROBLEMS)
                 .forEach(problem -> console.printLine("WRONG ANSWER: %s", problem));
-        return problems.size();
     }
 
     static String describeMachine(TemporaryCluster cluster) {

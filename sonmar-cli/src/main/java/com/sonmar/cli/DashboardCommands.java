@@ -123,6 +123,12 @@ final class DashboardCommands {
         private static final String RAW_PEER = "clickhouse-raw";
 
         @Option(
+                names = "--workload",
+                paramLabel = "NAME",
+                description = "standard (default): panels from 40 templates; varied: panels from a grammar.")
+        DashboardBenchmark.Workload workload = DashboardBenchmark.Workload.STANDARD;
+
+        @Option(
                 names = "--find-max-rate",
                 description = "Search from --query-rate for the highest sustained rate, which becomes the figure.")
         boolean findsMaxRate;
@@ -156,17 +162,18 @@ final class DashboardCommands {
 
         @Override
         boolean runWorkload(Console console) {
-            if (peer != null && fill != DashboardBenchmark.Fill.LOG) {
+            if (peer != null
+                    && (fill != DashboardBenchmark.Fill.LOG || workload != DashboardBenchmark.Workload.STANDARD)) {
                 throw new ParameterException(
                         Objects.requireNonNull(spec).commandLine(),
-                        "--peer %s does not support --fill import".formatted(peer));
+                        "--peer %s supports neither --fill import nor --workload varied".formatted(peer));
             }
             DashboardBenchmark benchmark = new DashboardBenchmark(
                     findsMaxRate
                             ? new RateSearch(toOptions(), Objects.requireNonNullElse(p99Limit, timeout), console)
                             : new FixedRate(toOptions(), console));
             return switch (peer) {
-                case null -> benchmark.runWorkload(cluster.toOptions(DashboardBenchmark.SETTINGS));
+                case null -> benchmark.runWorkload(cluster.toOptions(DashboardBenchmark.SETTINGS), workload);
                 case ROLLUPS_PEER, RAW_PEER ->
                     benchmark.runWorkload(new ClickHouseTarget.Options(
                             peerLibrary, cluster.parentDirectory, peer.equals(ROLLUPS_PEER), peerSettings));
@@ -207,7 +214,7 @@ final class DashboardCommands {
             TemporaryCluster.Options clusterOptions = cluster.toOptions(DashboardBenchmark.SETTINGS);
             clusterOptions.cluster().setMinNodeCount(role, 2);
             return new DashboardBenchmark(new Failover(toOptions(), role, nodeNumber, signal, console))
-                    .runWorkload(clusterOptions);
+                    .runWorkload(clusterOptions, DashboardBenchmark.Workload.STANDARD);
         }
     }
 
@@ -245,7 +252,7 @@ final class DashboardCommands {
             List<Table> pausedTables = tables.isEmpty() ? List.of(Table.values()) : tables;
             return new DashboardBenchmark(
                             new LongTail(toOptions(), pauseDuration, pausedTables, restartsWorker, console))
-                    .runWorkload(cluster.toOptions(DashboardBenchmark.SETTINGS));
+                    .runWorkload(cluster.toOptions(DashboardBenchmark.SETTINGS), DashboardBenchmark.Workload.STANDARD);
         }
     }
 }

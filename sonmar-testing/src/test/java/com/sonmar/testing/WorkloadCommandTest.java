@@ -32,6 +32,14 @@ class WorkloadCommandTest {
     }
 
     @Test
+    void variedWorkloadChecksItsAnswersAgainstScans() {
+        assertThat(runCommand(SMALL_DASHBOARDS_RUN + " --workload varied"))
+                .contains("Cold start: 0 of ", ": 0 wrong")
+                .containsPattern("Checking [1-9]\\d* answers against sonmar.cache = off")
+                .doesNotContain("could not be checked", "Failed changes");
+    }
+
+    @Test
     void ingestBenchmarkVerifiesTheRowCount() {
         assertThat(
                         runCommand(

@@ -126,6 +126,21 @@ public final class Dataset {
         return result;
     }
 
+    /** Returns this dataset with further events, at the live rate, from {@code start} to {@code end}. */
+    public Dataset withDenseEvents(long start, long end) {
+        Dataset result = new Dataset(this, startMicros);
+        result.addDenseEvents(start, end);
+        return result;
+    }
+
+    public long getSeed() {
+        return seed;
+    }
+
+    public long getHistoryEnd() {
+        return historyEndMicros;
+    }
+
     /** Returns the exclusive upper bound of the order keys that exist once the ten-minute window is full. */
     public long getInitialOrderBound() {
         return getOrderStream().getKeyBound((long) (size.getKeyedChangesPerSecond() * Micros.toSeconds(WINDOW_MICROS)))

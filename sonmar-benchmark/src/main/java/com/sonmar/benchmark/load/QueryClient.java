@@ -6,10 +6,7 @@ import com.sonmar.benchmark.model.Answer;
 import com.sonmar.benchmark.model.Sample;
 import com.sonmar.benchmark.model.StreamProgress;
 import com.sonmar.benchmark.query.Query;
-import com.sonmar.benchmark.query.QueryClass;
-import java.util.EnumMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 
@@ -17,8 +14,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 public final class QueryClient {
     private final Target target;
     private final LiveIngest ingest;
-    private final long sampleIntervalMicros;
-    private final Map<QueryClass, Long> nextSampleTimes = new EnumMap<>(QueryClass.class);
+    private final SampleSchedule schedule;
     private final Queue<Sample> samples = new ConcurrentLinkedQueue<>();
     private final FailureLog samplingFailures = new FailureLog();
 
@@ -29,7 +25,7 @@ public final class QueryClient {
     public QueryClient(Target target, LiveIngest ingest, long sampleIntervalMicros) {
         this.target = target;
         this.ingest = ingest;
-        this.sampleIntervalMicros = sampleIntervalMicros;
+        schedule = new SampleSchedule(sampleIntervalMicros);
     }
 
     public Result runQuery(Query query, long deadlineMicros) {
@@ -37,7 +33,7 @@ public final class QueryClient {
         try (Target.Session session = target.openSession(deadlineMicros)) {
             StreamProgress acknowledged = ingest.getAcknowledged(table);
             Result result = new Result(session.runQuery(query, deadlineMicros), Micros.readClock());
-            if (target.hasCuts() && claimSample(query.panel().queryClass(), result.arrivalMicros)) {
+            if (target.hasCuts() && schedule.claimSample(query.panel().queryClass(), result.arrivalMicros)) {
                 StreamProgress sent = ingest.getSent(table);
                 try {
                     samples.add(new Sample(query, result.answer, session.readLastCut(), acknowledged, sent));
@@ -56,13 +52,5 @@ public final class QueryClient {
     /** Returns the failures to read a sampled answer's cut; such an answer cannot be checked. */
     public FailureLog getSamplingFailures() {
         return samplingFailures;
-    }
-
-    private synchronized boolean claimSample(QueryClass queryClass, long nowMicros) {
-        if (nowMicros < nextSampleTimes.getOrDefault(queryClass, 0L)) {
-            return false;
-        }
-        nextSampleTimes.put(queryClass, nowMicros + sampleIntervalMicros);
-        return true;
     }
 }

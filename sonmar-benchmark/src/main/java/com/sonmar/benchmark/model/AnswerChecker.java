@@ -118,7 +118,7 @@ public final class AnswerChecker {
     }
 
     private static String describeProblem(Sample sample, String problem) {
-        return "%s%nat cut %s of:%n%s"
-                .formatted(problem, sample.cut().token(), sample.query().toSql());
+        return CheckResult.describeProblem(
+                problem, sample.cut().token(), sample.query().toSql());
     }
 }

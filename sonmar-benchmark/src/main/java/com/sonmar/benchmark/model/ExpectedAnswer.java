@@ -76,17 +76,7 @@ final class ExpectedAnswer {
 
     /** Describes the first difference from {@code actual}, if there is one. */
     Optional<String> findDifference(Answer actual) {
-        List<List<Object>> expected = getRows();
-        for (int row = 0; row < Math.min(expected.size(), actual.rows().size()); row++) {
-            if (!matchesRow(expected.get(row), actual.rows().get(row))) {
-                return Optional.of("row %d is %s; expected %s"
-                        .formatted(row + 1, actual.rows().get(row), expected.get(row)));
-            }
-        }
-        return expected.size() == actual.rows().size()
-                ? Optional.empty()
-                : Optional.of("the answer has %d rows; expected %d"
-                        .formatted(actual.rows().size(), expected.size()));
+        return actual.findDifference(getRows(), ExpectedAnswer::matchesRow);
     }
 
     private synchronized void addToGroups(Rows rows, int[] selection, long[] keys, int count) {

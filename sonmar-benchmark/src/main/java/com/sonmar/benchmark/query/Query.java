@@ -1,8 +1,5 @@
 package com.sonmar.benchmark.query;
 
-import com.sonmar.benchmark.data.Holiday;
-import com.sonmar.benchmark.data.Micros;
-
 /**
  * One execution of a panel.
  *
@@ -21,6 +18,6 @@ public record Query(Panel panel, long clientTimeMicros, long hourShiftSeconds) {
 
     /** Returns the local hour that a holiday comparison covers at the time {@code nowMicros}. */
     public int getHolidayHour(long nowMicros) {
-        return Holiday.getLocalHour(nowMicros + hourShiftSeconds * Micros.SECOND);
+        return HolidayJoin.computeHour(nowMicros, hourShiftSeconds);
     }
 }

@@ -2,22 +2,34 @@ package com.sonmar.benchmark.query;
 
 import java.util.Locale;
 
-/** The classes that latency is reported by, each with its percentage of the dashboards' panels. */
+/** The classes that latency is reported by, each with its percentage of the standard and of the varied workload's panels. */
 public enum QueryClass {
-    SLIDING_WINDOW(25),
-    TIME_SERIES(20),
-    HOLIDAY_COMPARISON(15),
-    KEYED_AGGREGATE(15),
-    TOP_N(10),
-    DIMENSION_JOIN(5),
-    APPROXIMATE(5),
-    KEY_LOOKUP(5),
-    AD_HOC(0);
+    SLIDING_WINDOW(25, 18),
+    TIME_SERIES(20, 17),
+    CALENDAR_WINDOW(0, 8),
+    DENSE_TRAILING_EDGE(0, 2),
+    PERIOD_COMPARISON(0, 8),
+    HOLIDAY_COMPARISON(15, 7),
+    KEYED_AGGREGATE(15, 14),
+    TOP_N(10, 8),
+    DIMENSION_JOIN(5, 7),
+    APPROXIMATE(5, 3),
+    EXACT_DISTINCT_COUNT(0, 2),
+    EXACT_PERCENTILE(0, 1),
+    LATEST_ROWS(0, 2),
+    KEY_LOOKUP(5, 3),
+    AD_HOC(0, 0);
 
     private final int percentage;
+    private final int variedPercentage;
 
-    QueryClass(int percentage) {
+    QueryClass(int percentage, int variedPercentage) {
         this.percentage = percentage;
+        this.variedPercentage = variedPercentage;
+    }
+
+    public int getVariedPercentage() {
+        return variedPercentage;
     }
 
     public int getPercentage() {

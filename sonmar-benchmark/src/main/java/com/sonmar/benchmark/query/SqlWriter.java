@@ -1,7 +1,6 @@
 package com.sonmar.benchmark.query;
 
 import com.sonmar.benchmark.data.Field;
-import com.sonmar.benchmark.data.Holiday;
 import com.sonmar.benchmark.data.Micros;
 import java.util.ArrayList;
 import java.util.List;
@@ -98,29 +97,9 @@ final class SqlWriter {
     }
 
     private String writeCalendarJoin(TimeScope.CalendarJoin join) {
-        return switch (join) {
-            case TIME_RANGE -> {
-                String start = "h.holiday_date + " + writeHour("h.time_zone") + " * interval '1 hour'";
-                yield "\nJOIN holidays h\n  ON " + time + " >= (" + start + ") AT TIME ZONE h.time_zone\n AND " + time
-                        + " < (" + start + " + interval '1 hour') AT TIME ZONE h.time_zone";
-            }
-            case LOCAL_DATE -> {
-                String zone = "'" + Holiday.TIME_ZONE + "'";
-                String localTime = time + " AT TIME ZONE " + zone;
-                yield "\nJOIN holidays h\n  ON (" + localTime + ")::date = h.holiday_date\n AND extract(hour FROM "
-                        + localTime + ") = " + writeHour(zone);
-            }
-        };
-    }
-
-    private String writeHour(String zone) {
-        if (query.usesLiterals()) {
-            return Integer.toString(query.getHolidayHour(query.clientTimeMicros()));
-        }
-        String now = query.hourShiftSeconds() == 0
-                ? "now()"
-                : "(now() + interval '" + query.hourShiftSeconds() + " seconds')";
-        return "extract(hour FROM " + now + " AT TIME ZONE " + zone + ")::integer";
+        return "\n"
+                + new HolidayJoin(time, query.usesLiterals(), query.clientTimeMicros(), query.hourShiftSeconds())
+                        .writeJoin(join);
     }
 
     private static String writeClause(String keyword, String separator, List<String> items) {

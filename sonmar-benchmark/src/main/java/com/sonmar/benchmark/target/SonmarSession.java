@@ -54,8 +54,7 @@ public final class SonmarSession implements Target.Session {
 
     @Override
     public ObservedCut readLastCut() {
-        String token =
-                (String) runStatement("SHOW sonmar.last_cut").rows().getFirst().getFirst();
+        String token = readLastCutToken();
         String now = (String) runStatement("SELECT /*+ cut('" + token + "') */ now()")
                 .rows()
                 .getFirst()
@@ -69,6 +68,10 @@ public final class SonmarSession implements Target.Session {
             offsets[((BigDecimal) row.get(1)).intValueExact()] = ((BigDecimal) row.get(2)).longValueExact();
         }
         return new ObservedCut(token, Micros.fromInstant(Instant.parse(now)), endOffsets);
+    }
+
+    public String readLastCutToken() {
+        return (String) runStatement("SHOW sonmar.last_cut").rows().getFirst().getFirst();
     }
 
     public Answer runStatement(String sql) {
