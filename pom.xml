@@ -30,6 +30,7 @@
     <module>sonmar-tiering</module>
     <module>sonmar-incremental</module>
     <module>sonmar-worker</module>
+    <module>sonmar-dispatch</module>
     <module>sonmar-coordinator</module>
     <module>sonmar-ingest</module>
     <module>sonmar-kafka</module>

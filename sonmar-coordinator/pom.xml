@@ -14,12 +14,7 @@
   <dependencies>
     <dependency>
       <groupId>com.sonmar</groupId>
-      <artifactId>sonmar-union</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>com.sonmar</groupId>
-      <artifactId>sonmar-execution</artifactId>
+      <artifactId>sonmar-dispatch</artifactId>
       <version>${project.version}</version>
     </dependency>
   </dependencies>

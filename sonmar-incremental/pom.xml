@@ -9,7 +9,7 @@
   </parent>
 
   <artifactId>sonmar-incremental</artifactId>
-  <description>Partial aggregates that queries share, kept current from the log</description>
+  <description>Incremental views, the segments that they read, and cubes</description>
 
   <dependencies>
     <dependency>

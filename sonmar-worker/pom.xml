@@ -24,7 +24,7 @@
     </dependency>
     <dependency>
       <groupId>com.sonmar</groupId>
-      <artifactId>sonmar-coordinator</artifactId>
+      <artifactId>sonmar-dispatch</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

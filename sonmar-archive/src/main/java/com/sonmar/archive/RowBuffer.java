@@ -1,11 +1,10 @@
 package com.sonmar.archive;
 
 import com.sonmar.common.batch.ArrayPool;
-import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.ColumnConcatenator;
 import com.sonmar.common.batch.DictionaryVector;
 import com.sonmar.common.batch.EncodedBatch;
 import com.sonmar.common.batch.EncodedColumn;
-import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Representation;
@@ -20,8 +19,7 @@ final class RowBuffer {
     private final List<DataType> types;
     private final List<EncodedBatch> batches = new ArrayList<>();
 
-    private final ArrayPool pool = ArrayPool.createRecycling();
-    private long[] values = {};
+    private final ColumnConcatenator concatenator = new ColumnConcatenator();
     private int rowCount;
     private long flatBytes;
 
@@ -59,34 +57,10 @@ final class RowBuffer {
 
     /** Returns all rows of {@code column}. The vector is valid until the next call. */
     Vector readColumn(int column) {
-        if (!isLongColumn(column)) {
-            ArrayPool allocator = ArrayPool.createAllocating();
-            List<Batch> parts = batches.stream()
-                    .map(batch -> Batch.of(decodeColumn(batch, column, allocator)))
-                    .toList();
-            return Batch.concatenate(List.of(types.get(column)), parts).getColumn(0);
-        }
-        values = values.length < rowCount ? new long[rowCount] : values;
-        boolean[] nulls = null;
-        int start = 0;
-        for (EncodedBatch batch : batches) {
-            LongVector part = (LongVector) decodeColumn(batch, column, pool);
-            System.arraycopy(part.values(), 0, values, start, batch.rowCount());
-            if (part.nulls() instanceof boolean[] partNulls) {
-                nulls = nulls == null ? new boolean[rowCount] : nulls;
-                System.arraycopy(partNulls, 0, nulls, start, batch.rowCount());
-            }
-            start += batch.rowCount();
-            pool.releaseArrays();
-        }
-        return new LongVector(values, nulls, rowCount);
+        return concatenator.readColumn(batches, column, types.get(column));
     }
 
     private boolean isLongColumn(int column) {
         return types.get(column).getRepresentation() == Representation.LONG;
-    }
-
-    private static Vector decodeColumn(EncodedBatch batch, int column, ArrayPool arrays) {
-        return batch.columns().get(column).decodeRows(batch.rows(), batch.rowCount(), arrays);
     }
 }

@@ -4,6 +4,7 @@ import com.sonmar.archive.ArchiveSettings;
 import com.sonmar.common.memory.MemorySettings;
 import com.sonmar.common.settings.Setting;
 import com.sonmar.coordinator.CoordinatorSettings;
+import com.sonmar.dispatch.DispatchSettings;
 import com.sonmar.execution.ExecutionSettings;
 import com.sonmar.gateway.GatewayNode;
 import com.sonmar.gateway.GatewaySettings;
@@ -31,6 +32,7 @@ final class NodeAssembly {
     static List<Setting<?>> listSettings() {
         List<Setting<?>> settings = new ArrayList<>(Node.SETTINGS);
         settings.addAll(ArchiveSettings.ALL);
+        settings.addAll(DispatchSettings.ALL);
         settings.addAll(CoordinatorSettings.ALL);
         settings.addAll(ExecutionSettings.ALL);
         settings.addAll(GatewaySettings.ALL);

@@ -5,6 +5,8 @@ import com.sonmar.archive.ObjectStore;
 import com.sonmar.common.batch.BatchStream;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.settings.Settings;
+import com.sonmar.dispatch.CacheClient;
+import com.sonmar.dispatch.WorkerClient;
 import com.sonmar.execution.PlanExecutor;
 import com.sonmar.execution.TableFunctionResolver;
 import com.sonmar.execution.fragment.FragmentRunner;
@@ -23,8 +25,6 @@ import com.sonmar.rpc.RpcClient;
 import com.sonmar.union.SplitPlanner;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,11 +38,11 @@ public final class Coordinator implements AutoCloseable {
     private final LogCutResolver cuts;
     private final WorkerClient workers;
     private final TableFunctionResolver tableFunctions;
-    private final TableScanner scanner;
+    private final ViewRouter views;
     private final MemoryPool memory;
     private final UserLimits userLimits;
     private final TailEstimates tailRowCounts = new TailEstimates();
-    private final AtomicInteger runningQueryCount = new AtomicInteger();
+
     private final Semaphore catalogChanges = new Semaphore(1);
     private final Thread adoptionThread =
             Thread.ofVirtual().name("catalog-adoption").unstarted(this::adoptCatalogVersions);
@@ -67,7 +67,7 @@ public final class Coordinator implements AutoCloseable {
         tableFunctions = new CutOffsetsFunction(cuts, archive, workers);
         this.memory = memory;
         userLimits = new UserLimits(settings);
-        scanner = new TableScanner(archive, workers, memory);
+        views = new ViewRouter(new CacheClient(workers));
         subscription = catalogStore.addListener(_ -> catalogChanges.release());
     }
 
@@ -106,32 +106,18 @@ public final class Coordinator implements AutoCloseable {
         EvaluationContext context = new EvaluationContext(
                 cut.getCut().timestampMicros(), options.timeZone(), cut.getCut().toToken());
         MemoryBudget budget = memory.createBudget();
-        AtomicBoolean isRestartable = new AtomicBoolean(options.restartable());
-        runningQueryCount.incrementAndGet();
+
         // The plan has run when its stream is returned, so a slow client holds nothing on the workers.
         try (QueryExchange exchange = new QueryExchange(workers, budget);
                 UserLimits.Usage usage = userLimits.new Usage(options.userName())) {
             FragmentRunner runner = new CutFragmentRunner(
-                    cut,
-                    options,
-                    archive,
-                    workers,
-                    scanner,
-                    budget,
-                    exchange,
-                    usage,
-                    tailRowCounts,
-                    runningQueryCount,
-                    isRestartable);
+                    cut, options, archive, workers, views, budget, exchange, usage, tailRowCounts);
             return new PlanExecutor(runner, tableFunctions, context, budget)
                     .execute(plan)
                     .onClose(budget::close);
         } catch (RuntimeException | Error e) {
             budget.close();
             throw e;
-        } finally {
-            runningQueryCount.decrementAndGet();
-            isRestartable.set(false);
         }
     }
 

@@ -4,23 +4,8 @@ import com.sonmar.common.settings.Setting;
 import java.time.Duration;
 import java.util.List;
 
-/** Settings of distributed scans. */
+/** Settings of each user's queries. */
 public final class CoordinatorSettings {
-    public static final Setting<Duration> WORKER_TIMEOUT = Setting.ofDuration(
-            "query.worker-timeout",
-            "1500ms",
-            "How long a gateway waits for a sign of life from a worker before it moves a scan to another one. Each further attempt doubles it.");
-    public static final Setting<Duration> RETRY_TIMEOUT = Setting.ofDuration(
-            "query.retry-timeout",
-            "30s",
-            "How long a scan is retried after its first worker failure before the query fails.");
-
-    public static final Setting<Integer> CACHE_WORKERS = Setting.ofInteger(
-            "cache.worker-count",
-            8,
-            1,
-            16,
-            "The most workers that divide an append-only table's shared partial aggregates. Each of them reads the table's whole log.");
 
     public static final Setting<PerUserLimit> USER_MAX_SCAN_SIZE = new Setting<>(
             "query.user-max-scan-size",
@@ -40,22 +25,9 @@ public final class CoordinatorSettings {
             "query.user-queue-timeout",
             "5m",
             "How long a large query waits for its user's other ones before it fails with SQLSTATE 53000.");
-    public static final Setting<Integer> CACHE_REPLICAS = Setting.ofInteger(
-            "cache.replica-count",
-            2,
-            1,
-            16,
-            "The number of workers that hold each shared partial aggregate, so that one is warm when another fails. Each copy costs the memory and the maintenance of the first, so there are always fewer copies than workers, or one.");
 
-    public static final List<Setting<?>> ALL = List.of(
-            USER_MAX_SCAN_SIZE,
-            USER_MAX_LARGE_QUERIES,
-            LARGE_QUERY_SIZE,
-            USER_QUEUE_TIMEOUT,
-            CACHE_REPLICAS,
-            CACHE_WORKERS,
-            WORKER_TIMEOUT,
-            RETRY_TIMEOUT);
+    public static final List<Setting<?>> ALL =
+            List.of(USER_MAX_SCAN_SIZE, USER_MAX_LARGE_QUERIES, LARGE_QUERY_SIZE, USER_QUEUE_TIMEOUT);
 
     private CoordinatorSettings() {}
 }

@@ -5,53 +5,50 @@ import com.sonmar.archive.ArchiveFile;
 import com.sonmar.archive.ArchiveSnapshot;
 import com.sonmar.archive.SnapshotTotals;
 import com.sonmar.common.batch.BatchStream;
-import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.common.schema.TableDefinition;
-import com.sonmar.coordinator.protocol.WorkerProtocol;
-import com.sonmar.coordinator.protocol.WorkerProtocol.CacheRequest;
+import com.sonmar.dispatch.WorkerClient;
+import com.sonmar.dispatch.WorkerProtocol;
 import com.sonmar.execution.exchange.Partitioning;
 import com.sonmar.execution.exchange.ShuffleResult;
 import com.sonmar.execution.fragment.ExchangeFragment;
 import com.sonmar.execution.fragment.Fragment;
 import com.sonmar.execution.fragment.FragmentOutput;
 import com.sonmar.execution.fragment.FragmentRunner;
+import com.sonmar.execution.fragment.FragmentRunner.TracedOutput;
+import com.sonmar.execution.fragment.ReadCounts;
 import com.sonmar.execution.fragment.ScanSummary;
 import com.sonmar.execution.fragment.WorkerTask;
 import com.sonmar.execution.memory.MemoryBudget;
+import com.sonmar.incremental.request.CacheOutcome;
+import com.sonmar.incremental.request.CacheResult;
+import com.sonmar.incremental.request.Positions;
+import com.sonmar.incremental.request.TableCut;
 import com.sonmar.metadata.TableEntry;
 import com.sonmar.union.LogRange;
 import com.sonmar.union.Split;
 import com.sonmar.union.SplitPlanner;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Runs the fragments of one query. Every table's snapshot and tail come from the one cut that it is given.
  *
  * @param tailRowCounts recent estimates by table ID, shared by all queries
- * @param isRestartable cleared once the query has scanned a large table or may have returned rows
+ *
  */
 record CutFragmentRunner(
         PinnedCut cut,
         QueryOptions options,
         Archive archive,
         WorkerClient workers,
-        TableScanner scanner,
+        ViewRouter views,
         MemoryBudget budget,
         QueryExchange exchange,
         UserLimits.Usage usage,
-        TailEstimates tailRowCounts,
-        AtomicInteger runningQueryCount,
-        AtomicBoolean isRestartable)
+        TailEstimates tailRowCounts)
         implements FragmentRunner {
-    private static final Logger LOGGER = LoggerFactory.getLogger(CutFragmentRunner.class);
 
     /** A worker keeps a whole copy of a table with at most this many rows. */
     private static final long SMALL_TABLE_ROW_COUNT = 20_000;
@@ -68,10 +65,11 @@ record CutFragmentRunner(
     @Override
     public TracedOutput runTraced(Fragment fragment) {
         TableEntry table = getPlannedTable(fragment.table());
-        TracedOutput cached = options.cacheEnabled() ? runOnCache(table, fragment) : null;
-        return cached != null
-                ? cached
-                : workers.scan(table, fragment, admitScan(table, fragment), WorkerProtocol.ScanPurpose.QUERY, budget);
+        CacheResult cached = runOnCache(table, fragment);
+        return cached.hasOutput()
+                ? toOutput(cached)
+                : workers.scan(table, fragment, admitScan(table, fragment), WorkerProtocol.ScanPurpose.QUERY, budget)
+                        .withCacheUse(cached.getOutcome().toCacheUse());
     }
 
     @Override
@@ -80,13 +78,14 @@ record CutFragmentRunner(
             case ExchangeFragment fragment -> exchange.shuffleExchange(fragment, partitioning);
             case Fragment fragment -> {
                 TableEntry table = getPlannedTable(fragment.table());
-                TracedOutput cached =
-                        options.cacheEnabled() && partitioning.maxInlineBytes() != Partitioning.NEVER_INLINE
-                                ? runOnCache(table, fragment)
-                                : null;
-                yield cached != null
-                        ? new ShuffleResult.Inline(cached)
-                        : exchange.shuffleScan(table, fragment, admitScan(table, fragment), partitioning);
+                if (partitioning.maxInlineBytes() == Partitioning.NEVER_INLINE) {
+                    yield shuffleScan(table, fragment, partitioning);
+                }
+                CacheResult cached = runOnCache(table, fragment);
+                yield cached.hasOutput()
+                        ? new ShuffleResult.Inline(toOutput(cached))
+                        : shuffleScan(table, fragment, partitioning)
+                                .withCacheUse(cached.getOutcome().toCacheUse());
             }
         };
     }
@@ -94,7 +93,8 @@ record CutFragmentRunner(
     @Override
     public BatchStream runSample(Fragment fragment) {
         TableEntry table = getPlannedTable(fragment.table());
-        List<Split> splits = scanner.planSplits(table, cut.getCut().positions(), fragment.bounds());
+        List<Split> splits =
+                SplitPlanner.planSplits(archive, table, cut.getCut().positions(), fragment.bounds());
         int count = Math.min(SAMPLED_SPLIT_COUNT, splits.size());
         List<Split> sample = IntStream.range(0, count)
                 .mapToObj(index -> splits.get((2 * index + 1) * splits.size() / (2 * count)))
@@ -140,39 +140,41 @@ record CutFragmentRunner(
 
     /** Returns the splits of an uncached scan, once the user's limits allow it. */
     private List<Split> admitScan(TableEntry table, Fragment fragment) {
-        List<Split> splits = scanner.planSplits(table, cut.getCut().positions(), fragment.bounds());
+        List<Split> splits =
+                SplitPlanner.planSplits(archive, table, cut.getCut().positions(), fragment.bounds());
         usage.addScannedBytes(Split.estimateArchiveBytes(
                 splits, table.definition(), fragment.columns().size()));
         return splits;
     }
 
-    private @Nullable TracedOutput runOnCache(TableEntry table, Fragment fragment) {
-        ArchiveSnapshot snapshot = archive.loadSnapshot(table);
-        boolean isAggregate = fragment.output() instanceof FragmentOutput.PartialAggregate;
-        if (!isAggregate
-                && (snapshot.getRowCount() > SMALL_TABLE_ROW_COUNT
-                        || estimateTailRowCount(table) > SMALL_TABLE_ROW_COUNT)) {
-            isRestartable.set(false);
-            return null;
-        }
-        TracedOutput output = readCache(
-                scanner.createCacheRequest(table, cut.getCut().positions(), fragment, runningQueryCount.get()));
-        if (output == null && isAggregate) {
-            isRestartable.set(false);
-        }
-        return output;
+    private ShuffleResult shuffleScan(TableEntry table, Fragment fragment, Partitioning partitioning) {
+        return exchange.shuffleScan(table, fragment, admitScan(table, fragment), partitioning);
     }
 
-    private @Nullable TracedOutput readCache(CacheRequest request) {
-        try {
-            return workers.readCache(request, budget);
-        } catch (SonmarException e) {
-            if (e.getState() != SqlState.SERIALIZATION_FAILURE || isRestartable.get()) {
-                throw e;
-            }
-            LOGGER.debug("Scanning table {}: {}", request.table().definition().name(), e.getMessage());
-            return null;
+    private CacheResult runOnCache(TableEntry table, Fragment fragment) {
+        if (!options.cacheEnabled()) {
+            return CacheResult.of(CacheOutcome.DISABLED);
         }
+        TableCut tableCut = TableCut.create(
+                archive,
+                table,
+                cut.getCatalog().getVersion(),
+                Positions.of(cut.getCut().positions()));
+        if (fragment.output() instanceof FragmentOutput.PartialAggregate) {
+            return views.refreshView(
+                    tableCut, fragment, budget, (scanned, partitioning) -> shuffleScan(table, scanned, partitioning));
+        }
+        return archive.loadSnapshot(table).getRowCount() > SMALL_TABLE_ROW_COUNT
+                        || estimateTailRowCount(table) > SMALL_TABLE_ROW_COUNT
+                ? CacheResult.of(CacheOutcome.NOT_AGGREGATE)
+                : views.readSmallTable(tableCut, fragment, budget);
+    }
+
+    private static TracedOutput toOutput(CacheResult result) {
+        return new TracedOutput(
+                BatchStream.of(result.batches()),
+                result.getOutcome().toCacheUse(),
+                new ReadCounts(0, result.summary().readRowCount()));
     }
 
     private long estimateTailRowCount(TableEntry table) {

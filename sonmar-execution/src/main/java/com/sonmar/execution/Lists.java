@@ -3,10 +3,7 @@ package com.sonmar.execution;
 import com.sonmar.common.concurrent.TaskGroup;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 
 /** List operations that the JDK lacks. */
 public final class Lists {
@@ -32,16 +29,6 @@ public final class Lists {
 
     /** Applies {@code function} to the elements concurrently. The first failure interrupts the other calls. */
     static <T, R> List<R> mapConcurrently(List<T> elements, Function<T, R> function) {
-        if (elements.size() == 1) {
-            return List.of(function.apply(elements.getFirst()));
-        }
-        Map<Integer, R> resultsByIndex = new ConcurrentSkipListMap<>();
-        try (TaskGroup tasks = new TaskGroup(MAX_THREAD_COUNT)) {
-            IntStream.range(0, elements.size())
-                    .forEach(index ->
-                            tasks.submit(() -> resultsByIndex.put(index, function.apply(elements.get(index)))));
-            tasks.awaitCompletion();
-        }
-        return List.copyOf(resultsByIndex.values());
+        return TaskGroup.mapConcurrently(elements, MAX_THREAD_COUNT, function);
     }
 }

@@ -63,7 +63,7 @@ record PrunedPipeline(List<Integer> sourceColumns, List<Stage> stages, FragmentO
                         topN.keys(),
                         topN.count(),
                         topN.orderedByTime());
-            case FragmentOutput.SlicedAggregates _, FragmentOutput.TaggedRows _ ->
+            case FragmentOutput.SlicedAggregates _ ->
                 throw new IllegalArgumentException("a plan has no sliced aggregates");
             case FragmentOutput.PartialAggregate aggregate ->
                 new FragmentOutput.PartialAggregate(

@@ -1,205 +1,139 @@
 package com.sonmar.incremental;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
-import com.sonmar.common.batch.Batch;
+import com.sonmar.archive.Archive;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SonmarException;
-import com.sonmar.common.error.SqlState;
-import com.sonmar.common.memory.SpillableMemory;
-import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.settings.Settings;
 import com.sonmar.execution.ExecutionSettings;
-import com.sonmar.execution.fragment.Fragment;
+import com.sonmar.execution.fragment.FragmentOutput;
 import com.sonmar.execution.memory.MemoryBudget;
 import com.sonmar.execution.memory.MemoryPool;
-import com.sonmar.incremental.cube.TableCubes;
-import com.sonmar.incremental.feed.RecentLog;
-import com.sonmar.incremental.feed.TableFeed;
-import com.sonmar.incremental.plan.CubePlan;
-import com.sonmar.incremental.plan.FlatFragment;
-import com.sonmar.log.LogClient;
+import com.sonmar.incremental.cube.CubeContext;
+import com.sonmar.incremental.cube.Cubes;
+import com.sonmar.incremental.cube.HistoryScanner;
+import com.sonmar.incremental.request.CachePeers;
+import com.sonmar.incremental.request.CacheRequest;
+import com.sonmar.incremental.request.CacheResult;
+import com.sonmar.incremental.request.Positions;
+import com.sonmar.incremental.segment.RowScheduler;
+import com.sonmar.incremental.segment.SegmentStores;
+import com.sonmar.incremental.segment.StoreContext;
+import com.sonmar.incremental.view.Views;
+import com.sonmar.log.LogReader;
+import com.sonmar.union.tail.TailStore;
 import java.time.Duration;
-import java.util.Comparator;
-import java.util.Iterator;
-import java.util.List;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.BiFunction;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Answers repeated fragments from state that the log keeps current, so that a refresh costs what changed and not what it
- * covers. An answer is exactly that of a scan at the same positions. A query whose cut is older than that
- * state fails with SQLSTATE 40001. Thread-safe.
+ * A worker's part in answering repeated fragments, so that a refresh costs what changed and not what it covers. An
+ * answer is exactly that of a scan at the same cut. Thread-safe.
+ *
+ * <pre>
+ * gateway --Refresh--> view owner --Delta--> each shard owner of its serving group: segment store
+ *                        |   \--CubeRead--> cube owner --scans--> scan pool
+ *                        \--Checkpoint--> the view's owner in each other group
+ * </pre>
  */
 public final class FragmentCache implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(FragmentCache.class);
-    private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(200);
-    private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(10);
-    private static final Duration FAILURE_TIMEOUT = Duration.ofSeconds(5);
-    /** One cube may take this part of the budget. */
-    private static final int BUDGET_TO_CUBE_RATIO = 2;
+    private static final Duration EVICTION_INTERVAL = Duration.ofSeconds(2);
+    private static final Duration IDLE_STEP_INTERVAL = Duration.ofSeconds(5);
+    private static final Duration CUBE_UPDATE_INTERVAL = Duration.ofSeconds(30);
 
-    /** The answers that are being computed may take this much of the heap together. One that does not fit is a miss. */
-    private static final double QUERY_HEAP_FRACTION = 0.2;
+    // Parts of the budget. Views get what the others leave.
+    private static final double RUNNING_FRACTION = 0.3;
+    private static final double MAX_CUBE_FRACTION = 0.25;
+    private static final double SMALL_TABLE_FRACTION = 0.05;
+    private static final double MAX_VIEW_FRACTION = 0.1;
 
-    private final RecentLog log;
-    private final SpillableMemory memory;
     private final long budgetBytes;
-    private final long maxKeyedRowCount;
-    private final MemoryPool queryMemory;
-    private final ConcurrentMap<TableKey, TableState> tables = new ConcurrentHashMap<>();
-    private final Cache<TableKey, Boolean> failedTables =
-            Caffeine.newBuilder().expireAfterWrite(FAILURE_TIMEOUT).build();
+    private final MemoryPool runningMemory;
+    private final RowScheduler scheduler;
+    private final SegmentStores stores;
+    private final Views views;
+    private final Cubes cubes;
+    private final SmallTables smallTables;
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
-    private volatile long sizeInBytes;
+    private volatile long stateBytes;
 
-    private record TableKey(TableDefinition definition, String contentId) {}
-
-    private final class TableState {
-        private final TableCubes cubes;
-        private final SmallTableCopy copy;
-        private volatile long lastUseNanos = System.nanoTime();
-
-        TableState(TableDefinition table) {
-            cubes = new TableCubes(table);
-            copy = new SmallTableCopy(table, log);
-        }
-    }
-
-    public FragmentCache(LogClient log, SpillableMemory memory, Settings settings) {
-        this.log = new RecentLog(log);
-        this.memory = memory;
+    public FragmentCache(
+            StoreContext context,
+            LogReader log,
+            TailStore tails,
+            CachePeers peers,
+            HistoryScanner scanner,
+            Settings settings) {
+        Supplier<Positions> committedPositions =
+                () -> Positions.of(Futures.getResult(log.runCutRound()).positions());
+        Archive archive = context.snapshots().archive();
         budgetBytes = (long) (Runtime.getRuntime().maxMemory() * settings.get(IncrementalSettings.HEAP_FRACTION));
-        maxKeyedRowCount = settings.get(IncrementalSettings.MAX_KEYED_ROWS);
-        queryMemory = new MemoryPool(
-                (long) (Runtime.getRuntime().maxMemory() * QUERY_HEAP_FRACTION),
-                settings.get(ExecutionSettings.QUERY_MEMORY_LIMIT),
-                null);
-        threads.execute(() -> repeatUntilClosed(this::evictOverBudget));
+        runningMemory = new MemoryPool(
+                (long) (RUNNING_FRACTION * budgetBytes), settings.get(ExecutionSettings.QUERY_MEMORY_LIMIT), null);
+        scheduler = context.scheduler();
+        stores = new SegmentStores(context, committedPositions);
+        views = new Views(peers, archive, (long) (MAX_VIEW_FRACTION * budgetBytes), threads);
+        cubes = new Cubes(new CubeContext(
+                context.snapshots(), committedPositions, scanner, peers, scheduler, context.memory(), threads));
+        smallTables = new SmallTables(archive, tails, context.splits(), (long) (SMALL_TABLE_FRACTION * budgetBytes));
+        repeatUntilClosed(EVICTION_INTERVAL, this::evictOverBudget);
+        repeatUntilClosed(IDLE_STEP_INTERVAL, () -> views.stepIdleViews(committedPositions));
+        repeatUntilClosed(CUBE_UPDATE_INTERVAL, cubes::addLateRows);
     }
 
-    /** Returns the output of an aggregating fragment at {@code positions}, or null if the caller has to scan. */
-    public @Nullable List<Batch> runAggregate(Fragment fragment, TableSource source, List<Long> positions) {
-        FlatFragment flat = FlatFragment.flatten(fragment);
-        if (flat == null || (fragment.table().isKeyed() && source.getArchivedRowCount() > maxKeyedRowCount)) {
-            return null;
+    /** A failure of the cache is a result without output: a scan then gives the answer, or the query's own error. */
+    public CacheResult handleRequest(CacheRequest request) {
+        try (MemoryBudget memory = runningMemory.createBudget()) {
+            return CacheResult.catchFailure(() -> switch (request) {
+                case CacheRequest.Refresh refresh
+                when refresh.fragment().output() instanceof FragmentOutput.PartialAggregate ->
+                    views.refreshView(refresh);
+                case CacheRequest.Refresh refresh -> smallTables.runFragment(refresh.cut(), refresh.fragment(), memory);
+                case CacheRequest.Checkpoint checkpoint -> views.storeCheckpoint(checkpoint);
+                case CacheRequest.Delta delta -> stores.computeDelta(delta, memory);
+                case CacheRequest.CubeRead read -> cubes.readCube(read, memory);
+            });
         }
-        return runOnTable(source, (state, queryBudget) -> {
-            CubePlan plan = state.cubes.admitFragment(flat, source);
-            Batch states = plan == null
-                    ? null
-                    : state.cubes.runPlan(
-                            plan,
-                            fragment,
-                            source,
-                            positions,
-                            () -> new TableFeed(source, positions, log, memory, budgetBytes),
-                            queryBudget);
-            return states == null ? null : List.of(states);
-        });
     }
 
-    /** Returns the output of any fragment of a small table at {@code positions}, or null if the caller has to scan. */
-    public @Nullable List<Batch> runOnSmallTable(Fragment fragment, TableSource source, List<Long> positions) {
-        return runOnTable(
-                source, (state, queryBudget) -> state.copy.runFragment(fragment, source, positions, queryBudget));
+    /** Returns the size of the views and the cubes. */
+    public long getStateBytes() {
+        return stateBytes;
     }
 
-    public long getSizeInBytes() {
-        return sizeInBytes;
+    public long getSegmentBytes() {
+        return stores.getSizeInBytes();
     }
 
     @Override
     public void close() {
         threads.shutdownNow();
-        log.close();
+        stores.close();
+        scheduler.close();
     }
 
-    /** A failure of the cache is a miss: the scan then gives the answer, or the query's own error. */
-    private @Nullable List<Batch> runOnTable(
-            TableSource source, BiFunction<TableState, MemoryBudget, @Nullable List<Batch>> query) {
-        TableKey key = new TableKey(source.getDefinition(), source.getContentId());
-        if (failedTables.getIfPresent(key) != null) {
-            return null;
-        }
-        TableState state = tables.computeIfAbsent(key, _ -> {
-            TableState created = new TableState(key.definition());
-            threads.execute(() -> maintainTable(key, created));
-            return created;
-        });
-        state.lastUseNanos = System.nanoTime();
-        try (MemoryBudget queryBudget = queryMemory.createBudget()) {
-            return query.apply(state, queryBudget);
-        } catch (SonmarException e) {
-            if (Thread.currentThread().isInterrupted()
-                    || e.getState() == SqlState.INTERNAL_ERROR
-                    || e.getState() == SqlState.SERIALIZATION_FAILURE) {
-                throw e;
-            }
-            LOGGER.debug(
-                    "The cache of table {} did not answer: {}", key.definition().name(), e.getMessage());
-            return null;
-        }
+    private void evictOverBudget() {
+        stores.evictPartitions();
+        long cubeBytes = cubes.evictSlices((long) (MAX_CUBE_FRACTION * budgetBytes));
+        stateBytes = cubeBytes
+                + views.evictViews((long) ((1 - RUNNING_FRACTION - SMALL_TABLE_FRACTION) * budgetBytes) - cubeBytes);
     }
 
-    /** Drops the table's state when it falls idle or exceeds its memory, or after it has failed to follow the log for a while. */
-    private void maintainTable(TableKey key, TableState state) {
-        long lastSuccessNanos = System.nanoTime();
-        while (!threads.isShutdown() && System.nanoTime() - state.lastUseNanos < IDLE_TIMEOUT.toNanos()) {
-            try {
-                Futures.sleep(MAINTENANCE_INTERVAL);
-                state.cubes.maintain(budgetBytes / BUDGET_TO_CUBE_RATIO);
-                state.copy.followLog();
-                lastSuccessNanos = System.nanoTime();
-            } catch (RuntimeException e) {
-                if (SonmarException.from(e).getState() == SqlState.OUT_OF_MEMORY
-                        || System.nanoTime() - lastSuccessNanos > FAILURE_TIMEOUT.toNanos()) {
-                    LOGGER.warn(
-                            "Dropped the cache of table {}: {}",
-                            key.definition().name(),
-                            e.getMessage());
-                    failedTables.put(key, true);
-                    break;
+    private void repeatUntilClosed(Duration interval, Runnable action) {
+        threads.execute(() -> {
+            while (!Thread.currentThread().isInterrupted()) {
+                try {
+                    Futures.sleep(interval);
+                    action.run();
+                } catch (SonmarException e) {
+                    LOGGER.debug("The cache's upkeep failed: {}", e.getMessage());
+                } catch (RuntimeException e) {
+                    LOGGER.error("The cache's upkeep failed", e);
                 }
             }
-        }
-        tables.remove(key, state);
-    }
-
-    private void repeatUntilClosed(Runnable action) {
-        while (!threads.isShutdown()) {
-            action.run();
-            LockSupport.parkNanos(Duration.ofSeconds(1).toNanos());
-        }
-    }
-
-    /** Evicts the entries that were used longest ago. */
-    private void evictOverBudget() {
-        List<TableCubes.Entry> entries = tables.values().stream()
-                .flatMap(state -> state.cubes.listEntries().stream())
-                .toList();
-        long remainingBytes =
-                entries.stream().mapToLong(TableCubes.Entry::sizeInBytes).sum()
-                        + tables.values().stream()
-                                .mapToLong(state -> state.cubes.estimateFeedBytes())
-                                .sum();
-        if (remainingBytes > budgetBytes) {
-            Iterator<TableCubes.Entry> oldest = entries.stream()
-                    .sorted(Comparator.comparingLong(TableCubes.Entry::lastUseNanos))
-                    .iterator();
-            while (remainingBytes > budgetBytes && oldest.hasNext()) {
-                TableCubes.Entry entry = oldest.next();
-                entry.evict().run();
-                remainingBytes -= entry.sizeInBytes();
-            }
-        }
-        sizeInBytes = remainingBytes;
+        });
     }
 }

@@ -3,18 +3,19 @@ package com.sonmar.incremental;
 import com.sonmar.common.settings.Setting;
 import java.util.List;
 
-/** Settings of shared partial aggregates. */
+/** Settings of views and the rows that they read. */
 public final class IncrementalSettings {
     public static final Setting<Double> HEAP_FRACTION = Setting.ofFraction(
             "cache.heap-fraction",
-            0.4,
-            "Fraction of a worker's heap for shared partial aggregates and the rows at the edges of time windows.");
+            0.35,
+            "Fraction of a worker's heap for views, cubes, copies of small tables and the refreshes that are running.");
+
     public static final Setting<Integer> MAX_KEYED_ROWS = Setting.ofInteger(
             "cache.max-keyed-rows",
             200_000_000,
             0,
             Integer.MAX_VALUE,
-            "Aggregates of a keyed table are cached only if its archive has at most this many rows, because a worker then keeps a copy of them off heap.");
+            "How many of a keyed table's newest archived rows a worker indexes ahead for its views. The first change of a key in an older file waits for the object store.");
 
     public static final List<Setting<?>> ALL = List.of(HEAP_FRACTION, MAX_KEYED_ROWS);
 

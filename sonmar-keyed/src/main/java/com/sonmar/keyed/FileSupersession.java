@@ -5,7 +5,6 @@ import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import com.sonmar.common.memory.SpillableMemory;
 import com.sonmar.common.schema.TableDefinition;
-import org.roaringbitmap.RoaringBitmap;
 
 /**
  * The rows of one archive file that later changes supersede. Every log range that starts at a snapshot holding the file
@@ -40,15 +39,20 @@ final class FileSupersession {
         }
     }
 
-    RoaringBitmap findRows(KeyDigests keys) {
-        RoaringBitmap rows = new RoaringBitmap();
+    void matchKeys(KeyDigests keys, KeyLocator.MatchConsumer consumer) {
         for (int i = 0; i < keys.size(); i++) {
-            int row = filter.mayContain(keys, i) ? rowsByKey.findRow(keys, i) : FileKeyIndex.ABSENT;
+            int row = findRow(keys, i);
             if (row != FileKeyIndex.ABSENT) {
-                rows.add(row);
+                consumer.addMatch(i, row);
             }
         }
-        return rows;
+    }
+
+    private int findRow(KeyDigests keys, int index) {
+        long digest = keys.first()[index];
+        return digest >= minDigest && digest <= maxDigest && filter.mayContain(keys, index)
+                ? rowsByKey.findRow(keys, index)
+                : FileKeyIndex.ABSENT;
     }
 
     synchronized SupersessionMarks applyChanges(KeyChangeLog log) {
@@ -66,20 +70,11 @@ final class FileSupersession {
     }
 
     private void markRows(KeyChanges changes, long startPosition, long endPosition) {
-        KeyDigests keys = changes.keys();
-        long[] digests = keys.first();
         long[] positions = changes.positions();
-        for (int i = 0; i < keys.size(); i++) {
-            if (digests[i] >= minDigest
-                    && digests[i] <= maxDigest
-                    && filter.mayContain(keys, i)
-                    && positions[i] >= startPosition
-                    && positions[i] < endPosition) {
-                int row = rowsByKey.findRow(keys, i);
-                if (row != FileKeyIndex.ABSENT) {
-                    marks.mark(row, positions[i]);
-                }
+        matchKeys(changes.keys(), (index, row) -> {
+            if (positions[index] >= startPosition && positions[index] < endPosition) {
+                marks.mark(row, positions[index]);
             }
-        }
+        });
     }
 }

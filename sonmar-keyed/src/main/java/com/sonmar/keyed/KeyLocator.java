@@ -45,7 +45,24 @@ public final class KeyLocator {
 
     /** Returns the rows of a file that have one of {@code keys}, deleted and superseded ones too. */
     public RoaringBitmap findRows(TableDefinition table, ArchiveFile file, KeyDigests keys) {
-        return getIndex(table, file).findRows(keys);
+        RoaringBitmap rows = new RoaringBitmap();
+        matchKeys(table, file, keys, (_, row) -> rows.add(row));
+        return rows;
+    }
+
+    @FunctionalInterface
+    public interface MatchConsumer {
+        void addMatch(int keyIndex, int row);
+    }
+
+    /** Like {@link #findRows}, with the index of each row's key. */
+    public void matchKeys(TableDefinition table, ArchiveFile file, KeyDigests keys, MatchConsumer consumer) {
+        getIndex(table, file).matchKeys(keys, consumer);
+    }
+
+    /** Indexes a file ahead of its first use, or keeps its index from expiring. */
+    public void loadIndex(TableDefinition table, ArchiveFile file) {
+        getIndex(table, file);
     }
 
     /** Returns the file's rows that {@code changes} supersede. It may include rows that the snapshot already deletes. */

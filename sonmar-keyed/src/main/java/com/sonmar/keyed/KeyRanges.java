@@ -16,6 +16,7 @@ import com.sonmar.common.type.Value;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Converts between key values and the ranges that prune a scan. */
@@ -59,8 +60,14 @@ public final class KeyRanges {
         return new Batch(columns, keys.size());
     }
 
+    /** Returns bounds that admit all {@code leadingKeys}, which are values of the primary key's first column. */
+    public static ScanBounds findKeyBounds(TableDefinition table, List<Vector> leadingKeys) {
+        int column = table.primaryKey().getFirst();
+        return new ScanBounds(Map.of(column, findCoveringRanges(table.getColumnType(column), leadingKeys)));
+    }
+
     /** Returns sorted, disjoint ranges that contain every value of {@code keys}, which have no nulls. */
-    public static List<ValueRange> findCoveringRanges(DataType type, List<Vector> keys) {
+    private static List<ValueRange> findCoveringRanges(DataType type, List<Vector> keys) {
         if (type.getRepresentation() == Representation.LONG) {
             return findClusters(
                     type,

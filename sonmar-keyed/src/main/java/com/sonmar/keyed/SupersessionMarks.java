@@ -75,7 +75,8 @@ public final class SupersessionMarks {
         return markedBits.getAtIndex(ValueLayout.JAVA_LONG, row / Long.SIZE);
     }
 
-    long getPosition(long row) {
+    /** Returns the position of the change that superseded {@code row}, or {@code Long.MAX_VALUE}. */
+    public long getPosition(long row) {
         return Long.MAX_VALUE - marks.getAtIndex(ValueLayout.JAVA_LONG, row);
     }
 }

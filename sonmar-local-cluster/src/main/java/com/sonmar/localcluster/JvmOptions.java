@@ -38,7 +38,12 @@ final class JvmOptions {
     static List<String> createOptions(ClusterSpec cluster, Role role) {
         List<String> overrides = cluster.jvmOptions().getOrDefault(role, List.of());
         List<String> options = new ArrayList<>(COMMON);
-        options.add("-Xmx" + computeHeapMib(cluster, role) + "m");
+        long heapMib = computeHeapMib(cluster, role);
+        options.add("-Xmx" + heapMib + "m");
+        if (role == Role.WORKER) {
+            // The rows that views read are off heap.
+            options.add("-XX:MaxDirectMemorySize=" + heapMib * 7 / 4 + "m");
+        }
         options.addAll(getProfile(role).options());
         int coreCount = Runtime.getRuntime().availableProcessors();
         if (cluster.nodes().size() > coreCount) {

@@ -8,11 +8,9 @@ import java.util.concurrent.CompletableFuture;
  * <p>Methods are thread-safe and do not block. They find the shard's leader and retry until a timeout. Futures may
  * complete on the client's own thread, so callbacks must not block.
  */
-public interface LogClient {
+public interface LogClient extends LogReader {
     /** The largest payload of one entry. */
     int MAX_PAYLOAD_BYTES = 16 << 20;
-
-    int getShardCount();
 
     /**
      * Appends one entry at most once. The future never fails: the result tells the three outcomes apart. Concurrent
@@ -26,17 +24,8 @@ public interface LogClient {
      */
     CompletableFuture<RequestRegistration> registerRequest(String idempotencyKey, RequestRegistration registration);
 
-    /**
-     * Returns committed ends that include every append acknowledged, and every round completed, before this call.
-     * Callers that wait share the next round; none joins a round in flight.
-     */
-    CompletableFuture<CutRound> runCutRound();
-
     /** Completes when every shard has committed a barrier of {@code catalogVersion} or higher. It is idempotent. */
     CompletableFuture<Void> writeBarrier(long catalogVersion);
-
-    /** Reads committed data entries. It fails with SQLSTATE 72000 if {@code fromPosition} has been trimmed. */
-    CompletableFuture<ReadResult> read(ReadRequest request);
 
     /**
      * Discards the data entries of {@code shard} before {@code position}, which is at most the shard's committed end.

@@ -23,10 +23,12 @@ class ArchitectureTest {
             Set.of("node", "log", "archive", "sql"),
             Set.of("keyed", "logoffload"),
             Set.of("union"),
-            Set.of("coordinator", "incremental"),
+            Set.of("incremental"),
+            Set.of("dispatch"),
+            Set.of("coordinator", "worker"),
             Set.of("ingest"),
             Set.of("kafka"),
-            Set.of("gateway", "worker", "tiering", "logserver", "objectstore", "localcluster"),
+            Set.of("gateway", "tiering", "logserver", "objectstore", "localcluster"),
             Set.of("benchmark"),
             Set.of("cli"));
 

@@ -1,5 +1,6 @@
 package com.sonmar.union;
 
+import com.sonmar.archive.Archive;
 import com.sonmar.archive.ArchiveFile;
 import com.sonmar.archive.ArchiveSnapshot;
 import com.sonmar.archive.LogCoverage;
@@ -9,6 +10,7 @@ import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.keyed.KeyRanges;
 import com.sonmar.log.entry.BucketRouter;
+import com.sonmar.metadata.TableEntry;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -41,6 +43,12 @@ public final class SplitPlanner {
             }
         }
         return splits;
+    }
+
+    /** Returns the splits of the table's snapshot, and of the log from there to {@code positions}. */
+    public static List<Split> planSplits(Archive archive, TableEntry table, List<Long> positions, ScanBounds bounds) {
+        return planSplits(
+                table.definition(), archive.loadSnapshot(table), archive.loadCoverage(table), positions, bounds);
     }
 
     /** Returns, for each shard that holds a bucket of the table, the log from the coverage to the cut. */

@@ -1,14 +1,10 @@
 package com.sonmar.union;
 
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What a worker read for a split, as its readers report it. */
 public sealed interface SplitReceipt {
     record Tail(LogRange range) implements SplitReceipt {}
-
-    /** Every split up to {@code positions}, from a cache whose scans were checked when they ran. */
-    record WholeTable(List<Long> positions) implements SplitReceipt {}
 
     /**
      * @param deletedRowCount the rows in the deletion vector that was applied

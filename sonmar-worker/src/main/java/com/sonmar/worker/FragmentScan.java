@@ -9,10 +9,9 @@ import com.sonmar.common.concurrent.TaskGroup;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.Interval;
 import com.sonmar.common.type.TypeKind;
-import com.sonmar.coordinator.protocol.WorkerProtocol.ScanPurpose;
-import com.sonmar.coordinator.protocol.WorkerProtocol.ScanRequest;
+import com.sonmar.dispatch.WorkerProtocol.ScanPurpose;
+import com.sonmar.dispatch.WorkerProtocol.ScanRequest;
 import com.sonmar.execution.fragment.FragmentExecutor;
-import com.sonmar.execution.fragment.FragmentOutput;
 import com.sonmar.execution.memory.MemoryBudget;
 import com.sonmar.union.LogRange;
 import com.sonmar.union.RowRun;
@@ -148,11 +147,7 @@ final class FragmentScan {
     }
 
     private void scanRuns(Split split, List<? extends RowRun> runs) {
-        // Dashboards wait for the rows at the edges of their windows, which take little memory.
-        if (request.purpose() != ScanPurpose.CACHE_FILL
-                || request.fragment().output() instanceof FragmentOutput.SlicedAggregates) {
-            ticket.awaitAdmission(account.getUsedNanos());
-        }
+        ticket.awaitAdmission(account.getUsedNanos());
         List<? extends RowRun> requiredRuns =
                 runs.reversed().stream().filter(this::isRequired).toList();
         List<RowRun.FetchedRows> fetched = requiredRuns.stream()

@@ -4,10 +4,10 @@ import com.sonmar.common.batch.Batch;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
-import com.sonmar.coordinator.protocol.WorkerProtocol;
-import com.sonmar.coordinator.protocol.WorkerProtocol.BlockPage;
-import com.sonmar.coordinator.protocol.WorkerProtocol.BlockRequest;
-import com.sonmar.coordinator.protocol.WorkerProtocol.ScanPage;
+import com.sonmar.dispatch.WorkerProtocol;
+import com.sonmar.dispatch.WorkerProtocol.BlockPage;
+import com.sonmar.dispatch.WorkerProtocol.BlockRequest;
+import com.sonmar.dispatch.WorkerProtocol.ScanPage;
 import com.sonmar.execution.exchange.ShuffleBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -91,6 +91,7 @@ final class ScanRegistry implements AutoCloseable {
                             finished.partitions() == null
                                     ? null
                                     : finished.partitions().summary(),
+                            finished.cached(),
                             finished.readCounts());
                 }
                 batches.add(batch);

@@ -5,6 +5,7 @@ import com.sonmar.common.batch.BatchStream;
 import com.sonmar.execution.exchange.Shuffle;
 import com.sonmar.execution.exchange.ShuffleBuffer;
 import com.sonmar.execution.fragment.ReadCounts;
+import com.sonmar.incremental.request.CacheResult;
 import com.sonmar.union.SplitReceipt;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,16 +16,26 @@ record ScanResult(
         BatchStream batches,
         List<SplitReceipt> receipts,
         @Nullable Partitions partitions,
+        CacheResult.@Nullable Summary cached,
         ReadCounts readCounts) {
     /** An output that stays on the worker, in place of the batches. */
     record Partitions(ShuffleBuffer buffer, Shuffle.Summary summary) {}
 
     ScanResult(BatchStream batches, List<SplitReceipt> receipts) {
-        this(batches, receipts, null, ReadCounts.NONE);
+        this(batches, receipts, null, null, ReadCounts.NONE);
     }
 
     ScanResult withReadCounts(ReadCounts counts) {
-        return new ScanResult(batches, receipts, partitions, counts);
+        return new ScanResult(batches, receipts, partitions, cached, counts);
+    }
+
+    static ScanResult of(CacheResult result) {
+        return new ScanResult(
+                BatchStream.of(result.batches()).flatMap(ScanResult::sliceBatch),
+                List.of(),
+                null,
+                result.summary(),
+                ReadCounts.NONE);
     }
 
     /** Divides large batches, so that each fits a reply. */

@@ -1,12 +1,12 @@
 package com.sonmar.worker;
 
 import com.sonmar.common.batch.BatchStream;
-import com.sonmar.coordinator.protocol.WorkerProtocol.OutputPartitioning;
+import com.sonmar.common.schema.CatalogObject.Account;
+import com.sonmar.dispatch.WorkerProtocol.OutputPartitioning;
 import com.sonmar.execution.exchange.Shuffle;
 import com.sonmar.execution.exchange.ShuffleBuffer;
 import com.sonmar.execution.fragment.FragmentExecutor;
 import com.sonmar.execution.fragment.ReadCounts;
-import com.sonmar.execution.fragment.Stage;
 import com.sonmar.execution.fragment.WorkerTask;
 import com.sonmar.execution.memory.MemoryBudget;
 import com.sonmar.union.SplitReceipt;
@@ -25,12 +25,7 @@ record TaskRun(
             Function<TaskRun, List<SplitReceipt>> feeder) {
         MemoryBudget budget = resources.memory().createBudget();
         try (ScanAdmission.Ticket ticket = resources.admission().new Ticket()) {
-            budget.createReservation()
-                    .resize(task.stages().stream()
-                            .mapToLong(stage -> stage instanceof Stage.Join join
-                                    ? join.build().getSizeInBytes()
-                                    : 0)
-                            .sum());
+            budget.createReservation().resize(task.countBuildBytes());
             ScanScheduler.Account account = resources.scheduler().new Account(resources.isForCache());
             if (output == null) {
                 FragmentExecutor executor = new FragmentExecutor(task.stages(), task.output(), task.context(), budget);
@@ -45,7 +40,8 @@ record TaskRun(
             BatchStream inlineRows = buffer.takeInlineRows().onClose(budget::close);
             return summary == null
                     ? ScanResult.of(inlineRows, receipts)
-                    : new ScanResult(inlineRows, receipts, new ScanResult.Partitions(buffer, summary), ReadCounts.NONE);
+                    : new ScanResult(
+                            inlineRows, receipts, new ScanResult.Partitions(buffer, summary), null, ReadCounts.NONE);
         } catch (RuntimeException | Error e) {
             budget.close();
             throw e;

@@ -4,20 +4,31 @@ import com.sonmar.archive.Archive;
 import com.sonmar.archive.ArchiveReader;
 import com.sonmar.archive.ObjectStore;
 import com.sonmar.archive.cache.ColumnCache;
+import com.sonmar.common.batch.Batch;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.memory.SpillableMemory;
 import com.sonmar.common.settings.Settings;
-import com.sonmar.coordinator.TableScanner;
-import com.sonmar.coordinator.protocol.WorkerAssignment;
-import com.sonmar.coordinator.protocol.WorkerProtocol;
-import com.sonmar.coordinator.protocol.WorkerProtocol.BlockPage;
-import com.sonmar.coordinator.protocol.WorkerProtocol.BlockRequest;
-import com.sonmar.coordinator.protocol.WorkerProtocol.CacheRequest;
-import com.sonmar.coordinator.protocol.WorkerProtocol.CountRequest;
-import com.sonmar.coordinator.protocol.WorkerProtocol.ScanPage;
+import com.sonmar.dispatch.ServingGroup;
+import com.sonmar.dispatch.WorkerAssignment;
+import com.sonmar.dispatch.WorkerClient;
+import com.sonmar.dispatch.WorkerPeers;
+import com.sonmar.dispatch.WorkerProtocol;
+import com.sonmar.dispatch.WorkerProtocol.BlockPage;
+import com.sonmar.dispatch.WorkerProtocol.BlockRequest;
+import com.sonmar.dispatch.WorkerProtocol.CountRequest;
+import com.sonmar.execution.fragment.Fragment;
+import com.sonmar.execution.memory.MemoryBudget;
 import com.sonmar.execution.memory.MemoryPool;
 import com.sonmar.incremental.FragmentCache;
+import com.sonmar.incremental.IncrementalSettings;
+import com.sonmar.incremental.request.CacheOutcome;
+import com.sonmar.incremental.request.CacheRequest;
+import com.sonmar.incremental.request.CacheResult;
+import com.sonmar.incremental.request.TableCut;
+import com.sonmar.incremental.request.TableSnapshots;
+import com.sonmar.incremental.segment.RowScheduler;
+import com.sonmar.incremental.segment.StoreContext;
 import com.sonmar.keyed.KeyLocator;
 import com.sonmar.log.LogClient;
 import com.sonmar.log.client.RemoteLogClient;
@@ -29,13 +40,17 @@ import com.sonmar.metadata.Role;
 import com.sonmar.metadata.TableEntry;
 import com.sonmar.node.NodeContext;
 import com.sonmar.node.RoleService;
-import com.sonmar.rpc.RpcMethod;
 import com.sonmar.rpc.RpcServer;
+import com.sonmar.union.ChangeReader;
+import com.sonmar.union.Split;
+import com.sonmar.union.SplitPlanner;
 import com.sonmar.union.SplitReader;
+import com.sonmar.union.tail.SharedLogReader;
 import com.sonmar.union.tail.TailStore;
 import com.sonmar.union.tail.TailView;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -48,6 +63,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -72,7 +88,8 @@ public final class WorkerNode implements RoleService {
     private final Archive archive;
     private final TailStore tails;
     private final ColumnCache columnCache;
-    private final SplitReader reader;
+    private final SharedLogReader sharedLog;
+    private final WorkerClient workers;
     private final FragmentCache cache;
     private final ScanScheduler scheduler =
             new ScanScheduler(ScanScheduler.limitByHeap(Runtime.getRuntime().availableProcessors()));
@@ -97,11 +114,12 @@ public final class WorkerNode implements RoleService {
                 walClient, new OffloadStore(store, context.metadata().getClusterInfo()));
         archive = new Archive(store);
         SpillableMemory memory = SpillableMemory.create(settings, context.dataDirectory());
-        tails = new TailStore(log, archive, memory);
+        sharedLog = new SharedLogReader(log);
+        tails = new TailStore(sharedLog, archive, memory);
         ArchiveReader archiveReader = new ArchiveReader(store, CHUNK_CACHE_FRACTION);
         columnCache = new ColumnCache(archiveReader, settings, context.dataDirectory());
-        reader = new SplitReader(tails, archiveReader, columnCache, new KeyLocator(archiveReader, memory));
-        cache = new FragmentCache(log, memory, settings);
+        KeyLocator locator = new KeyLocator(archiveReader, memory);
+        SplitReader reader = new SplitReader(tails, archiveReader, columnCache, locator);
 
         resources = new ScanResources(
                 reader,
@@ -111,13 +129,30 @@ public final class WorkerNode implements RoleService {
                 MemoryPool.create(settings, context.dataDirectory()),
                 false);
 
+        workers = new WorkerClient(context.rpcClient(), context.metadata().getMembership(), settings);
+        cache = new FragmentCache(
+                new StoreContext(
+                        new TableSnapshots(
+                                archive,
+                                () -> context.metadata().getCatalogStore().getCached()),
+                        reader,
+                        new ChangeReader(archive, tails, archiveReader, columnCache, locator),
+                        memory,
+                        new RowScheduler(),
+                        settings.get(IncrementalSettings.MAX_KEYED_ROWS)),
+                log,
+                tails,
+                new WorkerPeers(workers, context.self(), resources.memory(), this::callCache),
+                this::scanHistory,
+                settings);
         MeterRegistry meters = context.meterRegistry();
         meters.gauge("sonmar.query.memory.bytes", resources.memory(), MemoryPool::getReservedBytes);
         meters.gauge("sonmar.query.spilled.bytes", resources.memory(), MemoryPool::getSpilledBytes);
         meters.gauge("sonmar.worker.queued.scans", resources.admission(), ScanAdmission::getQueuedCount);
         meters.gauge("sonmar.worker.native.bytes", memory, SpillableMemory::getNativeBytes);
         meters.gauge("sonmar.worker.spilled.bytes", memory, SpillableMemory::getSpilledBytes);
-        meters.gauge("sonmar.worker.cache.bytes", cache, FragmentCache::getSizeInBytes);
+        meters.gauge("sonmar.worker.cache.bytes", cache, FragmentCache::getStateBytes);
+        meters.gauge("sonmar.worker.segment.bytes", cache, FragmentCache::getSegmentBytes);
         meters.gauge("sonmar.worker.scans", scans, ScanRegistry::getScanCount);
     }
 
@@ -125,30 +160,11 @@ public final class WorkerNode implements RoleService {
         WorkerNode node = new WorkerNode(context);
         RpcServer server = context.rpcServer();
 
-        TableScanner scanner = new TableScanner(
-                node.archive,
-                context.rpcClient(),
-                context.metadata().getMembership(),
-                node.resources.memory(),
-                context.settings());
         server.register(
                 WorkerProtocol.START, request -> node.scans.start(request.scanId(), () -> node.scanFragment(request)));
-        for (RpcMethod<CacheRequest, ScanPage> method :
-                List.of(WorkerProtocol.READ_CACHE, WorkerProtocol.READ_WARM_CACHE)) {
-            server.register(
-                    method,
-                    request -> node.scans.start(
-                            request.scanId(),
-                            () -> new CacheScan(
-                                            request,
-                                            context.metadata().getCatalogStore(),
-                                            scanner,
-                                            node.reader,
-                                            node.scheduler,
-                                            new ReadCounter(),
-                                            method.equals(WorkerProtocol.READ_CACHE))
-                                    .run(node.cache)));
-        }
+        server.register(
+                WorkerProtocol.CALL_CACHE,
+                message -> node.scans.start(message.scanId(), () -> ScanResult.of(node.callCache(message.request()))));
         server.register(
                 WorkerProtocol.START_EXCHANGE,
                 request -> node.scans.start(
@@ -179,10 +195,36 @@ public final class WorkerNode implements RoleService {
         threads.shutdownNow();
         scans.close();
         cache.close();
+        sharedLog.close();
         scheduler.close();
         columnCache.close();
         walClient.close();
         store.close();
+    }
+
+    private CacheResult callCache(CacheRequest request) {
+        CacheResult result = cache.handleRequest(request);
+        if (result.getOutcome() == CacheOutcome.REFRESHED) {
+            scheduler.recordCacheHit();
+        }
+        return result;
+    }
+
+    /** Returns the output of a scan for cubes, which has to fit in memory. */
+    private List<Batch> scanHistory(TableCut cut, Fragment fragment) {
+        try (MemoryBudget budget = resources.memory().createBudget()) {
+            MemoryBudget.Reservation reservation = budget.createReservation();
+            List<Split> splits = SplitPlanner.planSplits(
+                    archive, cut.entry(), cut.positions().toList(), fragment.bounds());
+            List<Batch> batches = new ArrayList<>();
+            workers.scan(cut.entry(), fragment, splits, WorkerProtocol.ScanPurpose.CACHE_FILL, budget)
+                    .batches()
+                    .forEach(batch -> {
+                        reservation.grow(batch.getSizeInBytes());
+                        batches.add(batch);
+                    });
+            return batches;
+        }
     }
 
     private CompletableFuture<BlockPage> readBlocks(Member producer, BlockRequest request) {
@@ -239,6 +281,7 @@ public final class WorkerNode implements RoleService {
 
     private void updateFollowers() {
         Set<TableShard> ownedShards = findOwnedShards();
+        sharedLog.setOwnedShards(ownedShards.stream().map(TableShard::shard).collect(Collectors.toSet()));
         followers
                 .entrySet()
                 .removeIf(follower -> follower.getValue().isDone()
@@ -259,15 +302,14 @@ public final class WorkerNode implements RoleService {
     }
 
     private Set<TableShard> findOwnedShards() {
-        List<Member> workers = context.metadata().getMembership().getMembers(Role.WORKER);
+        List<Member> members = context.metadata().getMembership().getMembers(Role.WORKER);
         Set<TableShard> ownedShards = new HashSet<>();
-        if (!workers.isEmpty()) {
-            WorkerAssignment assignment = new WorkerAssignment(workers);
+        if (!members.isEmpty()) {
+            ServingGroup group = new WorkerAssignment(members, context.settings()).findGroup(context.self());
             for (TableEntry table :
                     context.metadata().getCatalogStore().getCached().getTables()) {
                 IntStream.range(0, BucketRouter.getUsedShardCount(table.definition(), log.getShardCount()))
-                        .filter(shard -> assignment
-                                .findShardOwner(shard, _ -> true)
+                        .filter(shard -> group.getShardOwner(shard)
                                 .name()
                                 .equals(context.self().name()))
                         .forEach(shard -> ownedShards.add(

@@ -13,6 +13,30 @@ public record EncodedBatch(List<EncodedColumn> columns, int @Nullable [] rows, i
         return new EncodedBatch(batch.columns().stream().map(EncodedColumn::of).toList(), null, batch.rowCount());
     }
 
+    public static long countRows(List<EncodedBatch> batches) {
+        long rowCount = 0;
+        for (EncodedBatch batch : batches) {
+            rowCount += batch.rowCount;
+        }
+        return rowCount;
+    }
+
+    public Vector decodeColumn(int column, ArrayPool pool) {
+        return columns.get(column).decodeRows(rows, rowCount, pool);
+    }
+
+    /** Returns the rows at the first {@code count} of the ascending {@code indexes}, an array that the result takes over. */
+    public EncodedBatch selectRows(int[] indexes, int count) {
+        for (int i = 0; rows != null && count < rowCount && i < count; i++) {
+            indexes[i] = rows[indexes[i]];
+        }
+        return count == rowCount ? this : new EncodedBatch(columns, indexes, count);
+    }
+
+    public EncodedBatch withColumns(List<EncodedColumn> newColumns) {
+        return new EncodedBatch(newColumns, rows, rowCount);
+    }
+
     public Batch decodeRows() {
         ArrayPool pool = ArrayPool.createAllocating();
         return new Batch(

@@ -78,37 +78,44 @@ final class PackedLongs {
     /** The arguments are those of {@link EncodedColumn#decodeRows}. */
     long[] readLongs(int @Nullable [] rows, int count, ArrayPool pool) {
         long[] values = pool.takeLongs(count);
-        if (bitWidth == 0) {
+        if (bitWidth == 0 || count == 0) {
             Arrays.fill(values, 0, count, base);
-        } else if (rows == null) {
-            SimdKernels.unpackLongs(loadBytes(pool), getArrayStart(), bitWidth, base, values, count);
-        } else if (count > size / MAX_DENSE_STRIDE) {
-            long[] allValues = pool.getScratchLongs(size);
-            SimdKernels.unpackLongs(loadBytes(pool), getArrayStart(), bitWidth, base, allValues, size);
+            return values;
+        }
+        Span span = findSpan(rows, count);
+        if (rows == null) {
+            SimdKernels.unpackLongs(loadBytes(span, pool), getArrayStart(span), bitWidth, base, values, count);
+        } else if (count > span.size / MAX_DENSE_STRIDE) {
+            long[] allValues = pool.getScratchLongs(span.size);
+            SimdKernels.unpackLongs(loadBytes(span, pool), getArrayStart(span), bitWidth, base, allValues, span.size);
             for (int i = 0; i < count; i++) {
-                values[i] = allValues[rows[i]];
+                values[i] = allValues[rows[i] - span.firstRow];
             }
         } else {
-            readSparseRows(rows, count, values, pool);
+            readSparseRows(span, rows, count, values, pool);
         }
         return values;
     }
 
     int[] readInts(int @Nullable [] rows, int count, ArrayPool pool) {
         int[] values = pool.takeInts(count);
-        if (bitWidth == 0) {
+        if (bitWidth == 0 || count == 0) {
             Arrays.fill(values, 0, count, (int) base);
-        } else if (rows == null) {
-            SimdKernels.unpackInts(loadBytes(pool), getArrayStart(), bitWidth, (int) base, values, count);
-        } else if (count > size / MAX_DENSE_STRIDE / 2) {
-            int[] allValues = pool.getScratchInts(size);
-            SimdKernels.unpackInts(loadBytes(pool), getArrayStart(), bitWidth, (int) base, allValues, size);
+            return values;
+        }
+        Span span = findSpan(rows, count);
+        if (rows == null) {
+            SimdKernels.unpackInts(loadBytes(span, pool), getArrayStart(span), bitWidth, (int) base, values, count);
+        } else if (count > span.size / MAX_DENSE_STRIDE / 2) {
+            int[] allValues = pool.getScratchInts(span.size);
+            SimdKernels.unpackInts(
+                    loadBytes(span, pool), getArrayStart(span), bitWidth, (int) base, allValues, span.size);
             for (int i = 0; i < count; i++) {
-                values[i] = allValues[rows[i]];
+                values[i] = allValues[rows[i] - span.firstRow];
             }
         } else {
             long[] longs = pool.getScratchLongs(count);
-            readSparseRows(rows, count, longs, pool);
+            readSparseRows(span, rows, count, longs, pool);
             for (int i = 0; i < count; i++) {
                 values[i] = (int) longs[i];
             }
@@ -116,12 +123,20 @@ final class PackedLongs {
         return values;
     }
 
-    private void readSparseRows(int[] rows, int count, long[] values, ArrayPool pool) {
-        if (buffer.hasArray() || count > size / MAX_COPIED_STRIDE) {
-            byte[] bytes = loadBytes(pool);
-            int arrayStart = getArrayStart();
+    /** The consecutive rows around a selection. The first starts at a byte boundary. */
+    private record Span(int firstRow, int size) {}
+
+    private Span findSpan(int @Nullable [] rows, int count) {
+        int firstRow = rows == null ? 0 : rows[0] & -Byte.SIZE;
+        return new Span(firstRow, rows == null ? size : rows[count - 1] + 1 - firstRow);
+    }
+
+    private void readSparseRows(Span span, int[] rows, int count, long[] values, ArrayPool pool) {
+        if (buffer.hasArray() || count > span.size / MAX_COPIED_STRIDE) {
+            byte[] bytes = loadBytes(span, pool);
+            int arrayStart = getArrayStart(span);
             for (int i = 0; i < count; i++) {
-                values[i] = base + SimdKernels.unpackValue(bytes, arrayStart, bitWidth, rows[i]);
+                values[i] = base + SimdKernels.unpackValue(bytes, arrayStart, bitWidth, rows[i] - span.firstRow);
             }
             return;
         }
@@ -132,18 +147,22 @@ final class PackedLongs {
     }
 
     /** Off-heap values are copied, so that the kernels are compiled for arrays alone. */
-    private byte[] loadBytes(ArrayPool pool) {
+    private byte[] loadBytes(Span span, ArrayPool pool) {
         if (buffer.hasArray()) {
             return buffer.array();
         }
-        int byteCount = getByteCount(size, bitWidth);
+        int byteCount = getByteCount(span.size, bitWidth);
         byte[] bytes = pool.getScratchBytes(byteCount + SCRATCH_PADDING_BYTES);
-        buffer.get(start, bytes, 0, byteCount);
+        buffer.get(getBufferStart(span), bytes, 0, byteCount);
         return bytes;
     }
 
-    private int getArrayStart() {
-        return buffer.hasArray() ? buffer.arrayOffset() + start : 0;
+    private int getArrayStart(Span span) {
+        return buffer.hasArray() ? buffer.arrayOffset() + getBufferStart(span) : 0;
+    }
+
+    private int getBufferStart(Span span) {
+        return start + span.firstRow / Byte.SIZE * bitWidth;
     }
 
     /** Includes the padding that lets the last value be read with a 64-bit load. */

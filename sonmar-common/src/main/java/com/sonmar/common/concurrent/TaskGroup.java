@@ -4,7 +4,12 @@ import com.sonmar.common.error.SonmarException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +25,21 @@ public final class TaskGroup implements AutoCloseable {
 
     public TaskGroup(int maxThreadCount) {
         this.maxThreadCount = maxThreadCount;
+    }
+
+    /** Applies {@code function} to the elements concurrently. The first failure interrupts the other calls. */
+    public static <T, R> List<R> mapConcurrently(List<T> elements, int maxThreadCount, Function<T, R> function) {
+        if (elements.size() == 1) {
+            return List.of(function.apply(elements.getFirst()));
+        }
+        Map<Integer, R> resultsByIndex = new ConcurrentSkipListMap<>();
+        try (TaskGroup tasks = new TaskGroup(maxThreadCount)) {
+            IntStream.range(0, elements.size())
+                    .forEach(index ->
+                            tasks.submit(() -> resultsByIndex.put(index, function.apply(elements.get(index)))));
+            tasks.awaitCompletion();
+        }
+        return List.copyOf(resultsByIndex.values());
     }
 
     public synchronized void submit(Runnable task) {

@@ -7,8 +7,8 @@ import java.util.List;
 public final class MemorySettings {
     public static final Setting<Double> OFF_HEAP_FRACTION = Setting.ofFraction(
             "memory.off-heap-fraction",
-            0.5,
-            "Native memory for log tails and key indexes, as a fraction of the process's maximum heap. The rest spills to files.");
+            0.7,
+            "Native memory for log tails, key indexes and the rows that views read, as a fraction of the JVM's direct memory limit, which by default equals its maximum heap. The rest spills to files.");
 
     public static final List<Setting<?>> ALL = List.of(OFF_HEAP_FRACTION);
 

@@ -1,8 +1,10 @@
 package com.sonmar.common.memory;
 
 import com.sonmar.common.settings.Settings;
+import com.sun.management.HotSpotDiagnosticMXBean;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.lang.management.ManagementFactory;
 import java.lang.ref.Cleaner;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicLong;
@@ -17,7 +19,7 @@ public final class SpillableMemory {
     private static final long MIN_COLLECTION_BYTES = 128 << 20;
 
     /** The rest is for mutable segments, whose pages the kernel would write to disk again and again. */
-    private static final double MAX_IMMUTABLE_FRACTION = 0.6;
+    private static final double MAX_IMMUTABLE_FRACTION = 0.85;
 
     private final long budgetBytes;
 
@@ -34,9 +36,16 @@ public final class SpillableMemory {
     }
 
     public static SpillableMemory create(Settings settings, Path spillDirectory) {
+        long directLimit = Long.parseLong(ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
+                .getVMOption("MaxDirectMemorySize")
+                .getValue());
+        long limitBytes = directLimit == 0 ? Runtime.getRuntime().maxMemory() : directLimit;
         return new SpillableMemory(
-                (long) (Runtime.getRuntime().maxMemory() * settings.get(MemorySettings.OFF_HEAP_FRACTION)),
-                spillDirectory);
+                (long) (limitBytes * settings.get(MemorySettings.OFF_HEAP_FRACTION)), spillDirectory);
+    }
+
+    public long getBudgetBytes() {
+        return budgetBytes;
     }
 
     /** Returns a zeroed segment aligned to 8 bytes. The caller keeps the returned object, not only slices of it. */
@@ -75,7 +84,7 @@ public final class SpillableMemory {
 
     /** Segments die in the old generation without filling it, so only an explicit (concurrent) collection frees them. */
     private void requestCollectionIfDue(long byteCount) {
-        long threshold = Math.max(budgetBytes / 3, MIN_COLLECTION_BYTES);
+        long threshold = Math.max(budgetBytes / 8, MIN_COLLECTION_BYTES);
         if (bytesSinceCollection.addAndGet(byteCount) > threshold && bytesSinceCollection.getAndSet(0) > threshold) {
             Thread.ofPlatform().daemon().name("off-heap-collection").start(System::gc);
         }

@@ -1,5 +1,6 @@
 package com.sonmar.execution.exchange;
 
+import com.sonmar.execution.fragment.CacheUse;
 import com.sonmar.execution.fragment.FragmentRunner;
 import com.sonmar.execution.fragment.ReadCounts;
 
@@ -8,5 +9,16 @@ public sealed interface ShuffleResult {
     /** A small output, which was sent to the gateway. */
     record Inline(FragmentRunner.TracedOutput output) implements ShuffleResult {}
 
-    record Retained(Shuffle shuffle, ReadCounts readCounts) implements ShuffleResult {}
+    record Retained(Shuffle shuffle, CacheUse cacheUse, ReadCounts readCounts) implements ShuffleResult {
+        public Retained(Shuffle shuffle, ReadCounts readCounts) {
+            this(shuffle, CacheUse.NOT_APPLICABLE, readCounts);
+        }
+    }
+
+    default ShuffleResult withCacheUse(CacheUse cacheUse) {
+        return switch (this) {
+            case Inline inline -> new Inline(inline.output.withCacheUse(cacheUse));
+            case Retained retained -> new Retained(retained.shuffle, cacheUse, retained.readCounts);
+        };
+    }
 }

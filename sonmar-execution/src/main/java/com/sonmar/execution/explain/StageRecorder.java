@@ -11,6 +11,7 @@ import com.sonmar.execution.fragment.ExchangeFragment;
 import com.sonmar.execution.fragment.Fragment;
 import com.sonmar.execution.fragment.FragmentOutput;
 import com.sonmar.execution.fragment.FragmentRunner;
+import com.sonmar.execution.fragment.FragmentRunner.TracedOutput;
 import com.sonmar.execution.fragment.ScanSummary;
 import com.sonmar.execution.fragment.Stage;
 import com.sonmar.execution.fragment.WorkerTask;
@@ -52,7 +53,8 @@ public final class StageRecorder implements FragmentRunner {
             case ShuffleResult.Retained retained -> {
                 stage.rowCount = retained.shuffle().summary().rowCount();
                 stage.isExchanged = true;
-                stage.recordOutput(new TracedOutput(stage.output.batches(), false, retained.readCounts()));
+                stage.recordOutput(
+                        new TracedOutput(stage.output.batches(), retained.cacheUse(), retained.readCounts()));
                 yield retained;
             }
         };
@@ -84,12 +86,14 @@ public final class StageRecorder implements FragmentRunner {
             WorkerTask fragment = stage.fragment;
             lines.add("Stage " + ++number + ": " + describeFragment(fragment)
                     + (stage.isExchanged ? ", partition by hash" : ""));
-            if (fragment instanceof Fragment scan) {
+            if (stage.output.cacheUse().isUsed()) {
+                lines.add("  Memory: " + stage.output.readCounts().tailRowCount() + " rows read");
+            } else if (fragment instanceof Fragment scan) {
                 lines.add("  " + summarizeScan(scan.table(), scan.bounds()).formatReads(stage.output.readCounts()));
             }
             lines.add("  Cache: %s. Output: %d rows. Start: %s. Time: %s"
                     .formatted(
-                            stage.output.isCached() ? "used" : "not used",
+                            stage.output.cacheUse().format(),
                             stage.rowCount,
                             formatMillis(stage.firstNanos - startNanos),
                             formatMillis(stage.lastNanos - stage.firstNanos)));

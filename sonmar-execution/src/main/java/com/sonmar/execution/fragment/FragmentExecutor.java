@@ -87,7 +87,7 @@ public final class FragmentExecutor {
         collector = switch (output) {
             case FragmentOutput.Rows rows -> new RowsCollector(rows, context, budget, earlyOutput);
             case FragmentOutput.SlicedAggregates sliced -> new SlicedAggregateCollector(sliced, budget);
-            case FragmentOutput.TaggedRows tagged -> new TaggedRowsCollector(tagged, budget);
+
             case FragmentOutput.PartitionTopN topN -> new PartitionTopNCollector(topN, context, budget, earlyOutput);
             case FragmentOutput.TopN topN -> new TopNCollector(topN, context, budget);
             case FragmentOutput.PartialAggregate aggregate ->
@@ -106,11 +106,9 @@ public final class FragmentExecutor {
         for (Function<Consumer<Batch>, Consumer<Batch>> factory : operatorFactories.reversed()) {
             operator = factory.apply(operator);
         }
-        // These collectors copy what they keep, so the next batch may overwrite their input.
+        // This collector copies what it keeps, so the next batch may overwrite its input.
         return scanFilter.createOperator(
-                collector instanceof AggregateCollector || collector instanceof TaggedRowsCollector
-                        ? ArrayPool.createRecycling()
-                        : ArrayPool.createAllocating(),
+                collector instanceof AggregateCollector ? ArrayPool.createRecycling() : ArrayPool.createAllocating(),
                 operator);
     }
 

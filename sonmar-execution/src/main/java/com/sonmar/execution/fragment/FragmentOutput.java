@@ -36,9 +36,6 @@ public sealed interface FragmentOutput {
      */
     record GroupLimit(SortKey key, long count) {}
 
-    /** Every row, as {@link TaggedBatch}es whose tag is the middle row's value of {@code tagColumn}, which has longs. */
-    record TaggedRows(int tagColumn) implements FragmentOutput {}
-
     /**
      * Several aggregations of one scan, each separately for some of the disjoint, ordered time slices from {@code starts} to
      * {@code ends}, exclusive. The output consists of {@link TaggedBatch}es with states of one aggregation in one slice, whose

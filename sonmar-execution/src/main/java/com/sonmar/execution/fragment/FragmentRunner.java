@@ -40,9 +40,13 @@ public interface FragmentRunner {
         return new TracedOutput(run(fragment));
     }
 
-    record TracedOutput(BatchStream batches, boolean isCached, ReadCounts readCounts) {
+    record TracedOutput(BatchStream batches, CacheUse cacheUse, ReadCounts readCounts) {
         public TracedOutput(BatchStream batches) {
-            this(batches, false, ReadCounts.NONE);
+            this(batches, CacheUse.NOT_APPLICABLE, ReadCounts.NONE);
+        }
+
+        public TracedOutput withCacheUse(CacheUse newCacheUse) {
+            return new TracedOutput(batches, newCacheUse, readCounts);
         }
     }
 }

@@ -10,4 +10,12 @@ public sealed interface WorkerTask permits Fragment, ExchangeFragment {
     List<Stage> stages();
 
     FragmentOutput output();
+
+    /** Returns the size of the rows that the stages join to. */
+    default long countBuildBytes() {
+        return stages().stream()
+                .mapToLong(
+                        stage -> stage instanceof Stage.Join join ? join.build().getSizeInBytes() : 0)
+                .sum();
+    }
 }

@@ -1,7 +1,6 @@
 package com.sonmar.gateway.session;
 
 import com.sonmar.common.batch.BatchStream;
-import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.DataType;
@@ -31,7 +30,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A statement that resolves its cut first, and is then planned against that cut's catalog, on every execution. */
 final class PlannedStatement implements SessionStatement {
-    private static final int MAX_RESTART_COUNT = 30;
 
     private final GatewaySession session;
     private final DataStatement statement;
@@ -135,29 +133,13 @@ final class PlannedStatement implements SessionStatement {
                 session.getCuts().releaseSharedCut();
                 permit.waitUntilGranted();
             }
-            StatementResult result = readWithRestarts(parameters, startNanos, hasFreshCut);
+            StatementResult result = readAtCut(parameters, startNanos);
             permit.recordSuccess();
             return result;
         }
     }
 
-    /** Any cut after a statement's arrival is fresh, so one that has waited for the cache may take a later cut. */
-    private StatementResult readWithRestarts(List<Value> parameters, long startNanos, boolean hasFreshCut) {
-        for (int restartCount = 0;
-                hasFreshCut && statement.kind() == Kind.QUERY && restartCount < MAX_RESTART_COUNT;
-                restartCount++) {
-            try {
-                return readAtCut(parameters, startNanos, true);
-            } catch (SonmarException e) {
-                if (e.getState() != SqlState.SERIALIZATION_FAILURE) {
-                    throw e;
-                }
-            }
-        }
-        return readAtCut(parameters, startNanos, false);
-    }
-
-    private StatementResult readAtCut(List<Value> parameters, long startNanos, boolean isRestartable) {
+    private StatementResult readAtCut(List<Value> parameters, long startNanos) {
         Lease lease = acquireCut(() -> new Lease(session.getCuts().takeFreshCut(), true));
         BoundStatement bound;
         BoundStatement.Query query;
@@ -165,7 +147,7 @@ final class PlannedStatement implements SessionStatement {
         try {
             bound = planStatement(lease.pinnedCut());
             query = bound instanceof BoundStatement.CopyTo copy ? copy.query() : (BoundStatement.Query) bound;
-            batches = startQuery(query, parameters, lease.pinnedCut(), isRestartable);
+            batches = startQuery(query, parameters, lease.pinnedCut());
         } catch (RuntimeException | Error e) {
             lease.close();
             throw e;
@@ -184,8 +166,7 @@ final class PlannedStatement implements SessionStatement {
                 rowCount -> query.plan() instanceof PlanNode.Explain ? "EXPLAIN" : "SELECT " + rowCount);
     }
 
-    private BatchStream startQuery(
-            BoundStatement.Query query, List<Value> parameters, PinnedCut cut, boolean isRestartable) {
+    private BatchStream startQuery(BoundStatement.Query query, List<Value> parameters, PinnedCut cut) {
         session.getTransaction().startQuery(query.plan());
         session.setLastQueryPlan(query.plan());
         if (query.parameters().sessionValues().contains(new SessionValue.WriteNonce())) {
@@ -197,7 +178,7 @@ final class PlannedStatement implements SessionStatement {
         SessionVariables variables = session.getVariables();
         variables.overwriteValue(SessionVariable.LAST_CUT, cut.getCut().toToken());
         QueryOptions options = new QueryOptions(
-                session.getUser().name(), session.getTimeZone(), variables.isOn(SessionVariable.CACHE), isRestartable);
+                session.getUser().name(), session.getTimeZone(), variables.isOn(SessionVariable.CACHE));
         return new SessionCalls(session)
                 .runPlan(plan, runnable -> session.getServices().queryRunner().run(runnable, cut, options));
     }

@@ -1,118 +1,92 @@
 package com.sonmar.incremental.cube;
 
-import com.google.common.math.LongMath;
 import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.VectorBuilder;
+import com.sonmar.common.type.DataType;
+import com.sonmar.common.type.Value;
 import com.sonmar.execution.aggregate.GroupTable;
+import com.sonmar.execution.batch.Batches;
 import com.sonmar.execution.fragment.Fragment;
 import com.sonmar.execution.fragment.FragmentExecutor;
 import com.sonmar.execution.fragment.FragmentOutput;
 import com.sonmar.execution.memory.MemoryBudget;
-import com.sonmar.execution.plan.SortKey;
-import com.sonmar.execution.sort.RowComparator;
-import com.sonmar.execution.sort.TopNBuffer;
+import com.sonmar.execution.plan.ColumnMapping;
 import com.sonmar.incremental.plan.CubePlan;
-import com.sonmar.incremental.rows.RowSelection;
+import com.sonmar.incremental.request.CacheOutcome;
+import com.sonmar.incremental.request.CacheResult;
+import com.sonmar.incremental.request.ChangeWindow;
+import com.sonmar.incremental.request.Positions;
+import com.sonmar.incremental.segment.Segment;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 
-/** Answers one fragment from a cube: the states of its segments pass through the plan's remaining stages. */
+/** Passes the states of a cube's slices through the remaining stages of a plan, which gives the states of its fragment. */
 final class CubeQuery {
-    private static final int MIN_PRUNED_STATE_COUNT = 20_000;
-
     private final Cube cube;
     private final CubePlan plan;
+    private final GroupTable groups;
+    private final Consumer<Batch> remainder;
+    private final List<DataType> rowTypes;
+    private final List<Batch> buffered = new ArrayList<>();
+    private int bufferedRowCount;
+    private long readRowCount;
 
-    CubeQuery(Cube cube, CubePlan plan) {
+    CubeQuery(Cube cube, CubePlan plan, Fragment fragment, MemoryBudget budget) {
         this.cube = cube;
         this.plan = plan;
+        FragmentOutput.PartialAggregate output = (FragmentOutput.PartialAggregate) fragment.output();
+        groups = new GroupTable(ColumnMapping.getTypes(output.groupKeys()), output.aggregates());
+        rowTypes = Stream.concat(Stream.of(DataType.BIGINT), cube.getLayout().types().stream())
+                .toList();
+        MemoryBudget.Reservation memory = budget.createReservation();
+        remainder = new FragmentExecutor(
+                        plan.stages(), new FragmentOutput.Rows(plan.outputs()), fragment.context(), budget, states -> {
+                            groups.mergeStates(states);
+                            memory.resize(groups.getSizeInBytes());
+                        })
+                .createSink();
     }
 
-    /** Returns the fragment's partial states, given the content of each of the plan's segments. */
-    Batch run(Fragment fragment, List<NodeContent> contents, MemoryBudget queryBudget) {
-        List<List<RowSelection>> segments =
-                contents.stream().map(this::selectStates).toList();
-        if (fragment.table().isKeyed()) {
-            return RetractableStates.convertStates(
-                    plan, mergeStates(fragment, segments, queryBudget).getStates());
-        }
-        FragmentOutput.GroupLimit limit = ((FragmentOutput.PartialAggregate) fragment.output()).limit();
-        return selectFirstStates(mergeLeadingStates(fragment, segments, limit, queryBudget), limit, queryBudget);
+    CacheResult readSlices(SequencedMap<Slice, Cube.Entry> entries) {
+        Map<Positions, List<Slice>> slicesByPositions = new LinkedHashMap<>();
+        entries.forEach((slice, entry) -> {
+            Cube.States states = entry.awaitStates();
+            slicesByPositions
+                    .computeIfAbsent(states.positions(), _ -> new ArrayList<>())
+                    .add(slice);
+            Segment.scanRows(
+                    states.segments(),
+                    cube.getLayout().columns(),
+                    plan.dimensionBounds(),
+                    rows -> addStates(slice, rows.decodeRows()));
+        });
+        flushStates();
+        return CacheResult.of(CacheOutcome.FROM_CUBE, readRowCount, List.of(groups.getStates()))
+                .withWindows(slicesByPositions.entrySet().stream()
+                        .map(group -> new ChangeWindow(Slice.uniteTimes(group.getValue()), group.getKey()))
+                        .toList());
     }
 
-    private List<RowSelection> selectStates(NodeContent content) {
-        List<RowSelection> states = new ArrayList<>();
-        content.awaitRuns().forEach(run -> run.selectStates(plan.lookup(), states));
-        List<RowSelection> rows = content.awaitRows();
-        if (!rows.isEmpty()) {
-            states.add(StateRun.packStates(cube.getAggregator().computeStates(List.of(), rows)));
+    private void addStates(Slice slice, Batch states) {
+        buffered.add(Batches.appendColumns(
+                Batch.of(VectorBuilder.repeat(Value.ofBigint(slice.start()), states.rowCount())), states));
+        bufferedRowCount += states.rowCount();
+        if (bufferedRowCount >= Batch.TARGET_ROW_COUNT / 2) {
+            flushStates();
         }
-        return states;
     }
 
-    /** Returns at least the groups that {@code limit} admits. */
-    private GroupTable mergeLeadingStates(
-            Fragment fragment,
-            List<List<RowSelection>> segments,
-            FragmentOutput.@Nullable GroupLimit limit,
-            MemoryBudget queryBudget) {
-        TopCandidates.Ranking ranking = limit == null
-                        || segments.stream().mapToLong(RowSelection::countRows).sum() < MIN_PRUNED_STATE_COUNT
-                ? null
-                : TopCandidates.Ranking.matchPlan(plan, limit);
-        if (ranking == null) {
-            return mergeStates(fragment, segments, queryBudget);
-        }
-        long windowLength = LongMath.saturatedSubtract(
-                fragment.context().nowMicros(), plan.segments().getFirst().start());
-        Cube.TopQuery query = new Cube.TopQuery(
-                ranking, plan.lookup() == null ? 0 : plan.lookup().hashes()[0], Long.highestOneBit(windowLength));
-        TopCandidates candidates = cube.getTopCandidates().getIfPresent(query);
-        GroupTable groups = candidates == null
-                ? null
-                : candidates.mergeCandidates(segments, states -> mergeStates(fragment, states, queryBudget));
-        if (groups == null) {
-            groups = mergeStates(fragment, segments, queryBudget);
-            cube.getTopCandidates().put(query, new TopCandidates(ranking, groups.getStates()));
-        }
-        return groups;
-    }
-
-    private GroupTable mergeStates(Fragment fragment, List<List<RowSelection>> segments, MemoryBudget queryBudget) {
-        GroupTable groups = new GroupTable(plan.keyTypes(), plan.outputAggregates());
-        MemoryBudget.Reservation memory = queryBudget.createReservation();
-        FragmentExecutor remainder = new FragmentExecutor(
-                plan.stages(), new FragmentOutput.Rows(plan.outputs()), fragment.context(), queryBudget, states -> {
-                    groups.mergeStates(states);
-                    memory.resize(groups.getSizeInBytes());
-                });
-        StateBuffer buffer = new StateBuffer(cube.getAggregator().getStateReader(), remainder.createSink());
-        for (int index = 0; index < segments.size(); index++) {
-            buffer.addStates(plan.segments().get(index).start(), segments.get(index));
-        }
-        buffer.flush();
-        return groups;
-    }
-
-    private Batch selectFirstStates(
-            GroupTable groups, FragmentOutput.@Nullable GroupLimit limit, MemoryBudget queryBudget) {
-        Batch states = groups.getStates();
-        if (limit == null || limit.count() >= states.rowCount()) {
-            return states;
-        }
-        int aggregateIndex = limit.key().column();
-        Batch results = Batch.of(groups.getResults(aggregateIndex));
-        List<SortKey> keys = List.of(limit.key().withColumn(0));
-        try (TopNBuffer first = new TopNBuffer(
-                List.of(plan.outputAggregates().get(aggregateIndex).type()), keys, limit.count(), queryBudget)) {
-            first.addRows(results);
-            Batch firstResults = first.takeAllRows();
-            RowComparator comparator = RowComparator.create(results, firstResults, keys);
-            int[] rows = IntStream.range(0, results.rowCount())
-                    .filter(row -> comparator.compareRows(row, firstResults.rowCount() - 1) <= 0)
-                    .toArray();
-            return states.select(rows, rows.length);
+    private void flushStates() {
+        if (!buffered.isEmpty()) {
+            Batches.splitRows(Batch.concatenate(rowTypes, buffered)).forEach(remainder);
+            readRowCount += bufferedRowCount;
+            buffered.clear();
+            bufferedRowCount = 0;
         }
     }
 }

@@ -17,6 +17,19 @@ public record CubeDefinition(
         List<Expression> dimensions,
         List<AggregateCall> aggregates,
         String timeZone) {
+    /** Returns the dimension that is the earliest of {@code tableColumns}, or -1. */
+    public int findFirstDimension(List<Integer> tableColumns) {
+        for (int column : tableColumns) {
+            for (int index = 0; index < dimensions.size(); index++) {
+                if (dimensions.get(index) instanceof Expression.ColumnReference reference
+                        && columns.get(reference.index()) == column) {
+                    return index;
+                }
+            }
+        }
+        return -1;
+    }
+
     /** Returns a context for the expressions, none of which reads the cut. */
     public EvaluationContext createContext() {
         return new EvaluationContext(0, timeZone, "");

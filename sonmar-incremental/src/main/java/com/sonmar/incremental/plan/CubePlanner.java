@@ -4,13 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.LongVector;
-import com.sonmar.common.batch.VectorBuilder;
-import com.sonmar.common.batch.VectorHashes;
-import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.common.schema.ScanBounds;
+import com.sonmar.common.schema.ValueRange;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Representation;
 import com.sonmar.common.type.Value;
-import com.sonmar.execution.aggregate.AggregateFunction;
 import com.sonmar.execution.aggregate.GroupTable;
 import com.sonmar.execution.fragment.Stage;
 import com.sonmar.execution.plan.AggregateCall;
@@ -20,16 +18,14 @@ import com.sonmar.functions.evaluate.ExpressionCompiler;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expression.ColumnReference;
 import com.sonmar.functions.expression.Expressions;
-import com.sonmar.incremental.rows.Lookup;
-import com.sonmar.incremental.time.Slice;
-import com.sonmar.incremental.time.TimeSegments;
+import com.sonmar.functions.scalar.ComparisonOperator;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
-import java.util.OptionalInt;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -41,10 +37,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Splits a fragment into a cube and a remainder (eager aggregation). The largest subexpressions that depend only on a
  * table row become dimensions. Joins, lifted equalities and time comparisons stay in the remainder, which runs on the
- * cube's groups; there the time is the start of a segment within which no time comparison changes.
+ * cube's groups; there the time is the start of a slice within which no time comparison changes.
  */
 public final class CubePlanner {
-    private static final AggregateCall COUNT_ROWS = new AggregateCall("count", List.of(), false, null, DataType.BIGINT);
 
     /** While planning, the remainder numbers its columns from these bases; the counts are known only at the end. */
     private static final int TIME_COLUMN = 1 << 20;
@@ -53,27 +48,25 @@ public final class CubePlanner {
     private static final int STATE_BASE = 3 << 20;
 
     private final FlatFragment flat;
-    private final TableDefinition table;
-    private final Map<Expression, Integer> liftedOperands;
+    private final List<Integer> liftedColumns;
     private final List<Expression> dimensions = new ArrayList<>();
     private final Map<AggregateCall, List<Expression>> stateColumns = new LinkedHashMap<>();
     private final NavigableSet<Long> breakpoints = new TreeSet<>();
     private int stateCount;
     private boolean isSupported = true;
 
-    private CubePlanner(FlatFragment flat, Map<Expression, Integer> liftedOperands) {
+    private CubePlanner(FlatFragment flat, List<Integer> liftedColumns) {
         this.flat = flat;
-        this.liftedOperands = liftedOperands;
-        table = flat.fragment().table();
+        this.liftedColumns = liftedColumns;
     }
 
     /**
      * Returns null if no cube can answer the fragment exactly.
      *
-     * @param liftedOperands the operands of the equalities that stay out of the cube, and how many literals each has had
+     * @param liftedColumns those whose equalities stay out of the cube's filter
      */
-    public static @Nullable CubePlan planCube(FlatFragment flat, Map<Expression, Integer> liftedOperands) {
-        return new CubePlanner(flat, liftedOperands).createPlan();
+    public static @Nullable CubePlan planCube(FlatFragment flat, List<Integer> liftedColumns) {
+        return new CubePlanner(flat, liftedColumns).createPlan();
     }
 
     private @Nullable CubePlan createPlan() {
@@ -85,57 +78,31 @@ public final class CubePlanner {
                 .map(join -> lowerExpression(join.condition(), join))
                 .toList();
         List<Expression> outputs = new ArrayList<>(Plans.rewriteAll(flat.groupKeys(), this::lowerGroupKey));
-        List<AggregateCall> aggregates = new ArrayList<>(flat.aggregates());
-        if (table.isKeyed()) {
-            aggregates.replaceAll(CubePlanner::makeRetractable);
-            aggregates.add(COUNT_ROWS);
-        }
-        aggregates.forEach(call -> outputs.addAll(lowerAggregate(call)));
-        if (!isSupported || (table.isKeyed() && !new GroupTable(List.of(), aggregates).isSubtractable())) {
+        flat.aggregates().forEach(call -> outputs.addAll(lowerAggregate(call)));
+        if (!isSupported) {
             return null;
         }
-
-        OptionalInt timeColumn = Slice.findTimeColumn(table);
-        List<Slice> segments = timeColumn.isEmpty()
-                ? List.of(Slice.ALL)
-                : TimeSegments.findSegments(
-                        flat.fragment().bounds().ranges().get(timeColumn.getAsInt()),
-                        breakpoints,
-                        table.columns().get(timeColumn.getAsInt()).nullable());
         return new CubePlan(
                 defineCube(Expressions.and(requireNonNull(conjuncts.get(true)))),
-                segments,
-                findLookup(remainingConjuncts),
+                breakpoints,
+                findDimensionBounds(),
                 createStages(predicates, conditions),
-                Plans.rewriteAll(outputs, this::numberColumns),
-                flat.groupKeys().stream().map(Expression::type).toList(),
-                aggregates);
-    }
-
-    private static AggregateCall makeRetractable(AggregateCall call) {
-        AggregateFunction function = switch (AggregateFunction.forCall(call)) {
-            case MIN, BOOL_AND -> AggregateFunction.RETRACTABLE_MIN;
-            case MAX, BOOL_OR -> AggregateFunction.RETRACTABLE_MAX;
-            default -> null;
-        };
-        return function == null || call.type().getRepresentation() != Representation.LONG
-                ? call
-                : new AggregateCall(function.getId(), call.arguments(), false, call.filter(), call.type());
+                Plans.rewriteAll(outputs, this::numberColumns));
     }
 
     private boolean isPrecomputable(Expression expression) {
         return !flat.readsJoin(expression)
                 && !Expressions.anyMatch(
-                        expression, node -> flat.findTimeComparison(node) != null || findLiftedEquality(node) != null);
+                        expression, node -> flat.findTimeComparison(node) != null || isLiftedEquality(node));
     }
 
-    private FlatFragment.@Nullable Equality findLiftedEquality(Expression expression) {
-        FlatFragment.Equality equality = liftedOperands.isEmpty() ? null : flat.findEquality(expression);
-        return equality != null
-                        && liftedOperands.containsKey(equality.operand())
-                        && hasIdenticalEquals(equality.operand())
-                ? equality
-                : null;
+    private boolean isLiftedEquality(Expression expression) {
+        List<Expression> operands = Expressions.getChildren(expression);
+        return (expression instanceof Expression.In || ComparisonOperator.find(expression) == ComparisonOperator.EQUAL)
+                && operands.getFirst() instanceof ColumnReference column
+                && liftedColumns.contains(column.index())
+                && hasIdenticalEquals(column)
+                && operands.stream().skip(1).allMatch(Expression.Constant.class::isInstance);
     }
 
     /** Returns whether equal values cannot be told apart, as 1.0 and 1.00 or 0 and -0 can. */
@@ -144,10 +111,10 @@ public final class CubePlanner {
         return representation == Representation.LONG || representation == Representation.BYTES;
     }
 
-    /** A key is only grouped, so its equal values may merge; but the one that represents them must not be a removed row's. */
+    /** A key is only grouped, so its equal values may merge. */
     private Expression lowerGroupKey(Expression key) {
         boolean isConversion = key instanceof Expression.Cast cast && hasIdenticalEquals(cast.operand());
-        return !table.isKeyed() && !isConversion && flat.readsTable(key) && isPrecomputable(key)
+        return !isConversion && flat.readsTable(key) && isPrecomputable(key)
                 ? addDimension(key)
                 : lowerExpression(key, null);
     }
@@ -275,30 +242,15 @@ public final class CubePlanner {
                 .toList();
     }
 
-    /** Prefers the dimension that has had the most literals, which is usually the most selective. */
-    private @Nullable Lookup findLookup(List<Expression> conjuncts) {
-        Lookup lookup = null;
-        int maxLiteralCount = 1;
-        for (Expression conjunct : conjuncts) {
-            FlatFragment.Equality equality = findLiftedEquality(conjunct);
-            DataType type =
-                    equality == null ? DataType.UNKNOWN : equality.operand().type();
-            if (equality != null
-                    && dimensions.contains(equality.operand())
-                    && liftedOperands.getOrDefault(equality.operand(), 0) > maxLiteralCount
-                    && !flat.readsOnlyTime(equality.operand())
-                    && equality.values().stream()
-                            .allMatch(value -> value.type().scale() == type.scale()
-                                    && value.type().getRepresentation() == type.getRepresentation())) {
-                maxLiteralCount = liftedOperands.getOrDefault(equality.operand(), 0);
-                VectorBuilder values = new VectorBuilder(type, equality.values().size());
-                equality.values().forEach(value -> values.appendObject(value.object()));
-                lookup = new Lookup(
-                        dimensions.indexOf(equality.operand()),
-                        VectorHashes.hashRows(List.of(values.build()), values.size()));
+    private ScanBounds findDimensionBounds() {
+        Map<Integer, List<ValueRange>> ranges = new HashMap<>();
+        for (int index = 0; index < dimensions.size(); index++) {
+            if (dimensions.get(index) instanceof ColumnReference column
+                    && flat.fragment().bounds().ranges().get(column.index()) instanceof List<ValueRange> values) {
+                ranges.put(index, values);
             }
         }
-        return lookup;
+        return new ScanBounds(ranges);
     }
 
     private CubeDefinition defineCube(Expression filter) {
@@ -370,7 +322,12 @@ public final class CubePlanner {
                     .filter(join -> join.getEndColumn() <= column && !outputsBuildColumns(join))
                     .mapToInt(join -> join.build().columns().size())
                     .sum();
-            return 1 + dimensions.size() + stateCount + column - table.columns().size() - droppedCount;
+            return 1
+                    + dimensions.size()
+                    + stateCount
+                    + column
+                    - flat.fragment().table().columns().size()
+                    - droppedCount;
         });
     }
 }

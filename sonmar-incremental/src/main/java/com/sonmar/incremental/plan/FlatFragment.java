@@ -2,7 +2,6 @@ package com.sonmar.incremental.plan;
 
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.type.DataType;
-import com.sonmar.common.type.Value;
 import com.sonmar.execution.fragment.Fragment;
 import com.sonmar.execution.fragment.FragmentOutput;
 import com.sonmar.execution.fragment.Stage;
@@ -12,13 +11,12 @@ import com.sonmar.execution.plan.Plans;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
 import com.sonmar.functions.resolve.FunctionResolver;
-import com.sonmar.incremental.time.Slice;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.IntUnaryOperator;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -83,6 +81,18 @@ public record FlatFragment(
         return flat.listExpressions().stream().anyMatch(FunctionResolver::dependsOnStatement) ? null : flat;
     }
 
+    /** Applies {@code rewriter} to each expression, in an order that depends only on the fragment's structure. */
+    FlatFragment rewriteExpressions(UnaryOperator<Expression> rewriter) {
+        return new FlatFragment(
+                fragment,
+                Plans.rewriteAll(conjuncts, rewriter),
+                joins.stream()
+                        .map(join -> new Join(join.type, join.build, join.firstColumn, rewriter.apply(join.condition)))
+                        .toList(),
+                Plans.rewriteAll(groupKeys, rewriter),
+                Plans.rewriteCalls(aggregates, rewriter));
+    }
+
     List<Expression> listExpressions() {
         List<Expression> expressions = new ArrayList<>(conjuncts);
         joins.forEach(join -> expressions.add(join.condition()));
@@ -108,13 +118,9 @@ public record FlatFragment(
                         && column.index() >= fragment.table().columns().size());
     }
 
-    boolean readsOnlyTime(Expression expression) {
-        return !Expressions.anyMatch(expression, node -> node instanceof Expression.ColumnReference && !isTime(node));
-    }
-
     boolean isTime(Expression expression) {
         return expression instanceof Expression.ColumnReference column
-                && Slice.findTimeColumn(fragment.table()).equals(OptionalInt.of(column.index()));
+                && Integer.valueOf(column.index()).equals(fragment.table().timeColumn());
     }
 
     /** Returns {@code expression} as a comparison of the time column with a value that reads no table column, if it is one. */
@@ -130,31 +136,6 @@ public record FlatFragment(
         }
         return null;
     }
-
-    /** Returns {@code expression} as a test of an expression of table columns against literals, if it is one. */
-    @Nullable
-    Equality findEquality(Expression expression) {
-        boolean isCandidate = expression instanceof Expression.In
-                || (expression instanceof Expression.Call call
-                        && call.function().equals("="));
-        List<Expression> children = isCandidate ? Expressions.getChildren(expression) : List.of();
-        if (children.isEmpty()
-                || isTime(children.getFirst())
-                || !readsTable(children.getFirst())
-                || readsJoin(children.getFirst())) {
-            return null;
-        }
-        List<Value> values = new ArrayList<>();
-        for (Expression candidate : children.subList(1, children.size())) {
-            if (!(candidate instanceof Expression.Constant(Value value))) {
-                return null;
-            }
-            values.add(value);
-        }
-        return new Equality(children.getFirst(), values);
-    }
-
-    record Equality(Expression operand, List<Value> values) {}
 
     record TimeComparison(String symbol, boolean isTimeOnLeft, Expression bound) {
         static final Set<String> SYMBOLS = Set.of("<", "<=", ">", ">=", "=", "<>");

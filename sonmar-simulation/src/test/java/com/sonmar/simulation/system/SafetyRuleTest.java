@@ -142,7 +142,7 @@ class SafetyRuleTest {
                 new SafetyRule(
                         "a cached aggregate serves no earlier cut",
                         SYSTEM,
-                        "incremental.feed.Version#isAtOrBefore",
+                        "incremental.segment.LogWindow#encloses",
                         _ -> true,
                         "P2"));
     }

@@ -6,7 +6,7 @@ import com.sonmar.common.error.SqlState;
 import com.sonmar.common.memory.SpillableMemory;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.log.DataEntry;
-import com.sonmar.log.LogClient;
+import com.sonmar.log.LogReader;
 import com.sonmar.log.ReadRequest;
 import com.sonmar.log.ReadResult;
 import com.sonmar.log.entry.RowChanges;
@@ -30,7 +30,7 @@ public final class ShardTail {
 
     private final TableDefinition table;
     private final int shard;
-    private final LogClient log;
+    private final LogReader log;
     private final ReentrantLock writerLock = new ReentrantLock();
     private final SingleFlight reads = new SingleFlight();
     /** Null after a failure in the middle of an entry. */
@@ -44,7 +44,7 @@ public final class ShardTail {
             int shard,
             long startPosition,
             long[] startOffsets,
-            LogClient log,
+            LogReader log,
             SpillableMemory memory) {
         this.table = table;
         this.shard = shard;

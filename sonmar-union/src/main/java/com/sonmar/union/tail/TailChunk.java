@@ -2,13 +2,16 @@ package com.sonmar.union.tail;
 
 import com.sonmar.common.batch.ArrayPool;
 import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.BinarySearch;
 import com.sonmar.common.batch.EncodedColumn;
 import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.batch.Vector;
+import com.sonmar.common.schema.HiddenColumn;
 import com.sonmar.common.schema.LongBounds;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.keyed.KeyDigests;
 import com.sonmar.keyed.SupersessionMarks;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 sealed interface TailChunk permits OpenChunk, SealedChunk {
     int CAPACITY = Batch.TARGET_ROW_COUNT;
 
-    /** The stored columns are these three, followed by the table's and by the key's digests, unless it is its own. */
+    /** The stored columns are these three, the table's and, if it is keyed, {@link #getDigestColumns} and {@link #getDistanceColumn}. */
     int POSITION_COLUMN = 0;
 
     int BUCKET_COLUMN = 1;
@@ -55,6 +58,40 @@ sealed interface TailChunk permits OpenChunk, SealedChunk {
                         .map(column -> FIRST_TABLE_COLUMN + column)
                         .toList()
                 : List.of(end, end + 1);
+    }
+
+    /** Returns the stored column that says how many rows earlier a key last changed; 0 if the tail has no such row. */
+    static int getDistanceColumn(TableDefinition table) {
+        return FIRST_TABLE_COLUMN + table.columns().size() + (KeyDigests.isIdentity(table) ? 0 : 2);
+    }
+
+    /** Returns a new list of the table's or hidden {@code columns}. */
+    default List<EncodedColumn> getScanColumns(List<Integer> columns) {
+        List<EncodedColumn> encoded = new ArrayList<>(columns.size());
+        for (int column : columns) {
+            encoded.add(
+                    column >= 0
+                            ? getColumn(FIRST_TABLE_COLUMN + column)
+                            : switch (HiddenColumn.forIndex(column)) {
+                                case BUCKET -> getColumn(BUCKET_COLUMN);
+                                case OFFSET -> getColumn(OFFSET_COLUMN);
+                                case ROW_IDENTITY ->
+                                    HiddenColumn.deriveIdentities(getColumn(BUCKET_COLUMN), getColumn(OFFSET_COLUMN));
+                            });
+        }
+        return encoded;
+    }
+
+    default int countRowsBefore(long position) {
+        if (position <= getFirstPosition() || position > getLastPosition()) {
+            return position <= getFirstPosition() ? 0 : getRowCount();
+        }
+        EncodedColumn positions = getColumn(POSITION_COLUMN);
+        ArrayPool pool = ArrayPool.createAllocating();
+        return BinarySearch.findPartitionPoint(
+                0,
+                getRowCount(),
+                row -> ((LongVector) positions.decodeRows(new int[] {row}, 1, pool)).values()[0] < position);
     }
 
     default Vector readColumn(int storedColumn) {

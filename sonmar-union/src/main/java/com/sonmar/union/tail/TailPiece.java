@@ -1,16 +1,13 @@
 package com.sonmar.union.tail;
 
 import com.sonmar.common.batch.ArrayPool;
-import com.sonmar.common.batch.BinarySearch;
 import com.sonmar.common.batch.EncodedBatch;
 import com.sonmar.common.batch.EncodedColumn;
 import com.sonmar.common.batch.Vector;
-import com.sonmar.common.schema.HiddenColumn;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.keyed.HiddenRows;
 import com.sonmar.keyed.SupersessionMarks;
 import com.sonmar.union.RowRun;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -55,10 +52,7 @@ final class TailPiece implements RowRun {
     }
 
     private EncodedBatch selectVisibleRows(List<Integer> columns) {
-        List<EncodedColumn> encodedColumns = new ArrayList<>(columns.size());
-        for (int column : columns) {
-            encodedColumns.add(getColumn(column));
-        }
+        List<EncodedColumn> encodedColumns = chunk.getScanColumns(columns);
         SupersessionMarks marks = chunk.marks();
         if (marks == null && isWholeChunk()) {
             return new EncodedBatch(encodedColumns, candidateRows, estimateRowCount());
@@ -89,13 +83,8 @@ final class TailPiece implements RowRun {
     }
 
     private int[] findRowsInRange() {
-        int start = 0;
-        int end = chunk.getRowCount();
-        if (!isWholeChunk()) {
-            long[] positions = chunk.readLongs(TailChunk.POSITION_COLUMN);
-            start = countPositionsBelow(positions, end, startPosition);
-            end = countPositionsBelow(positions, end, endPosition);
-        }
+        int start = chunk.countRowsBefore(startPosition);
+        int end = chunk.countRowsBefore(endPosition);
         if (candidateRows != null) {
             return Arrays.copyOfRange(
                     candidateRows, countRowsBelow(candidateRows, start), countRowsBelow(candidateRows, end));
@@ -107,25 +96,8 @@ final class TailPiece implements RowRun {
         return rows;
     }
 
-    private static int countPositionsBelow(long[] positions, int count, long position) {
-        return BinarySearch.findPartitionPoint(0, count, row -> positions[row] < position);
-    }
-
     private static int countRowsBelow(int[] rows, int row) {
         int index = Arrays.binarySearch(rows, row);
         return index < 0 ? -index - 1 : index;
-    }
-
-    private EncodedColumn getColumn(int column) {
-        if (column >= 0) {
-            return chunk.getColumn(TailChunk.FIRST_TABLE_COLUMN + column);
-        }
-        return switch (HiddenColumn.forIndex(column)) {
-            case BUCKET -> chunk.getColumn(TailChunk.BUCKET_COLUMN);
-            case OFFSET -> chunk.getColumn(TailChunk.OFFSET_COLUMN);
-            case ROW_IDENTITY ->
-                HiddenColumn.deriveIdentities(
-                        chunk.getColumn(TailChunk.BUCKET_COLUMN), chunk.getColumn(TailChunk.OFFSET_COLUMN));
-        };
     }
 }

@@ -4,9 +4,10 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.sonmar.archive.Archive;
 import com.sonmar.archive.LogCoverage;
+import com.sonmar.common.concurrent.TaskGroup;
 import com.sonmar.common.memory.SpillableMemory;
 import com.sonmar.common.schema.TableDefinition;
-import com.sonmar.log.LogClient;
+import com.sonmar.log.LogReader;
 import com.sonmar.metadata.TableEntry;
 import com.sonmar.union.LogRange;
 import java.time.Duration;
@@ -22,12 +23,12 @@ import org.jspecify.annotations.Nullable;
  * tail's start gets a tail of its own, rebuilt from the log by the same code. Thread-safe.
  */
 public final class TailStore {
-    private final LogClient log;
+    private final LogReader log;
     private final Archive archive;
     private final SpillableMemory memory;
     private final ConcurrentMap<Key, List<Entry>> entriesByKey = new ConcurrentHashMap<>();
 
-    public TailStore(LogClient log, Archive archive, SpillableMemory memory) {
+    public TailStore(LogReader log, Archive archive, SpillableMemory memory) {
         this.log = log;
         this.archive = archive;
         this.memory = memory;
@@ -56,6 +57,20 @@ public final class TailStore {
                 return view.narrow(range);
             }
         }
+    }
+
+    /** Like {@link #getView} for each range. The reads from the log run concurrently. */
+    public List<TailView> getViews(TableEntry table, List<LogRange> ranges) {
+        try (TaskGroup reads = new TaskGroup(ranges.size())) {
+            for (LogRange range : ranges) {
+                ShardTail tail = getTail(table, range.shard(), range.start());
+                if (tail.getView().getEndPosition() < range.end()) {
+                    reads.submit(() -> tail.readUpTo(range.end()));
+                }
+            }
+            reads.awaitCompletion();
+        }
+        return ranges.stream().map(range -> getView(table, range)).toList();
     }
 
     /** Returns a tail that starts at or before {@code startPosition}, which is the coverage of {@code table}, and has reached it. */

@@ -1,6 +1,7 @@
 package com.sonmar.union.tail;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BinarySearch;
@@ -15,9 +16,9 @@ import com.sonmar.keyed.KeyDigests;
 import com.sonmar.keyed.KeyRanges;
 import com.sonmar.union.LogRange;
 import com.sonmar.union.RowRun;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -119,7 +120,23 @@ public final class TailView implements KeyChangeLog {
         List<Vector> keys = getPieces(range.start(), range.end(), ScanBounds.ALL).stream()
                 .map(piece -> piece.readChanges(TailChunk.FIRST_TABLE_COLUMN + column))
                 .toList();
-        return new ScanBounds(Map.of(column, KeyRanges.findCoveringRanges(table.getColumnType(column), keys)));
+        return KeyRanges.findKeyBounds(table, keys);
+    }
+
+    /** Returns the changes from {@code startPosition} on. The view must start at a snapshot's coverage. */
+    public TailChanges readChanges(long startPosition, List<Integer> columns) {
+        List<TailChunk> chunks = new AbstractList<>() {
+            @Override
+            public TailChunk get(int index) {
+                return index < sealedChunks.size() ? sealedChunks.get(index) : requireNonNull(openChunk);
+            }
+
+            @Override
+            public int size() {
+                return sealedChunks.size() + (openChunk == null ? 0 : 1);
+            }
+        };
+        return new TailChanges(table, chunks, range, startPosition, columns);
     }
 
     @Override

@@ -10,6 +10,7 @@ import com.sonmar.common.memory.SpillableMemory;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.DataType;
 import com.sonmar.keyed.KeyDigests;
+import com.sonmar.keyed.KeyHashTable;
 import com.sonmar.keyed.PartitionedKeyIndex;
 import com.sonmar.keyed.SupersessionMarks;
 import com.sonmar.log.entry.RowChanges;
@@ -111,6 +112,7 @@ final class TailWriter {
         List<DataType> types = new ArrayList<>(Collections.nCopies(TailChunk.FIRST_TABLE_COLUMN, DataType.BIGINT));
         types.addAll(table.getColumnTypes());
         types.addAll(storesDigests ? List.of(DataType.BIGINT, DataType.BIGINT) : List.of());
+        types.addAll(table.isKeyed() ? List.of(DataType.BIGINT) : List.of());
         openColumns = types.stream()
                 .map(type -> VectorBuilder.createWithDictionary(type, expectedSize))
                 .toList();
@@ -139,7 +141,9 @@ final class TailWriter {
 
         for (int index = start; index < end; index++) {
             long row = rowCount + index - start;
-            markRow(rowsByKey.put(keys, index, row), position);
+            long previousRow = rowsByKey.put(keys, index, row);
+            markRow(previousRow, position);
+            openColumns.getLast().appendLong(previousRow == KeyHashTable.ABSENT ? 0 : row - previousRow);
             if (changes.isDelete(index)) {
                 markRow(row, position);
             }

@@ -1,0 +1,107 @@
+package com.sonmar.coordinator;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.sonmar.common.batch.Batch;
+import com.sonmar.common.concurrent.SingleFlight;
+import com.sonmar.dispatch.CacheClient;
+import com.sonmar.execution.aggregate.RetractableAggregation;
+import com.sonmar.execution.exchange.Partitioning;
+import com.sonmar.execution.exchange.ShuffleResult;
+import com.sonmar.execution.fragment.Fragment;
+import com.sonmar.execution.memory.MemoryBudget;
+import com.sonmar.incremental.plan.ViewKey;
+import com.sonmar.incremental.plan.ViewPlan;
+import com.sonmar.incremental.request.CacheOutcome;
+import com.sonmar.incremental.request.CacheRequest;
+import com.sonmar.incremental.request.CacheResult;
+import com.sonmar.incremental.request.TableCut;
+import com.sonmar.keyed.KeyRanges;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Answers a gateway's aggregating fragments from views. It scans for the first state of one whose rows no worker can hold. Thread-safe. */
+final class ViewRouter {
+    /** A larger state stays on the workers that scanned it. */
+    private static final long MAX_SEED_BYTES = 32 << 20;
+
+    private final CacheClient cache;
+    private final Cache<ViewKey, SingleFlight> seedScans = Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .expireAfterAccess(Duration.ofMinutes(10))
+            .build();
+    private final Cache<ViewKey, Boolean> oversizedSeeds = Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .expireAfterWrite(Duration.ofHours(1))
+            .build();
+
+    ViewRouter(CacheClient cache) {
+        this.cache = cache;
+    }
+
+    CacheResult readSmallTable(TableCut cut, Fragment fragment, MemoryBudget budget) {
+        return cache.refreshView(
+                createRequest(cut, fragment, null), (int) fragment.table().id(), budget);
+    }
+
+    /** {@code scanner} runs an ordinary scan at the cut. */
+    CacheResult refreshView(
+            TableCut cut,
+            Fragment fragment,
+            MemoryBudget budget,
+            BiFunction<Fragment, Partitioning, ShuffleResult> scanner) {
+        if (KeyRanges.listPoints(fragment.table(), fragment.table().primaryKey(), fragment.bounds()) != null) {
+            return CacheResult.of(CacheOutcome.KEY_LOOKUP);
+        }
+        if (!(ViewPlan.create(fragment).orElse(null) instanceof ViewPlan plan)) {
+            return CacheResult.of(CacheOutcome.DEPENDS_ON_STATEMENT);
+        }
+        int placementKey = plan.computePlacementKey();
+        CacheRequest.Refresh request = createRequest(cut, fragment, null);
+        CacheResult result = cache.refreshView(request, placementKey, budget);
+        if (result.getOutcome() != CacheOutcome.TOO_MANY_ROWS) {
+            return result;
+        }
+        ViewKey key = plan.createKey(cut.createKey());
+        if (oversizedSeeds.getIfPresent(key) != null) {
+            return CacheResult.of(CacheOutcome.STATE_TOO_LARGE);
+        }
+        Supplier<CacheResult> seeder = () -> {
+            Optional<List<Batch>> seed = scanSeed(plan, budget, scanner);
+            if (seed.isEmpty()) {
+                oversizedSeeds.put(key, true);
+                return CacheResult.of(CacheOutcome.STATE_TOO_LARGE);
+            }
+            return cache.refreshView(createRequest(cut, fragment, seed.get()), placementKey, budget);
+        };
+        List<CacheResult> seeded = new ArrayList<>();
+        seedScans.get(key, _ -> new SingleFlight()).runOrAwait(() -> seeded.add(seeder.get()));
+        // Otherwise another query has scanned, probably for the same window.
+        result = seeded.isEmpty() ? cache.refreshView(request, placementKey, budget) : seeded.getFirst();
+        return result.getOutcome() == CacheOutcome.TOO_MANY_ROWS ? seeder.get() : result;
+    }
+
+    private static Optional<List<Batch>> scanSeed(
+            ViewPlan plan, MemoryBudget budget, BiFunction<Fragment, Partitioning, ShuffleResult> scanner) {
+        RetractableAggregation aggregation = plan.createAggregation();
+        Partitioning partitioning = new Partitioning(
+                        aggregation.getStateTypes(),
+                        IntStream.range(0, aggregation.getOutput().groupKeys().size())
+                                .boxed()
+                                .toList())
+                .withMaxInlineBytes(Math.min(MAX_SEED_BYTES, budget.getLimitBytes() / 8));
+        return scanner.apply(plan.createStateFragment(), partitioning) instanceof ShuffleResult.Inline inline
+                ? Optional.of(inline.output().batches().readAll())
+                : Optional.empty();
+    }
+
+    private static CacheRequest.Refresh createRequest(TableCut cut, Fragment fragment, @Nullable List<Batch> seed) {
+        return new CacheRequest.Refresh(cut, fragment, CacheRequest.Effort.LOAD_ROWS, seed);
+    }
+}

@@ -1,0 +1,166 @@
+package com.sonmar.dispatch;
+
+import com.sonmar.archive.ArchiveFile;
+import com.sonmar.common.settings.Settings;
+import com.sonmar.metadata.Member;
+import com.sonmar.union.LogRange;
+import com.sonmar.union.Split;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/**
+ * Says which worker does what. Each {@link ServingGroup} has an owner of every shard, and those take turns to scan the
+ * shards' tails and keyed files. Other archive files go to the scan pool by rendezvous hashing: the scanners or, if none is
+ * available, the workers. Any worker can do any work, so a disagreement about the members costs only time.
+ */
+public final class WorkerAssignment {
+    private static final int MIN_ROWS_PER_SCANNER = 1_000_000;
+    private static final int DAYS_PER_AFFINITY_KEY = 32;
+    private static final Pattern NAME_NUMBER = Pattern.compile("\\d{1,9}$");
+
+    private final List<Member> workers;
+    private final int groupCount;
+    private final NavigableMap<Integer, ServingGroup> groupsByNumber = new TreeMap<>();
+    private final List<Member> servingWorkers;
+    private final List<Member> scanOwners = new ArrayList<>();
+
+    /** @param workers in order of name; at least one */
+    public WorkerAssignment(List<Member> workers, Settings settings) {
+        this.workers = workers;
+        groupCount = settings.get(DispatchSettings.GROUP_COUNT);
+        workers.stream()
+                .collect(Collectors.groupingBy(this::getGroupNumber))
+                .forEach((number, members) -> groupsByNumber.put(
+                        number,
+                        new ServingGroup(members.stream()
+                                .limit(settings.get(DispatchSettings.MAX_GROUP_SIZE))
+                                .toList())));
+        servingWorkers = getGroups().stream()
+                .flatMap(group -> group.getMembers().stream())
+                .toList();
+        while (scanOwners.size() < ServingGroup.MAX_SIZE) {
+            scanOwners.add(Collections.min(
+                    listShardOwners(scanOwners.size()),
+                    Comparator.comparingInt(owner -> Collections.frequency(scanOwners, owner))));
+        }
+    }
+
+    public boolean hasWorkers(List<Member> members) {
+        return workers.equals(members);
+    }
+
+    /** Returns the group that {@code worker} belongs to, or any group if that has no member. */
+    public ServingGroup findGroup(Member worker) {
+        return groupsByNumber.getOrDefault(
+                getGroupNumber(worker), groupsByNumber.firstEntry().getValue());
+    }
+
+    Collection<ServingGroup> getGroups() {
+        return groupsByNumber.values();
+    }
+
+    /** Returns the worker that scans a shard: one that follows its tails or, if none is available, a substitute. */
+    Member findShardOwner(int shard, Predicate<Member> isAvailable) {
+        Member owner = scanOwners.get(shard % ServingGroup.MAX_SIZE);
+        return isAvailable.test(owner)
+                ? owner
+                : listShardOwners(shard).stream()
+                        .filter(isAvailable)
+                        .findFirst()
+                        .orElseGet(() -> RendezvousHash.findOwner(shard, servingWorkers, isAvailable));
+    }
+
+    /**
+     * Groups {@code splits} by the node that scans them. The slowest scanner determines a query's time, so one that has its
+     * share of the rows passes further files on to their next choice. Large files choose first.
+     */
+    public Map<Member, List<Split>> assignSplits(
+            List<Split> splits, List<Member> scanners, Predicate<Member> isAvailable) {
+        List<Member> pool =
+                new ArrayList<>(scanners.stream().filter(isAvailable).toList());
+        Map<Member, List<Split>> assignment = new HashMap<>();
+        List<Split.File> poolFiles = new ArrayList<>();
+        for (Split split : splits) {
+            if (split instanceof Split.File file && file.supersedingRange() == null && !pool.isEmpty()) {
+                poolFiles.add(file);
+            } else {
+                assignment
+                        .computeIfAbsent(findWorker(split, isAvailable), _ -> new ArrayList<>())
+                        .add(split);
+            }
+        }
+        poolFiles.sort(Comparator.comparingInt(split -> -split.file().rowCount()));
+        double meanRowCount =
+                poolFiles.stream().mapToDouble(split -> split.file().rowCount()).sum() / pool.size();
+        Map<Member, Long> rowCounts = new HashMap<>();
+        for (Split.File split : poolFiles) {
+            Member scanner = RendezvousHash.findOwner(getAffinityKey(split.file()), pool, _ -> true);
+            assignment.computeIfAbsent(scanner, _ -> new ArrayList<>()).add(split);
+            if (rowCounts.merge(scanner, (long) split.file().rowCount(), Long::sum)
+                    > Math.max(meanRowCount, MIN_ROWS_PER_SCANNER)) {
+                pool.remove(scanner);
+            }
+        }
+        return assignment;
+    }
+
+    /** Small files of neighboring days share a scanner, because each scanner's partial result costs the gateway a merge. */
+    private static int getAffinityKey(ArchiveFile file) {
+        return file.day() != null && file.rowCount() < MIN_ROWS_PER_SCANNER / 4
+                ? Math.floorDiv(file.day(), DAYS_PER_AFFINITY_KEY)
+                : file.path().hashCode();
+    }
+
+    private Member findWorker(Split split, Predicate<Member> isAvailable) {
+        return switch (split) {
+            case Split.Tail(LogRange range) -> findShardOwner(range.shard(), isAvailable);
+            case Split.File(ArchiveFile file, LogRange range) ->
+                range != null
+                        ? findShardOwner(range.shard(), isAvailable)
+                        : RendezvousHash.findOwner(file.path().hashCode(), workers, isAvailable);
+        };
+    }
+
+    /** Returns the worker of a partition of an exchange. Consecutive numbers go to consecutive workers of the scan pool. */
+    public Member findPartitionOwner(int rotatedPartition, List<Member> scanners, Predicate<Member> isAvailable) {
+        List<Member> scanPool = scanners.isEmpty() ? workers : scanners;
+        Member owner = scanPool.get(rotatedPartition % scanPool.size());
+        return isAvailable.test(owner) ? owner : RendezvousHash.findOwner(rotatedPartition, scanPool, isAvailable);
+    }
+
+    /** Returns a view's owner in each complete group, in order of preference; or one available worker, if no group is complete. */
+    List<Member> listViewOwners(int placementKey, Predicate<Member> isAvailable) {
+        List<Member> owners = getGroups().stream()
+                .filter(group -> group.isComplete(isAvailable))
+                .map(group -> group.findViewOwner(placementKey, _ -> true))
+                .sorted(Comparator.comparingLong(owner -> -RendezvousHash.computeWeight(placementKey, owner)))
+                .toList();
+        return owners.isEmpty() ? List.of(RendezvousHash.findOwner(placementKey, servingWorkers, isAvailable)) : owners;
+    }
+
+    Member findCubeOwner(long tableId, Predicate<Member> isAvailable) {
+        return RendezvousHash.findOwner((int) tableId, servingWorkers, isAvailable);
+    }
+
+    private List<Member> listShardOwners(int shard) {
+        return getGroups().stream().map(group -> group.getShardOwner(shard)).toList();
+    }
+
+    /** It depends on no other worker, so that the loss of one leaves every other group as it is. */
+    private int getGroupNumber(Member worker) {
+        Matcher number = NAME_NUMBER.matcher(worker.name());
+        return Math.floorMod(
+                number.find() ? Integer.parseInt(number.group()) : worker.name().hashCode(), groupCount);
+    }
+}

@@ -1,0 +1,88 @@
+package com.sonmar.dispatch;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.sonmar.common.concurrent.Futures;
+import com.sonmar.common.error.SqlState;
+import com.sonmar.common.settings.Settings;
+import com.sonmar.metadata.Member;
+import com.sonmar.metadata.Membership;
+import com.sonmar.metadata.Role;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The workers as one node sees them: the membership, less those that recently failed to reply. */
+final class WorkerDirectory {
+    private static final Duration SUSPICION_PERIOD = Duration.ofSeconds(5);
+    private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(3);
+    private static final Duration MEMBERSHIP_POLL_INTERVAL = Duration.ofMillis(100);
+
+    private final Membership membership;
+    private final Settings settings;
+    private final Duration timeout;
+    private volatile @Nullable WorkerAssignment assignment;
+    private final Cache<Member, Boolean> suspects =
+            Caffeine.newBuilder().expireAfterWrite(SUSPICION_PERIOD).build();
+
+    private final Cache<Member, Long> recentRepliers =
+            Caffeine.newBuilder().expireAfterWrite(SILENCE_TIMEOUT).build();
+
+    WorkerDirectory(Membership membership, Settings settings) {
+        this.membership = membership;
+        this.settings = settings;
+        timeout = settings.get(DispatchSettings.RETRY_TIMEOUT);
+        // Only the first read of a role needs the metadata, which may be unavailable at the first scan.
+        List.of(Role.WORKER, Role.SCANNER).forEach(membership::getMembers);
+    }
+
+    /** Waits until at least one worker is registered. */
+    WorkerAssignment getAssignment() {
+        long startNanos = System.nanoTime();
+        List<Member> workers = membership.getMembers(Role.WORKER);
+        while (workers.isEmpty()) {
+            if (System.nanoTime() - startNanos > timeout.toNanos()) {
+                throw SqlState.SYSTEM_ERROR.toException("no worker has been registered for %d ms", timeout.toMillis());
+            }
+            Futures.sleep(MEMBERSHIP_POLL_INTERVAL);
+            workers = membership.getMembers(Role.WORKER);
+        }
+        WorkerAssignment current = assignment;
+        if (current == null || !current.hasWorkers(workers)) {
+            current = new WorkerAssignment(workers, settings);
+            assignment = current;
+        }
+        return current;
+    }
+
+    List<Member> getScanners() {
+        return membership.getMembers(Role.SCANNER);
+    }
+
+    boolean isAvailable(Member worker) {
+        return suspects.getIfPresent(worker) == null;
+    }
+
+    void recordFailure(Member worker) {
+        suspects.put(worker, true);
+    }
+
+    /** A worker that accepts no connection is not merely slow. */
+    void recordRefusal(Member worker) {
+        recentRepliers.invalidate(worker);
+    }
+
+    void recordReply(Member worker) {
+        recentRepliers.put(worker, System.nanoTime());
+    }
+
+    boolean hasRepliedWithin(Member worker, Duration period) {
+        Long replyNanos = recentRepliers.getIfPresent(worker);
+        return replyNanos != null && System.nanoTime() - replyNanos < period.toNanos();
+    }
+
+    /** Returns whether the worker is available, or only slow. Moving its cache would cost more than waiting for it. */
+    boolean isAlive(Member worker) {
+        return isAvailable(worker) || recentRepliers.getIfPresent(worker) != null;
+    }
+}

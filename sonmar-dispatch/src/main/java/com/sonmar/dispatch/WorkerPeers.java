@@ -1,0 +1,89 @@
+package com.sonmar.dispatch;
+
+import com.sonmar.dispatch.WorkerClient.Attempt;
+import com.sonmar.execution.memory.MemoryBudget;
+import com.sonmar.execution.memory.MemoryPool;
+import com.sonmar.incremental.request.CacheOutcome;
+import com.sonmar.incremental.request.CachePeers;
+import com.sonmar.incremental.request.CacheRequest;
+import com.sonmar.incremental.request.CacheResult;
+import com.sonmar.metadata.Member;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/** Connects a worker's cache to those of the other serving workers. Thread-safe. */
+public final class WorkerPeers implements CachePeers {
+    private final WorkerClient workers;
+    private final WorkerDirectory directory;
+    private final Member self;
+    private final MemoryPool memory;
+    private final Function<CacheRequest, CacheResult> localCache;
+
+    public WorkerPeers(
+            WorkerClient workers, Member self, MemoryPool memory, Function<CacheRequest, CacheResult> localCache) {
+        this.workers = workers;
+        this.self = self;
+        this.memory = memory;
+        this.localCache = localCache;
+        directory = workers.getDirectory();
+    }
+
+    /** A substitute has to load a lost worker's rows, so only a request that waits for rows goes to one. */
+    @Override
+    public CacheResult computeDelta(CacheRequest.Delta request) {
+        ServingGroup group = directory.getAssignment().findGroup(self);
+        if (group.getMembers().size() == 1 && isSelf(group.getShardOwner(0))) {
+            return localCache.apply(request);
+        }
+        return CacheResult.addDeltas(workers.runParts(
+                request.shards(),
+                (_, shards) -> shards.stream()
+                        .collect(Collectors.groupingBy(shard -> group.findShardOwner(shard, directory::isAlive))),
+                (worker, shards, _, attempt) -> request.waitsForRows() || group.isComplete(directory::isAvailable)
+                        ? callWorker(worker, request.withShards(shards), attempt)
+                        : CacheResult.of(CacheOutcome.COLD)));
+    }
+
+    /** One worker has all cubes of a table, so that they share their scans. */
+    @Override
+    public CacheResult readCube(CacheRequest.CubeRead request) {
+        return workers.runParts(
+                        List.of(request),
+                        (assignment, requests) -> Map.of(
+                                assignment.findCubeOwner(
+                                        request.cut().getDefinition().id(), directory::isAlive),
+                                requests),
+                        (worker, _, _, attempt) -> callWorker(worker, request, attempt))
+                .getFirst();
+    }
+
+    @Override
+    public List<Member> listStandbys(int placementKey) {
+        WorkerAssignment assignment = directory.getAssignment();
+        ServingGroup own = assignment.findGroup(self);
+        return assignment.getGroups().stream()
+                .filter(group -> group != own)
+                .map(group -> group.findViewOwner(placementKey, _ -> true))
+                .toList();
+    }
+
+    @Override
+    public void sendCheckpoint(Member standby, CacheRequest.Checkpoint checkpoint) {
+        callWorker(standby, checkpoint, Attempt.FIRST);
+    }
+
+    private CacheResult callWorker(Member worker, CacheRequest request, Attempt attempt) {
+        if (isSelf(worker)) {
+            return localCache.apply(request);
+        }
+        try (MemoryBudget budget = memory.createBudget()) {
+            return workers.startCacheCall(worker, request, attempt).awaitResult(budget);
+        }
+    }
+
+    private boolean isSelf(Member worker) {
+        return worker.name().equals(self.name());
+    }
+}

@@ -1,0 +1,119 @@
+package com.sonmar.dispatch;
+
+import com.sonmar.common.batch.Batch;
+import com.sonmar.execution.exchange.Partitioning;
+import com.sonmar.execution.exchange.Shuffle;
+import com.sonmar.execution.fragment.ExchangeFragment;
+import com.sonmar.execution.fragment.Fragment;
+import com.sonmar.execution.fragment.ReadCounts;
+import com.sonmar.incremental.request.CacheRequest;
+import com.sonmar.incremental.request.CacheResult;
+import com.sonmar.metadata.Member;
+import com.sonmar.metadata.TableEntry;
+import com.sonmar.rpc.RpcMethod;
+import com.sonmar.union.LogRange;
+import com.sonmar.union.Split;
+import com.sonmar.union.SplitReceipt;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The calls to a worker.
+ *
+ * <p>START begins a scan, and POLL asks for its next page. Both return within {@link #POLL_WAIT}, with an empty page if the
+ * scan is still running, so a missing reply means a failed worker and not a slow query. The last page has the receipts.
+ * A worker cancels a scan on CANCEL, or when nobody polls it.
+ */
+public final class WorkerProtocol {
+    public static final Duration POLL_WAIT = Duration.ofMillis(250);
+
+    public static final RpcMethod<ScanRequest, ScanPage> START =
+            new RpcMethod<>("worker.start", ScanRequest.class, ScanPage.class);
+    /** Like START, for a worker's cache. The last page has the result's summary, and no receipt. */
+    public static final RpcMethod<CacheMessage, ScanPage> CALL_CACHE =
+            new RpcMethod<>("worker.call-cache", CacheMessage.class, ScanPage.class);
+
+    public static final RpcMethod<Long, ScanPage> POLL = new RpcMethod<>("worker.poll", Long.class, ScanPage.class);
+    public static final RpcMethod<Long, Boolean> CANCEL = new RpcMethod<>("worker.cancel", Long.class, Boolean.class);
+    /** Returns, for each request, the number of changes of each bucket in its log ranges. */
+    public static final RpcMethod<CountRequest[], long[][]> COUNT_CHANGES =
+            new RpcMethod<>("worker.count-changes", CountRequest[].class, long[][].class);
+
+    /** Returns about how many changes some log ranges have, without reading them. */
+    public static final RpcMethod<CountRequest, Long> ESTIMATE_ROWS =
+            new RpcMethod<>("worker.estimate-rows", CountRequest.class, Long.class);
+
+    /** Like START, for some partitions of an exchange. */
+    public static final RpcMethod<ExchangeRequest, ScanPage> START_EXCHANGE =
+            new RpcMethod<>("worker.start-exchange", ExchangeRequest.class, ScanPage.class);
+
+    /** From one worker to another. */
+    public static final RpcMethod<BlockRequest, BlockPage> READ_BLOCKS =
+            new RpcMethod<>("worker.read-blocks", BlockRequest.class, BlockPage.class);
+
+    /** Keeps a scan's partitioned output, which CANCEL releases, from being abandoned. Returns whether the worker has it. */
+    public static final RpcMethod<Long, Boolean> RENEW = new RpcMethod<>("worker.renew", Long.class, Boolean.class);
+
+    private WorkerProtocol() {}
+
+    /** @param producerCount the number of requests among which the task is divided */
+    public record OutputPartitioning(Partitioning partitioning, int producerCount) {}
+
+    /** The partitioned output of one scan. */
+    public record OutputLocation(Member worker, long scanId) {}
+
+    /** @param locations of the outputs of each task that the fragment reads, by task ID */
+    public record ExchangeRequest(
+            long scanId,
+            ExchangeFragment fragment,
+            List<Integer> partitions,
+            Map<Integer, List<OutputLocation>> locations,
+            @Nullable OutputPartitioning partitioning) {}
+
+    /** The reply has at least one block, if any remains, and ends with the one that reaches {@code maxBytes}. */
+    public record BlockRequest(long scanId, int partition, int firstBlock, long maxBytes) {}
+
+    public record BlockPage(List<byte[]> blocks, boolean isLast) {}
+
+    /**
+     * @param scanId random; names the scan in POLL and CANCEL
+     * @param table the table in the cut's catalog version
+     */
+    public record ScanRequest(
+            long scanId,
+            TableEntry table,
+            Fragment fragment,
+            List<Split> splits,
+            ScanPurpose purpose,
+            @Nullable OutputPartitioning partitioning) {}
+
+    public enum ScanPurpose {
+        QUERY,
+        /** Reads only the middle run of each split, for an estimate. */
+        SAMPLE,
+        /** Dashboards wait for it, so it bypasses the queue of long scans. */
+        CACHE_FILL
+    }
+
+    public record CacheMessage(long scanId, CacheRequest request) {}
+
+    /**
+     * @param receipts null unless this is the last page
+     * @param retained on the last page, describes the output if it stays on the worker
+     */
+    public record ScanPage(
+            List<Batch> batches,
+            @Nullable List<SplitReceipt> receipts,
+            Shuffle.@Nullable Summary retained,
+            CacheResult.@Nullable Summary cached,
+            ReadCounts readCounts) {
+        /** Creates a page other than the last. */
+        public ScanPage(List<Batch> batches) {
+            this(batches, null, null, null, ReadCounts.NONE);
+        }
+    }
+
+    public record CountRequest(TableEntry table, List<LogRange> ranges) {}
+}

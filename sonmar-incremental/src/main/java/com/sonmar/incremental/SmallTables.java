@@ -1,0 +1,118 @@
+package com.sonmar.incremental;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.primitives.Ints;
+import com.sonmar.archive.Archive;
+import com.sonmar.common.batch.Batch;
+import com.sonmar.common.concurrent.TaskGroup;
+import com.sonmar.common.schema.ScanBounds;
+import com.sonmar.execution.batch.Batches;
+import com.sonmar.execution.fragment.Fragment;
+import com.sonmar.execution.fragment.FragmentExecutor;
+import com.sonmar.execution.memory.MemoryBudget;
+import com.sonmar.incremental.request.CacheOutcome;
+import com.sonmar.incremental.request.CacheResult;
+import com.sonmar.incremental.request.Positions;
+import com.sonmar.incremental.request.TableCut;
+import com.sonmar.incremental.request.TableKey;
+import com.sonmar.union.LogRange;
+import com.sonmar.union.SplitPlanner;
+import com.sonmar.union.SplitReader;
+import com.sonmar.union.tail.TailStore;
+import com.sonmar.union.tail.TailView;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Copies of small tables, such as a calendar or a list of stores, for the positions over which their tails have no change. Thread-safe. */
+final class SmallTables {
+    private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(10);
+    private static final int MAX_CONCURRENT_SPLITS = 16;
+
+    private final Archive archive;
+    private final TailStore tails;
+    private final SplitReader splits;
+    private final Cache<TableKey, Copy> copies;
+
+    /** The table has {@code rows} from {@code start} to {@code end}. */
+    private record Copy(List<Integer> columns, Batch rows, Positions start, Positions end) {}
+
+    SmallTables(Archive archive, TailStore tails, SplitReader splits, long maxBytes) {
+        this.archive = archive;
+        this.tails = tails;
+        this.splits = splits;
+        copies = Caffeine.newBuilder()
+                .executor(Runnable::run)
+                .expireAfterAccess(IDLE_TIMEOUT)
+                .maximumWeight(maxBytes)
+                .<TableKey, Copy>weigher((_, copy) -> Ints.saturatedCast(copy.rows.getSizeInBytes()))
+                .build();
+    }
+
+    CacheResult runFragment(TableCut cut, Fragment fragment, MemoryBudget memory) {
+        TableKey key = cut.createKey();
+        Copy known = copies.getIfPresent(key);
+        Copy copy = known != null && known.columns.containsAll(fragment.columns()) && isUnchanged(known, cut)
+                ? new Copy(known.columns, known.rows, known.start, known.end.max(cut.positions()))
+                : readTable(
+                        cut,
+                        Stream.concat(
+                                        fragment.columns().stream(),
+                                        known == null ? Stream.empty() : known.columns.stream())
+                                .distinct()
+                                .toList());
+        if (known == null
+                || (known.end.isAtOrBefore(copy.end) && (copy.rows != known.rows || !known.end.equals(copy.end)))) {
+            copies.put(key, copy);
+        }
+        FragmentExecutor executor =
+                new FragmentExecutor(fragment.stages(), fragment.output(), fragment.context(), memory);
+        Batches.splitRows(copy.rows.selectColumns(
+                        fragment.columns().stream().map(copy.columns::indexOf).toList()))
+                .forEach(executor.createSink());
+        return CacheResult.of(CacheOutcome.SMALL_TABLE, copy.rows.rowCount(), executor.finish());
+    }
+
+    private boolean isUnchanged(Copy copy, TableCut cut) {
+        if (!copy.start.isAtOrBefore(cut.positions()) || cut.positions().isAtOrBefore(copy.end)) {
+            return copy.start.isAtOrBefore(cut.positions());
+        }
+        Positions coverage = Positions.of(archive.loadCoverage(cut.entry()).positions());
+        List<LogRange> ranges = copy.end.listRanges(cut.positions(), cut.listShards());
+        if (!coverage.isAtOrBefore(copy.end)) {
+            return false;
+        }
+        List<TailView> views = tails.getViews(
+                cut.entry(),
+                coverage.listRanges(
+                        cut.positions(), ranges.stream().map(LogRange::shard).toList()));
+        return IntStream.range(0, ranges.size())
+                .allMatch(index -> views.get(index).narrow(ranges.get(index)).isEmpty());
+    }
+
+    private Copy readTable(TableCut cut, List<Integer> columns) {
+        List<Batch> batches = TaskGroup.mapConcurrently(
+                        SplitPlanner.planSplits(
+                                archive, cut.entry(), cut.positions().toList(), ScanBounds.ALL),
+                        MAX_CONCURRENT_SPLITS,
+                        split -> {
+                            List<Batch> rows = new ArrayList<>();
+                            splits.open(cut.entry(), split, ScanBounds.ALL)
+                                    .runs()
+                                    .forEach(run -> run.readRows(columns, rows::add));
+                            return rows;
+                        })
+                .stream()
+                .flatMap(List::stream)
+                .toList();
+        return new Copy(
+                columns,
+                Batch.concatenate(
+                        columns.stream().map(cut.getDefinition()::getColumnType).toList(), batches),
+                cut.positions(),
+                cut.positions());
+    }
+}

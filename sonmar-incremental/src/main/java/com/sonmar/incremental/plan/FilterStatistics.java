@@ -1,0 +1,46 @@
+package com.sonmar.incremental.plan;
+
+import com.sonmar.common.schema.ValueRange;
+import com.sonmar.execution.fragment.Fragment;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentMap;
+
+/** Counts the distinct values that the filters of a table's recent fragments select in each column. Thread-safe. */
+public final class FilterStatistics {
+    private static final int MAX_VALUE_COUNT = 256;
+
+    private volatile ConcurrentMap<Integer, Set<List<ValueRange>>> current = new ConcurrentHashMap<>();
+    private volatile Map<Integer, Set<List<ValueRange>>> previous = Map.of();
+
+    public void recordFilters(Fragment fragment) {
+        fragment.bounds().ranges().forEach((column, ranges) -> {
+            if (!column.equals(fragment.table().timeColumn())
+                    && !ranges.isEmpty()
+                    && ranges.getFirst().low().equals(ranges.getFirst().high())) {
+                Set<List<ValueRange>> values = current.computeIfAbsent(column, _ -> ConcurrentHashMap.newKeySet());
+                if (values.size() < MAX_VALUE_COUNT) {
+                    values.add(List.of(ranges.getFirst(), ranges.getLast()));
+                }
+            }
+        });
+    }
+
+    /** Returns the number of distinct equalities and lists on each column that has any. */
+    public NavigableMap<Integer, Integer> countValues() {
+        NavigableMap<Integer, Integer> counts = new TreeMap<>();
+        List.of(previous, current)
+                .forEach(period -> period.forEach((column, values) -> counts.merge(column, values.size(), Math::max)));
+        return counts;
+    }
+
+    /** Forgets the filters that have not been recorded since the previous call. */
+    public void startPeriod() {
+        previous = current;
+        current = new ConcurrentHashMap<>();
+    }
+}

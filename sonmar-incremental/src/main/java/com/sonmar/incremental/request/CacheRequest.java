@@ -1,0 +1,79 @@
+package com.sonmar.incremental.request;
+
+import com.sonmar.common.batch.Batch;
+import com.sonmar.execution.fragment.Fragment;
+import com.sonmar.incremental.time.TimeRanges;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A call to a worker's cache. */
+public sealed interface CacheRequest {
+    /**
+     * From a gateway to a view's owner: the output of an aggregating fragment, or of any fragment of a small table.
+     *
+     * @param seed the view's states at the cut, if the gateway has scanned them
+     */
+    record Refresh(
+            TableCut cut,
+            Fragment fragment,
+            Effort effort,
+            @Nullable List<Batch> seed) implements CacheRequest {
+        public Refresh withEffort(Effort newEffort) {
+            return new Refresh(cut, fragment, newEffort, seed);
+        }
+    }
+
+    /** How much a worker does for a {@link Refresh} before it answers {@link CacheOutcome#COLD}. */
+    enum Effort {
+        /** Refreshes a view that it has, from rows that are resident. */
+        EXISTING_VIEW,
+        /** Also computes a new view. Missing rows start to load. */
+        RESIDENT_ROWS,
+        /** Also waits for missing rows. */
+        LOAD_ROWS
+    }
+
+    /** From a view's owner to its owner in another serving group: the encoded states, which that keeps for a failover. */
+    record Checkpoint(TableCut cut, Fragment fragment, byte[] states) implements CacheRequest {}
+
+    /**
+     * To the owner of {@code shards}: the outputs that turn an earlier state into that of {@code fragment} at {@code cut}.
+     *
+     * @param windows the parts of the earlier state that need only the log's changes
+     * @param addedTimes the rows that the earlier state lacks
+     * @param upcomingTimes the rows that later requests are expected to read
+     */
+    record Delta(
+            TableCut cut,
+            List<Integer> shards,
+            Fragment fragment,
+            List<ChangeWindow> windows,
+            TimeRanges addedTimes,
+            @Nullable Removal removal,
+            TimeRanges upcomingTimes,
+            boolean waitsForRows)
+            implements CacheRequest {
+        public Delta withShards(List<Integer> newShards) {
+            return new Delta(cut, newShards, fragment, windows, addedTimes, removal, upcomingTimes, waitsForRows);
+        }
+    }
+
+    /** The part of an earlier state that a {@link Delta} takes out. */
+    record Removal(Fragment fragment, ChangeWindow rows) {}
+
+    /**
+     * To the owner of a table's cubes: the states of {@code fragment} for as much of its history as a cube can cover.
+     *
+     * @param liftedColumns those whose equalities become dimensions
+     */
+    record CubeRead(TableCut cut, Fragment fragment, List<Integer> liftedColumns, CubePurpose purpose)
+            implements CacheRequest {}
+
+    enum CubePurpose {
+        /** A query that may never be repeated. It gets no cube that it alone would use. */
+        FIRST_EXECUTION,
+        REPEATED_EXECUTION,
+        /** Only requests the slices that later reads need. */
+        READ_AHEAD
+    }
+}

@@ -1,0 +1,72 @@
+package com.sonmar.incremental.segment;
+
+import com.sonmar.common.batch.LongVector;
+import com.sonmar.common.batch.Vector;
+import com.sonmar.common.batch.VectorBuilder;
+import com.sonmar.common.batch.VectorHashes;
+import com.sonmar.common.schema.ScanBounds;
+import com.sonmar.common.schema.ValueRange;
+import com.sonmar.common.type.DataType;
+import com.sonmar.common.type.Representation;
+import com.sonmar.common.type.TypeKind;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * The keys, by which a segment's rows are sorted, that a read needs. An integer is its own key, and text has a short hash.
+ *
+ * @param lows with {@code highs}, ascending inclusive ranges
+ */
+record ClusterKeys(long[] lows, long[] highs) {
+    /** Two passes of the radix sort. */
+    private static final int HASH_BIT_COUNT = 22;
+
+    static boolean isSupported(DataType type) {
+        return type.getRepresentation() == Representation.LONG
+                || Set.of(TypeKind.TEXT, TypeKind.VARCHAR, TypeKind.UUID).contains(type.kind());
+    }
+
+    /** Returns the key of each row. That of a NULL is arbitrary, because bounds admit no NULL. */
+    static long[] computeKeys(Vector column) {
+        if (column instanceof LongVector longs) {
+            long[] keys = Arrays.copyOf(longs.values(), longs.size());
+            for (int row = 0; longs.nulls() != null && row < keys.length; row++) {
+                keys[row] = longs.isNull(row) ? 0 : keys[row];
+            }
+            return keys;
+        }
+        long[] hashes = VectorHashes.hashRows(List.of(column), column.size());
+        Arrays.setAll(hashes, row -> hashes[row] >>> -HASH_BIT_COUNT);
+        return hashes;
+    }
+
+    /** Returns nothing if any key may be within {@code bounds}. */
+    static Optional<ClusterKeys> find(ScanBounds bounds, int column) {
+        List<ValueRange> ranges = bounds.ranges().get(column);
+        if (ranges == null || ranges.isEmpty()) {
+            return Optional.empty();
+        }
+        DataType type = ranges.getFirst().low().type();
+        if (type.getRepresentation() == Representation.LONG) {
+            return Optional.of(new ClusterKeys(
+                    ranges.stream()
+                            .mapToLong(range -> range.low().object() instanceof Long low ? low : Long.MIN_VALUE)
+                            .toArray(),
+                    ranges.stream()
+                            .mapToLong(range -> range.high().object() instanceof Long high ? high : Long.MAX_VALUE)
+                            .toArray()));
+        }
+        VectorBuilder values = new VectorBuilder(type, ranges.size());
+        for (ValueRange range : ranges) {
+            if (range.low().object() == null || !range.low().equals(range.high())) {
+                return Optional.empty();
+            }
+            values.appendObject(range.low().object());
+        }
+        long[] keys = computeKeys(values.build());
+        Arrays.sort(keys);
+        return Optional.of(new ClusterKeys(keys, keys));
+    }
+}

@@ -1,0 +1,138 @@
+package com.sonmar.incremental.segment;
+
+import com.sonmar.common.batch.ArrayPool;
+import com.sonmar.common.batch.Batch;
+import com.sonmar.execution.fragment.Fragment;
+import com.sonmar.execution.fragment.FragmentExecutor;
+import com.sonmar.execution.memory.MemoryBudget;
+import com.sonmar.incremental.request.CacheOutcome;
+import com.sonmar.incremental.request.CacheRequest;
+import com.sonmar.incremental.request.CacheResult;
+import com.sonmar.incremental.request.ChangeWindow;
+import com.sonmar.incremental.request.Positions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+
+/** Runs the fragments of one delta request over a store's segments. */
+final class DeltaEvaluator {
+    /** Opening a segment costs about as much as scanning this many rows. */
+    private static final int SEGMENT_COST = 1000;
+
+    private static final int TASK_COST = 1_000_000;
+
+    private final SegmentStore store;
+    private final CacheRequest.Delta request;
+    private final MemoryBudget memory;
+    private final List<Scan> scans = new ArrayList<>();
+    private final List<FragmentExecutor> addingExecutors = new ArrayList<>();
+    private final List<FragmentExecutor> removingExecutors = new ArrayList<>();
+
+    private record Scan(FragmentExecutor executor, List<Integer> columns, SegmentRead read, int[] rowRanges) {
+        long getCost() {
+            long cost = SEGMENT_COST;
+            for (int range = 0; range < rowRanges.length; range += 2) {
+                cost += rowRanges[range + 1] - rowRanges[range];
+            }
+            return cost;
+        }
+    }
+
+    DeltaEvaluator(SegmentStore store, CacheRequest.Delta request, MemoryBudget memory) {
+        this.store = store;
+        this.request = request;
+        this.memory = memory;
+    }
+
+    CacheResult computeDelta() {
+        Fragment fragment = request.fragment();
+        store.recordUse(fragment);
+        Optional<CacheOutcome> miss = planAdditions().or(this::planRemoval);
+        if (miss.isEmpty() || miss.get() == CacheOutcome.COLD) {
+            store.getLoader()
+                    .prefetchTimes(
+                            request.upcomingTimes(),
+                            fragment.columns(),
+                            fragment.context().nowMicros());
+        }
+        return miss.map(CacheResult::of).orElseGet(this::runScans);
+    }
+
+    private Optional<CacheOutcome> planAdditions() {
+        Fragment fragment = request.fragment();
+        Positions positions = request.cut().positions();
+        List<SegmentRead> reads = new ArrayList<>();
+        for (ChangeWindow window : request.windows()) {
+            if (!store.getChanges().planReads(window, positions, fragment.columns(), reads)) {
+                return Optional.of(CacheOutcome.CHANGES_UNAVAILABLE);
+            }
+        }
+        Optional<CacheOutcome> miss = store.planRows(
+                new ChangeWindow(request.addedTimes(), positions), fragment, request.waitsForRows(), reads);
+        addScans(fragment, reads, false);
+        return miss;
+    }
+
+    private Optional<CacheOutcome> planRemoval() {
+        if (!(request.removal() instanceof CacheRequest.Removal(Fragment fragment, ChangeWindow rows))) {
+            return Optional.empty();
+        }
+        store.recordUse(fragment);
+        List<SegmentRead> reads = new ArrayList<>();
+        Optional<CacheOutcome> miss = store.planRows(rows, fragment, request.waitsForRows(), reads);
+        addScans(fragment, reads, true);
+        return miss;
+    }
+
+    private void addScans(Fragment fragment, List<SegmentRead> reads, boolean isInverted) {
+        RowLookup lookup = new RowLookup(fragment.bounds());
+        for (boolean isRemoval : List.of(false, true)) {
+            FragmentExecutor executor = null;
+            for (SegmentRead read : reads) {
+                int[] rowRanges = read.isRemoval() == isRemoval ? lookup.findRowRanges(read.segment()) : new int[0];
+                if (rowRanges.length > 0) {
+                    if (executor == null) {
+                        executor =
+                                new FragmentExecutor(fragment.stages(), fragment.output(), fragment.context(), memory);
+                        (isRemoval == isInverted ? addingExecutors : removingExecutors).add(executor);
+                    }
+                    scans.add(new Scan(executor, fragment.columns(), read, rowRanges));
+                }
+            }
+        }
+    }
+
+    private CacheResult runScans() {
+        List<Supplier<Long>> tasks = Batching.divideByWeight(scans, Scan::getCost, TASK_COST).stream()
+                .<Supplier<Long>>map(part -> () -> scanRows(part))
+                .toList();
+        List<Long> rowCounts = store.getSource()
+                .getContext()
+                .scheduler()
+                .runTasks(scans.stream().mapToLong(Scan::getCost).sum(), tasks);
+        return CacheResult.ofDelta(
+                CacheOutcome.REFRESHED,
+                rowCounts.stream().mapToLong(Long::longValue).sum(),
+                finishAll(addingExecutors),
+                finishAll(removingExecutors));
+    }
+
+    private static long scanRows(List<Scan> part) {
+        ArrayPool pool = ArrayPool.createRecycling();
+        long[] rowCount = {0};
+        for (Scan scan : part) {
+            scan.executor.borrowSink(sink -> scan.read.scanRows(scan.columns, scan.rowRanges, pool, rows -> {
+                rowCount[0] += rows.rowCount();
+                sink.accept(rows);
+            }));
+        }
+        return rowCount[0];
+    }
+
+    private static List<Batch> finishAll(List<FragmentExecutor> executors) {
+        return executors.stream()
+                .flatMap(executor -> executor.finish().stream())
+                .toList();
+    }
+}

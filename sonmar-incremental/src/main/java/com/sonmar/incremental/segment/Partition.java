@@ -1,0 +1,33 @@
+package com.sonmar.incremental.segment;
+
+import com.sonmar.incremental.request.Positions;
+import com.sonmar.incremental.time.TimeRanges;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** The rows whose time is from {@code start} to {@code end}, exclusive, as they are at {@code positions}. */
+record Partition(
+        long start,
+        long end,
+        Positions positions,
+        List<Integer> columns,
+        List<Segment> segments,
+        AtomicLong lastUseNanos) {
+    static TimeRanges uniteTimes(List<Partition> sortedPartitions) {
+        TimeRanges.Builder times = new TimeRanges.Builder();
+        sortedPartitions.forEach(partition -> times.addRange(partition.start, partition.end));
+        return times.build();
+    }
+
+    Partition withRows(Positions newPositions, List<Segment> newSegments) {
+        return new Partition(start, end, newPositions, columns, newSegments, lastUseNanos);
+    }
+
+    long getRowCount() {
+        return Segment.countRows(segments);
+    }
+
+    long getSizeInBytes() {
+        return Segment.countBytes(segments);
+    }
+}

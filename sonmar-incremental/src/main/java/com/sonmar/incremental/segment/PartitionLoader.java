@@ -1,0 +1,148 @@
+package com.sonmar.incremental.segment;
+
+import com.sonmar.common.concurrent.Futures;
+import com.sonmar.common.concurrent.SingleFlight;
+import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.incremental.request.TableCut;
+import com.sonmar.incremental.time.ArchivedTimes;
+import com.sonmar.incremental.time.TimeColumn;
+import com.sonmar.incremental.time.TimeRanges;
+import java.time.Duration;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Loads the times that a segment store lacks, once however many requests need them. Thread-safe. */
+final class PartitionLoader implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(PartitionLoader.class);
+
+    /** A moving bound then needs a load only this often. */
+    private static final Duration ALIGNMENT = Duration.ofSeconds(10);
+
+    private static final double ESTIMATED_VALUE_BYTES = 1.2;
+
+    private final StoreSource source;
+    private final PartitionMap partitions;
+    private final Supplier<TableCut> currentCut;
+    private final SegmentBudget budget;
+    private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+    private final SingleFlight planning = new SingleFlight();
+    private final List<Load> loads = new CopyOnWriteArrayList<>();
+
+    private record Load(TimeRanges times, long estimatedBytes, CompletableFuture<Boolean> completion) {}
+
+    PartitionLoader(StoreSource source, PartitionMap partitions, Supplier<TableCut> currentCut, SegmentBudget budget) {
+        this.source = source;
+        this.partitions = partitions;
+        this.currentCut = currentCut;
+        this.budget = budget;
+    }
+
+    long getPendingBytes() {
+        return loads.stream().mapToLong(Load::estimatedBytes).sum();
+    }
+
+    /** Starts to load {@code times} without waiting, unless they are resident or do not fit. */
+    void prefetchTimes(TimeRanges times, List<Integer> columns, long nowMicros) {
+        if (!findUnrequestedTimes(times, columns).isEmpty()) {
+            threads.submit(() -> startLoads(times, columns, nowMicros));
+        }
+    }
+
+    /** Starts to load those of {@code times} that lack {@code columns}. Returns false if they do not fit the budget. */
+    boolean startLoads(TimeRanges times, List<Integer> columns, long nowMicros) {
+        AtomicBoolean fits = new AtomicBoolean(true);
+        while (fits.get() && !findUnrequestedTimes(times, columns).isEmpty()) {
+            planning.runOrAwait(() -> fits.set(planLoads(times, columns, nowMicros)));
+        }
+        return fits.get();
+    }
+
+    /** Waits for the running loads of {@code times}, and throws the failure of any. */
+    void awaitLoads(TimeRanges times) {
+        loads.stream()
+                .filter(load -> !load.times.intersect(times).isEmpty())
+                .toList()
+                .forEach(load -> Futures.getResult(load.completion));
+    }
+
+    @Override
+    public void close() {
+        threads.shutdownNow();
+    }
+
+    /** A load leaves the list after it has added its partitions, so the list is read first. */
+    private TimeRanges findUnrequestedTimes(TimeRanges times, List<Integer> columns) {
+        Iterator<Load> running = loads.iterator();
+        TimeRanges missing = times.subtract(Partition.uniteTimes(partitions.usePartitions(times, columns)));
+        while (!missing.isEmpty() && running.hasNext()) {
+            missing = missing.subtract(running.next().times);
+        }
+        return missing;
+    }
+
+    private boolean planLoads(TimeRanges times, List<Integer> columns, long nowMicros) {
+        TableCut cut = source.getCut();
+        TableDefinition table = cut.getDefinition();
+        TimeRanges aligned = times.alignOutward(Math.max(1, TimeColumn.fromDuration(table, ALIGNMENT)));
+        // A partition that lacks a column is replaced whole.
+        TimeRanges missing =
+                findUnrequestedTimes(aligned.unite(Partition.uniteTimes(partitions.findPartitions(aligned))), columns);
+        ArchivedTimes archived = ArchivedTimes.planFiles(
+                source.getContext().snapshots().archive().loadSnapshot(cut.entry()), missing);
+        double rowBytes = (ESTIMATED_VALUE_BYTES * source.getColumns().size() + (table.isKeyed() ? Long.BYTES : 0))
+                * source.getShards().size()
+                / cut.listShards().size();
+        if (!budget.admitsLoad((long) (rowBytes * archived.estimateRowCount()), (long)
+                (rowBytes * archived.estimateRowCount(TimeColumn.getHistory(table, nowMicros))))) {
+            return false;
+        }
+        for (TimeRanges part :
+                archived.divideTimes(RangeReader.MAX_BUFFERED_ROW_COUNT).reversed()) {
+            for (TimeRanges unit : List.of(part.subtract(TimeRanges.NULLS), part.intersect(TimeRanges.NULLS))) {
+                if (!unit.isEmpty()) {
+                    long rowCount = archived.estimateRowCount(unit);
+                    Load load = new Load(unit, (long) (rowBytes * rowCount), new CompletableFuture<>());
+                    loads.add(load);
+                    threads.execute(() -> runLoad(load, budget.getLoadPermits(rowCount)));
+                }
+            }
+        }
+        return true;
+    }
+
+    private void runLoad(Load load, Semaphore permits) {
+        try {
+            permits.acquire();
+            try {
+                partitions.putPartitions(
+                        new RangeReader(source, currentCut.get(), load.times, source.getColumns()).readPartitions());
+            } finally {
+                permits.release();
+            }
+            loads.remove(load);
+            load.completion.complete(true);
+        } catch (InterruptedException | RuntimeException | Error e) {
+            LOGGER.warn("Cannot load rows of table {}: {}", source.getTable().name(), e.toString());
+            load.completion.completeExceptionally(
+                    threads.isShutdown()
+                            ? SqlState.SYSTEM_ERROR.toException(
+                                    "the rows of table %s were dropped while they loaded",
+                                    source.getTable().name())
+                            : e);
+            // Until the load leaves the list, requests get its failure instead of starting another.
+            LockSupport.parkNanos(Duration.ofSeconds(1).toNanos());
+            loads.remove(load);
+        }
+    }
+}

@@ -1,0 +1,119 @@
+package com.sonmar.incremental.segment;
+
+import com.sonmar.common.concurrent.Futures;
+import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.error.SqlState;
+import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.PriorityBlockingQueue;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+
+/**
+ * Runs the cache's work on rows, shortest job first. Long jobs have threads of low priority, so that the operating system
+ * preempts them for refreshes. Neither shares a thread with scans. Thread-safe.
+ */
+public final class RowScheduler implements AutoCloseable {
+    /** Writing a row to a segment costs about as much as scanning this many. */
+    static final int WRITE_COST = 32;
+
+    /** Handing a job to other threads costs about as much as scanning a tenth of this many rows. */
+    private static final long MAX_INLINE_COST = 500_000;
+
+    private static final long MAX_FOREGROUND_COST = 32_000_000;
+
+    /** A thread's vectors and states take up to about this much heap. */
+    private static final long HEAP_BYTES_PER_THREAD = 128 << 20;
+
+    private final ThreadPoolExecutor foreground;
+    private final ThreadPoolExecutor background;
+    private final AtomicLong nextSequence = new AtomicLong();
+
+    public RowScheduler() {
+        int threadCount = Math.clamp(
+                Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_THREAD,
+                1,
+                Runtime.getRuntime().availableProcessors());
+        foreground = createPool("view-", Math.min(threadCount, 8 + threadCount / 8), Thread.NORM_PRIORITY);
+        background = createPool("view-start-", Math.min(threadCount, 8 + threadCount / 8), Thread.MIN_PRIORITY);
+    }
+
+    /**
+     * Runs tasks that do not block, and returns their results in order.
+     *
+     * @param cost of all tasks together, in scanned rows
+     */
+    <T> List<T> runTasks(long cost, List<Supplier<T>> tasks) {
+        return cost > MAX_FOREGROUND_COST ? runInPool(background, cost, tasks) : runInForeground(cost, tasks);
+    }
+
+    /** Like {@link #runTasks}, for work that every refresh of a table waits for. */
+    <T> List<T> runInForeground(long cost, List<Supplier<T>> tasks) {
+        return cost <= MAX_INLINE_COST
+                ? tasks.stream().map(Supplier::get).toList()
+                : runInPool(foreground, cost, tasks);
+    }
+
+    /** Like {@link #runTasks}, for loads and upkeep, which come before the long jobs of single views. */
+    public <T> List<T> runInBackground(List<Supplier<T>> tasks) {
+        return runInPool(background, 0, tasks);
+    }
+
+    public <T> T runInBackground(Supplier<T> task) {
+        return runInBackground(List.of(task)).getFirst();
+    }
+
+    @Override
+    public void close() {
+        for (ThreadPoolExecutor pool : List.of(foreground, background)) {
+            pool.shutdownNow().forEach(task -> ((Future<?>) task).cancel(false));
+        }
+    }
+
+    private <T> List<T> runInPool(ThreadPoolExecutor pool, long rank, List<Supplier<T>> tasks) {
+        List<RankedTask<T>> futures = tasks.stream()
+                .map(task -> new RankedTask<>(task, rank, nextSequence.getAndIncrement()))
+                .toList();
+        try {
+            futures.forEach(pool::execute);
+            return futures.stream().map(Futures::getResult).toList();
+        } catch (CancellationException | RejectedExecutionException e) {
+            throw new SonmarException(SqlState.ADMIN_SHUTDOWN, "the worker is shutting down", e);
+        } finally {
+            futures.forEach(future -> future.cancel(true));
+        }
+    }
+
+    private static ThreadPoolExecutor createPool(String name, int threadCount, int priority) {
+        ThreadPoolExecutor pool = new ThreadPoolExecutor(
+                threadCount,
+                threadCount,
+                1,
+                TimeUnit.MINUTES,
+                new PriorityBlockingQueue<>(),
+                Thread.ofPlatform().name(name, 0).daemon().priority(priority).factory());
+        pool.allowCoreThreadTimeOut(true);
+        return pool;
+    }
+
+    private static final class RankedTask<T> extends FutureTask<T> implements Comparable<RankedTask<?>> {
+        private final long rank;
+        private final long sequence;
+
+        RankedTask(Supplier<T> task, long rank, long sequence) {
+            super(task::get);
+            this.rank = rank;
+            this.sequence = sequence;
+        }
+
+        @Override
+        public int compareTo(RankedTask<?> other) {
+            return rank != other.rank ? Long.compare(rank, other.rank) : Long.compare(sequence, other.sequence);
+        }
+    }
+}

@@ -1,0 +1,82 @@
+package com.sonmar.incremental.segment;
+
+import com.sonmar.common.batch.ArrayPool;
+import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.EncodedBatch;
+import com.sonmar.common.batch.EncodedColumn;
+import com.sonmar.common.batch.LongSummary;
+import com.sonmar.common.codec.StoredColumn;
+import com.sonmar.common.schema.ScanBounds;
+import com.sonmar.incremental.time.TimeRanges;
+import com.sonmar.union.SignedRows;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Immutable rows, sorted by a cluster column and bit-packed in blocks of {@link Batch#TARGET_ROW_COUNT}.
+ *
+ * @param isRemoval whether the rows count negatively: they are versions that later changes superseded
+ * @param maxTime inclusive
+ * @param blockOffsets in {@code data}, by column and then by block
+ * @param directory null without a cluster column
+ */
+public record Segment(
+        SegmentLayout layout,
+        boolean isRemoval,
+        int rowCount,
+        long minTime,
+        long maxTime,
+        ByteBuffer data,
+        int[] blockOffsets,
+        List<LongSummary> summaries,
+        @Nullable RunDirectory directory) {
+    private static final int OVERHEAD_BYTES_PER_COLUMN = 64;
+
+    static long countRows(List<Segment> segments) {
+        return segments.stream().mapToLong(Segment::rowCount).sum();
+    }
+
+    public static long countBytes(List<Segment> segments) {
+        return segments.stream().mapToLong(Segment::getSizeInBytes).sum();
+    }
+
+    /** Returns all rows of {@code segments}. */
+    public static SignedRows listRows(List<Segment> segments, List<Integer> columns) {
+        return SegmentRead.listRows(
+                segments.stream()
+                        .map(segment -> new SegmentRead(segment, segment.isRemoval, TimeRanges.ALL, null))
+                        .toList(),
+                columns);
+    }
+
+    /** Passes at least the rows within {@code bounds}, which name columns by their IDs, to {@code consumer}. */
+    public static void scanRows(
+            List<Segment> segments, List<Integer> columns, ScanBounds bounds, Consumer<EncodedBatch> consumer) {
+        RowLookup lookup = new RowLookup(bounds);
+        for (Segment segment : segments) {
+            new SegmentRead(segment, false, TimeRanges.ALL, null)
+                    .scanRows(columns, lookup.findRowRanges(segment), ArrayPool.createAllocating(), consumer);
+        }
+    }
+
+    int getBlockRowCount(int block) {
+        return Math.min(Batch.TARGET_ROW_COUNT, rowCount - block * Batch.TARGET_ROW_COUNT);
+    }
+
+    EncodedColumn getBlock(int column, int block) {
+        int index = layout.columns().indexOf(column);
+        return new StoredColumn(
+                data,
+                blockOffsets[index * Math.ceilDiv(rowCount, Batch.TARGET_ROW_COUNT) + block],
+                getBlockRowCount(block),
+                summaries.get(index));
+    }
+
+    private long getSizeInBytes() {
+        return data.capacity()
+                + (long) OVERHEAD_BYTES_PER_COLUMN * summaries.size()
+                + (directory == null ? 0 : directory.getSizeInBytes());
+    }
+}

@@ -1,0 +1,111 @@
+package com.sonmar.incremental.segment;
+
+import com.sonmar.execution.fragment.Fragment;
+import com.sonmar.incremental.request.CacheOutcome;
+import com.sonmar.incremental.request.ChangeWindow;
+import com.sonmar.incremental.request.Positions;
+import com.sonmar.incremental.time.TimeRanges;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * A table's rows in some shards, clustered for views: recent changes by log position, and the times that views read as
+ * partitions. The rows at any cut are a partition's, plus or minus the changes between its positions and the cut's. Thread-safe.
+ */
+final class SegmentStore implements AutoCloseable {
+    private static final int MAX_LOAD_ATTEMPTS = 3;
+
+    private final StoreSource source;
+    private final ChangeLog changes;
+    private final PartitionMap partitions = new PartitionMap();
+    private final PartitionLoader loader;
+    private volatile long lastUseNanos = System.nanoTime();
+
+    SegmentStore(StoreSource source, SegmentBudget budget) {
+        this.source = source;
+        changes = new ChangeLog(source);
+        loader = new PartitionLoader(source, partitions, () -> source.getCut().withPositions(changes.getEnd()), budget);
+    }
+
+    StoreSource getSource() {
+        return source;
+    }
+
+    ChangeLog getChanges() {
+        return changes;
+    }
+
+    PartitionMap getPartitions() {
+        return partitions;
+    }
+
+    PartitionLoader getLoader() {
+        return loader;
+    }
+
+    long getLastUseNanos() {
+        return lastUseNanos;
+    }
+
+    /** Makes the store hold the columns of {@code fragment}, and counts its filters. */
+    void recordUse(Fragment fragment) {
+        lastUseNanos = System.nanoTime();
+        source.recordFragment(fragment);
+    }
+
+    /** Adds the reads of {@code rows} for {@code fragment}. Returns why it cannot, or nothing. */
+    Optional<CacheOutcome> planRows(
+            ChangeWindow rows, Fragment fragment, boolean waitsForRows, List<SegmentRead> reads) {
+        TimeRanges times = rows.times();
+        for (int attempt = 0; attempt <= MAX_LOAD_ATTEMPTS; attempt++) {
+            List<Partition> found = partitions.usePartitions(times, fragment.columns());
+            TimeRanges missing = times.subtract(Partition.uniteTimes(found));
+            if (missing.isEmpty()) {
+                return planPartitions(found, rows, fragment.columns(), reads)
+                        ? Optional.empty()
+                        : Optional.of(CacheOutcome.CHANGES_UNAVAILABLE);
+            }
+            // A cut that the changes do not reach would load the rows for nothing.
+            if (!changes.reaches(rows.positions())) {
+                return Optional.of(CacheOutcome.CHANGES_UNAVAILABLE);
+            }
+            if (!loader.startLoads(
+                    missing, fragment.columns(), fragment.context().nowMicros())) {
+                break;
+            }
+            if (!waitsForRows) {
+                return Optional.of(CacheOutcome.COLD);
+            }
+            loader.awaitLoads(missing);
+        }
+        return Optional.of(CacheOutcome.TOO_MANY_ROWS);
+    }
+
+    @Override
+    public void close() {
+        loader.close();
+    }
+
+    private boolean planPartitions(
+            List<Partition> found, ChangeWindow rows, List<Integer> columns, List<SegmentRead> reads) {
+        Map<Positions, TimeRanges.Builder> timesByPositions = new LinkedHashMap<>();
+        for (Partition partition : found) {
+            timesByPositions
+                    .computeIfAbsent(partition.positions(), _ -> new TimeRanges.Builder())
+                    .addRange(partition.start(), partition.end());
+            for (Segment segment : partition.segments()) {
+                if (rows.times().overlaps(segment.minTime(), segment.maxTime())) {
+                    reads.add(new SegmentRead(segment, segment.isRemoval(), rows.times(), null));
+                }
+            }
+        }
+        return timesByPositions.entrySet().stream()
+                .allMatch(group -> changes.planReads(
+                        new ChangeWindow(group.getValue().build().intersect(rows.times()), group.getKey()),
+                        rows.positions(),
+                        columns,
+                        reads));
+    }
+}

@@ -1,0 +1,135 @@
+package com.sonmar.incremental.segment;
+
+import com.sonmar.incremental.request.ChangeWindow;
+import com.sonmar.incremental.request.Positions;
+import com.sonmar.incremental.request.TableCut;
+import com.sonmar.union.SignedRows;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Keeps one segment store compact and current, so that a request reads few segments. */
+final class StoreMaintenance {
+    private static final int MAX_RECLUSTERED_PARTITION_COUNT = 32;
+
+    private final StoreSource source;
+    private final ChangeLog changes;
+    private final PartitionMap partitions;
+
+    /** Partitions stay one round behind the log, so that few cuts precede them. */
+    private Positions nextFoldPositions;
+
+    private volatile Positions foldedPositions;
+
+    StoreMaintenance(SegmentStore store) {
+        source = store.getSource();
+        changes = store.getChanges();
+        partitions = store.getPartitions();
+        nextFoldPositions = changes.getEnd();
+        foldedPositions = nextFoldPositions;
+    }
+
+    /** Reads the log up to {@code committed}, and adds the changes that the previous call read to the partitions. */
+    void foldChanges(Positions committed) {
+        changes.readUpTo(committed);
+        Positions target = nextFoldPositions;
+        nextFoldPositions = changes.getEnd();
+        partitions.getPartitions().stream()
+                .filter(partition -> partition.positions().isAtOrBefore(target)
+                        && !partition.positions().equals(target))
+                .collect(Collectors.groupingBy(
+                        partition -> List.of(partition.positions(), partition.columns()),
+                        LinkedHashMap::new,
+                        Collectors.toList()))
+                .values()
+                .forEach(group -> foldGroup(group, target));
+        foldedPositions = target;
+        rewritePartitions();
+    }
+
+    /** Reads through the snapshot of {@code newest} from now on, once no change will wait for its files. */
+    void adoptSnapshot(TableCut newest) {
+        StoreContext context = source.getContext();
+        if (source.getTable().isKeyed()) {
+            context.changes()
+                    .preloadFiles(
+                            newest.entry(),
+                            source.getShards(),
+                            source.getColumns(),
+                            context.maxPreloadedRowCount(),
+                            context.scheduler()::runInBackground);
+        }
+        source.setCut(newest);
+    }
+
+    /** Returns whether the tails before the snapshot of {@code newest} are no longer needed. */
+    boolean hasPassed(TableCut newest) {
+        return source.getContext().snapshots().loadCoverage(newest.entry()).isAtOrBefore(foldedPositions);
+    }
+
+    private void foldGroup(List<Partition> group, Positions target) {
+        Partition first = group.getFirst();
+        List<SegmentRead> reads = new ArrayList<>();
+        if (!changes.planReads(
+                new ChangeWindow(Partition.uniteTimes(group), first.positions()), target, first.columns(), reads)) {
+            partitions.removePartitions(partition -> partition.positions().equals(first.positions()));
+            return;
+        }
+        SignedRows rows = reads.isEmpty()
+                ? SignedRows.createEmpty()
+                : source.getContext().scheduler().runInBackground(() -> SegmentRead.listRows(reads, first.columns()));
+        List<List<Partition>> results = createWriter(first).addRows(group, rows, target);
+        partitions.replacePartitions(IntStream.range(0, group.size())
+                .mapToObj(index -> new PartitionMap.Replacement(List.of(group.get(index)), results.get(index)))
+                .toList());
+    }
+
+    /** Joins small neighbors, and sorts some partitions again if the cluster column has changed. */
+    private void rewritePartitions() {
+        List<List<Partition>> runs = new ArrayList<>();
+        long runRowCount = 0;
+        for (Partition partition : partitions.getPartitions()) {
+            runRowCount += partition.getRowCount();
+            if (runs.isEmpty()
+                    || runRowCount > PartitionWriter.TARGET_ROW_COUNT / 8
+                    || !isContinuation(runs.getLast().getLast(), partition)) {
+                runs.add(new ArrayList<>());
+                runRowCount = partition.getRowCount();
+            }
+            runs.getLast().add(partition);
+        }
+        int clusterColumn = source.chooseClusterColumn();
+        List<Supplier<PartitionMap.Replacement>> rewrites = Stream.concat(
+                        runs.stream().filter(run -> run.size() > 1),
+                        runs.reversed().stream()
+                                .filter(run -> run.size() == 1 && needsReclustering(run.getFirst(), clusterColumn))
+                                .limit(MAX_RECLUSTERED_PARTITION_COUNT))
+                .<Supplier<PartitionMap.Replacement>>map(run -> () -> new PartitionMap.Replacement(
+                        run, List.of(createWriter(run.getFirst()).rewritePartitions(run))))
+                .toList();
+        if (!rewrites.isEmpty()) {
+            partitions.replacePartitions(source.getContext().scheduler().runInBackground(rewrites));
+        }
+    }
+
+    private static boolean isContinuation(Partition previous, Partition next) {
+        return previous.end() == next.start()
+                && previous.positions().equals(next.positions())
+                && previous.columns().equals(next.columns());
+    }
+
+    private static boolean needsReclustering(Partition partition, int clusterColumn) {
+        return partition.columns().contains(clusterColumn)
+                && partition.segments().stream()
+                        .anyMatch(segment -> segment.layout().clusterColumn() != clusterColumn);
+    }
+
+    private PartitionWriter createWriter(Partition partition) {
+        return new PartitionWriter(
+                source.createWriter(partition.columns()), source.getContext().scheduler());
+    }
+}

@@ -1,0 +1,161 @@
+package com.sonmar.incremental.segment;
+
+import com.sonmar.archive.ArchiveFile;
+import com.sonmar.archive.ArchiveSnapshot;
+import com.sonmar.archive.FileGroup;
+import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.EncodedBatch;
+import com.sonmar.common.codec.BatchCodec;
+import com.sonmar.common.concurrent.SingleFlight;
+import com.sonmar.common.schema.HiddenColumn;
+import com.sonmar.common.schema.ScanBounds;
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.execution.fragment.Fragment;
+import com.sonmar.incremental.plan.FilterStatistics;
+import com.sonmar.incremental.request.TableCut;
+import com.sonmar.union.Split;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** The table, shards and columns that a segment store holds, and the snapshot through which it reads them. Thread-safe. */
+final class StoreSource {
+    /** Adding a column reloads every row, so narrow ones are held before a view needs them, up to this many bytes a row. */
+    private static final double MAX_SPECULATIVE_ROW_BYTES = 12;
+
+    private static final double MAX_SPECULATIVE_VALUE_BYTES = 4;
+    private static final int MAX_SPECULATIVE_COLUMN_COUNT = 16;
+
+    private final StoreContext context;
+    private final List<Integer> shards;
+    private final FilterStatistics filters = new FilterStatistics();
+    private final SingleFlight sampling = new SingleFlight();
+    private volatile boolean isSampled;
+    private volatile TableCut cut;
+    private volatile List<Integer> columns = List.of();
+    private int clusterColumn = SegmentLayout.NONE;
+
+    StoreSource(StoreContext context, TableCut cut, List<Integer> shards) {
+        this.context = context;
+        this.cut = cut;
+        this.shards = shards;
+        addColumns(getTable().timeColumn() instanceof Integer timeColumn ? List.of(timeColumn) : List.of());
+        addColumns(getTable().isKeyed() ? List.of(HiddenColumn.ROW_IDENTITY.getIndex()) : List.of());
+    }
+
+    StoreContext getContext() {
+        return context;
+    }
+
+    /** Returns the snapshot in use, with positions that do not precede it. */
+    TableCut getCut() {
+        return cut;
+    }
+
+    void setCut(TableCut newCut) {
+        cut = newCut;
+    }
+
+    TableDefinition getTable() {
+        return cut.getDefinition();
+    }
+
+    List<Integer> getShards() {
+        return shards;
+    }
+
+    FilterStatistics getFilters() {
+        return filters;
+    }
+
+    /** Returns the columns of new segments. The list only grows. */
+    List<Integer> getColumns() {
+        return columns;
+    }
+
+    void recordFragment(Fragment fragment) {
+        filters.recordFilters(fragment);
+        if (!columns.containsAll(fragment.columns())) {
+            addColumns(fragment.columns());
+        }
+        while (!isSampled) {
+            sampling.runOrAwait(() -> {
+                addColumns(findNarrowColumns());
+                isSampled = true;
+            });
+        }
+    }
+
+    SegmentWriter createWriter(List<Integer> writtenColumns) {
+        return new SegmentWriter(
+                SegmentLayout.forTable(getTable(), writtenColumns, chooseClusterColumn()), context.memory());
+    }
+
+    /** Returns the column whose filters differ most between views. It changes only for one that has twice as many. */
+    synchronized int chooseClusterColumn() {
+        Map<Integer, Integer> counts = filters.countValues();
+        int requiredCount = 2 * counts.getOrDefault(clusterColumn, 0);
+        counts.entrySet().stream()
+                .filter(entry -> entry.getValue() >= Math.max(2, requiredCount)
+                        && ClusterKeys.isSupported(getTable().getColumnType(entry.getKey())))
+                .max(Map.Entry.comparingByValue())
+                .ifPresent(entry -> clusterColumn = entry.getKey());
+        return clusterColumn;
+    }
+
+    private synchronized void addColumns(List<Integer> added) {
+        columns = Stream.concat(columns.stream(), added.stream()).distinct().toList();
+    }
+
+    private List<Integer> findNarrowColumns() {
+        TableDefinition table = getTable();
+        List<Integer> candidates = IntStream.range(0, table.columns().size())
+                .filter(column -> !table.bucketKey().contains(column))
+                .boxed()
+                .toList();
+        double[] widths = measureWidths(candidates);
+        List<Integer> narrow = new ArrayList<>();
+        double rowBytes = 0;
+        for (int index : IntStream.range(0, widths.length)
+                .boxed()
+                .sorted(Comparator.comparingDouble(index -> widths[index]))
+                .limit(MAX_SPECULATIVE_COLUMN_COUNT)
+                .toList()) {
+            rowBytes += candidates.get(index).equals(table.timeColumn()) ? 0 : widths[index];
+            if (widths[index] <= MAX_SPECULATIVE_VALUE_BYTES && rowBytes <= MAX_SPECULATIVE_ROW_BYTES) {
+                narrow.add(candidates.get(index));
+            }
+        }
+        return narrow;
+    }
+
+    /** Returns the encoded bytes of a value of each column in a recent large file; none if the archive has no rows. */
+    private double[] measureWidths(List<Integer> candidates) {
+        TableCut sampled = cut;
+        ArchiveSnapshot snapshot = context.snapshots().archive().loadSnapshot(sampled.entry());
+        List<EncodedBatch> blocks = new ArrayList<>();
+        snapshot.getGroups().stream()
+                .sorted(Comparator.comparingLong(FileGroup::getSequenceNumber).reversed())
+                .limit(2)
+                .flatMap(group -> snapshot.listFiles(group, Long.MAX_VALUE).stream())
+                .max(Comparator.comparingInt(ArchiveFile::getLiveRowCount))
+                .flatMap(file ->
+                        context
+                                .splits()
+                                .open(sampled.entry(), new Split.File(file, null), ScanBounds.ALL)
+                                .runs()
+                                .stream()
+                                .findFirst())
+                .ifPresent(run -> run.fetchRows(candidates).scanRows(blocks::add));
+        if (blocks.isEmpty()) {
+            return new double[0];
+        }
+        Batch rows = blocks.get(blocks.size() / 2).decodeRows();
+        return rows.columns().stream()
+                .mapToDouble(column -> (double) BatchCodec.encodeTransient(Batch.of(column)).length / rows.rowCount())
+                .toArray();
+    }
+}

@@ -1,0 +1,198 @@
+package com.sonmar.incremental.view;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import com.sonmar.common.batch.Batch;
+import com.sonmar.common.codec.BatchCodec;
+import com.sonmar.common.concurrent.Futures;
+import com.sonmar.common.concurrent.SharedTask;
+import com.sonmar.common.error.SonmarException;
+import com.sonmar.execution.aggregate.RetractableTable;
+import com.sonmar.incremental.plan.ViewKey;
+import com.sonmar.incremental.plan.ViewPlan;
+import com.sonmar.incremental.request.CacheResult;
+import com.sonmar.incremental.request.TableCut;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** One panel's aggregate state, for the time conditions and the cut of its last step. Thread-safe. */
+final class IncrementalView {
+    /** The fragment, its plan and the key. */
+    private static final long FIXED_BYTES = 8 << 10;
+
+    private final ViewKey key;
+    private final int placementKey;
+    private final ReentrantLock stateLock = new ReentrantLock(true);
+    private final CheckpointSchedule checkpoints = new CheckpointSchedule();
+    private volatile Version version;
+    private volatile boolean hasState;
+    private volatile long sizeInBytes = FIXED_BYTES;
+    private volatile long lastUseNanos = System.nanoTime();
+    private volatile long lastStepNanos = lastUseNanos;
+    private volatile Usage usage = Usage.EXECUTED_ONCE;
+    private volatile boolean isFromCube;
+    private @Nullable SharedTask<CacheResult> start;
+
+    // Guarded by stateLock. A standby copy stays encoded until it is needed.
+    private @Nullable RetractableTable table;
+    private byte @Nullable [] encodedStates;
+
+    /** What a state is a function of, beside the view's key. */
+    record Version(ViewPlan plan, TableCut cut) {}
+
+    record StateCopy(Version version, Batch states) {}
+
+    enum Usage {
+        EXECUTED_ONCE,
+        REFRESHED,
+        /** Another serving group refreshes the view, and sends its checkpoints. */
+        STANDBY
+    }
+
+    /** Creates a view that has no state yet. */
+    IncrementalView(ViewKey key, Version version) {
+        this.key = key;
+        this.version = version;
+        placementKey = version.plan.computePlacementKey();
+    }
+
+    ViewKey getKey() {
+        return key;
+    }
+
+    int getPlacementKey() {
+        return placementKey;
+    }
+
+    Version getVersion() {
+        return version;
+    }
+
+    CheckpointSchedule getCheckpoints() {
+        return checkpoints;
+    }
+
+    boolean hasState() {
+        return hasState;
+    }
+
+    long getSizeInBytes() {
+        return sizeInBytes;
+    }
+
+    long getLastUseNanos() {
+        return lastUseNanos;
+    }
+
+    long getLastStepNanos() {
+        return lastStepNanos;
+    }
+
+    Usage getUsage() {
+        return usage;
+    }
+
+    void recordUse(Usage newUsage) {
+        usage = newUsage;
+        lastUseNanos = System.nanoTime();
+    }
+
+    boolean isFromCube() {
+        return isFromCube;
+    }
+
+    void markFromCube() {
+        isFromCube = true;
+    }
+
+    /**
+     * Waits until the view has a state, which {@code starter} computes unless another caller's does. That work outlives a
+     * canceled caller while others wait. Returns the result of {@code starter} if it ran.
+     */
+    Optional<CacheResult> awaitState(Supplier<CacheResult> starter) {
+        while (!hasState) {
+            SharedTask<CacheResult> task;
+            boolean isOwn;
+            synchronized (this) {
+                isOwn = start == null || !start.tryAddWaiter();
+                task = isOwn ? new SharedTask<>(starter) : requireNonNull(start);
+                start = task;
+            }
+            try {
+                CacheResult result = task.awaitResult();
+                if (isOwn) {
+                    return Optional.of(result);
+                }
+            } catch (SonmarException e) {
+                // Another caller's fragment may fail on rows that this one's does not read.
+                if (isOwn || Thread.currentThread().isInterrupted()) {
+                    throw e;
+                }
+            }
+        }
+        return Optional.empty();
+    }
+
+    Optional<StateCopy> copyState() {
+        return accessState(
+                () -> hasState ? Optional.of(new StateCopy(version, getTable().getStates())) : Optional.empty());
+    }
+
+    /** Runs {@code action}, which alone may call the methods below. */
+    <T> T accessState(Supplier<T> action) {
+        try {
+            stateLock.lockInterruptibly();
+        } catch (InterruptedException e) {
+            throw Futures.toCancellation(e);
+        }
+        try {
+            return action.get();
+        } finally {
+            stateLock.unlock();
+        }
+    }
+
+    RetractableTable getTable() {
+        if (table == null) {
+            table = createTable(version.plan, List.of(BatchCodec.decode(requireNonNull(encodedStates))));
+            encodedStates = null;
+        }
+        return table;
+    }
+
+    void setTable(Version newVersion, RetractableTable newTable) {
+        table = newTable;
+        encodedStates = null;
+        publishState(newVersion, newTable.getSizeInBytes());
+    }
+
+    void setEncodedStates(Version newVersion, byte[] states) {
+        table = null;
+        encodedStates = states;
+        publishState(newVersion, states.length);
+    }
+
+    void discardState() {
+        hasState = false;
+        table = null;
+        encodedStates = null;
+        sizeInBytes = FIXED_BYTES;
+    }
+
+    static RetractableTable createTable(ViewPlan plan, List<Batch> states) {
+        RetractableTable created = plan.createAggregation().createTable();
+        checkState(created.applyDelta(states, List.of()), "states that were only added are not exact");
+        return created;
+    }
+
+    private void publishState(Version newVersion, long stateBytes) {
+        version = newVersion;
+        sizeInBytes = FIXED_BYTES + stateBytes + newVersion.plan.getFragment().countBuildBytes();
+        lastStepNanos = System.nanoTime();
+        hasState = true;
+    }
+}

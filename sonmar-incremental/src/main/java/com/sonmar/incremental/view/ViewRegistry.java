@@ -1,0 +1,108 @@
+package com.sonmar.incremental.view;
+
+import com.sonmar.incremental.plan.ViewKey;
+import com.sonmar.incremental.plan.ViewPlan;
+import com.sonmar.incremental.time.TimeColumn;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentMap;
+import java.util.concurrent.TimeUnit;
+
+/** The views of one worker. Panels that differ only in their windows share a key, and each window has its own view. Thread-safe. */
+final class ViewRegistry {
+    static final Duration IDLE_TIMEOUT = Duration.ofMinutes(11);
+
+    /** A bound may move this much further than the clock, as between clients, and still be the same window's. */
+    private static final Duration MAX_BOUND_SKEW = Duration.ofSeconds(30);
+
+    private static final int MAX_VIEWS_PER_KEY = 32;
+
+    private final ConcurrentMap<ViewKey, List<IncrementalView>> viewsByKey = new ConcurrentHashMap<>();
+
+    /** Returns the view whose bounds have moved to those of {@code plan} with the clock. */
+    Optional<IncrementalView> findView(ViewKey key, ViewPlan plan) {
+        return findView(viewsByKey.getOrDefault(key, List.of()), plan);
+    }
+
+    IncrementalView getOrCreateView(ViewKey key, IncrementalView.Version version) {
+        List<IncrementalView> result = new ArrayList<>();
+        viewsByKey.compute(key, (_, existing) -> {
+            List<IncrementalView> views = Objects.requireNonNullElse(existing, List.of());
+            result.add(findView(views, version.plan()).orElseGet(() -> new IncrementalView(key, version)));
+            if (views.containsAll(result)) {
+                return views;
+            }
+            List<IncrementalView> retained = new ArrayList<>(views);
+            if (views.size() == MAX_VIEWS_PER_KEY) {
+                retained.remove(Collections.min(views, Comparator.comparingLong(IncrementalView::getLastUseNanos)));
+            }
+            retained.addAll(result);
+            return retained;
+        });
+        return result.getFirst();
+    }
+
+    /** Returns the view of another window from which a step to {@code plan} reads the shortest times. */
+    Optional<IncrementalView> findNearestView(ViewKey key, ViewPlan plan) {
+        return viewsByKey.getOrDefault(key, List.of()).stream()
+                .filter(IncrementalView::hasState)
+                .min(Comparator.comparingLong(view ->
+                        WindowShift.between(view.getVersion().plan(), plan).getEdgeLength()));
+    }
+
+    List<IncrementalView> listViews() {
+        return viewsByKey.values().stream().flatMap(List::stream).toList();
+    }
+
+    /** Removes idle views and, beyond {@code maxBytes}, first those that were never refreshed. Returns the remaining size. */
+    long evictViews(long maxBytes) {
+        record Candidate(IncrementalView view, boolean isExecutedOnce, long idleNanos) {}
+        long nowNanos = System.nanoTime();
+        List<Candidate> candidates = new ArrayList<>();
+        listViews()
+                .forEach(view -> candidates.add(new Candidate(
+                        view,
+                        view.getUsage() == IncrementalView.Usage.EXECUTED_ONCE,
+                        nowNanos - view.getLastUseNanos())));
+        candidates.sort(Comparator.comparing(Candidate::isExecutedOnce).thenComparingLong(Candidate::idleNanos));
+        long byteCount = 0;
+        for (Candidate candidate : candidates) {
+            long size = candidate.view.getSizeInBytes();
+            if (byteCount + size <= maxBytes && candidate.idleNanos < IDLE_TIMEOUT.toNanos()) {
+                byteCount += size;
+            } else {
+                viewsByKey.computeIfPresent(candidate.view.getKey(), (_, views) -> {
+                    List<IncrementalView> retained = views.stream()
+                            .filter(view -> view != candidate.view)
+                            .toList();
+                    return retained.isEmpty() ? null : retained;
+                });
+            }
+        }
+        return byteCount;
+    }
+
+    private static Optional<IncrementalView> findView(List<IncrementalView> views, ViewPlan plan) {
+        IncrementalView best = null;
+        long bestLength = Long.MAX_VALUE;
+        for (IncrementalView view : views) {
+            ViewPlan previous = view.getVersion().plan();
+            WindowShift shift = WindowShift.between(previous, plan);
+            long maxShiftMicros = Math.abs(plan.getNowMicros() - previous.getNowMicros())
+                    + TimeUnit.MICROSECONDS.convert(MAX_BOUND_SKEW);
+            if (shift.getLongestEdge()
+                            <= TimeColumn.fromMicros(plan.getFragment().table(), maxShiftMicros)
+                    && shift.getEdgeLength() < bestLength) {
+                best = view;
+                bestLength = shift.getEdgeLength();
+            }
+        }
+        return Optional.ofNullable(best);
+    }
+}

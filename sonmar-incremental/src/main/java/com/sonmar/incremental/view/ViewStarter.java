@@ -1,0 +1,102 @@
+package com.sonmar.incremental.view;
+
+import com.sonmar.archive.Archive;
+import com.sonmar.common.batch.Batch;
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.incremental.request.CacheOutcome;
+import com.sonmar.incremental.request.CacheRequest;
+import com.sonmar.incremental.request.CacheResult;
+import com.sonmar.incremental.time.ArchivedTimes;
+import com.sonmar.incremental.time.TimeColumn;
+import com.sonmar.incremental.time.TimeRanges;
+import java.util.List;
+import java.util.Optional;
+
+/** Computes a view's first state from the cheapest source: the view of a nearby window, a cube, or the segments alone. */
+record ViewStarter(ViewRegistry registry, ViewStepper stepper, Archive archive, TableDemand demand) {
+    /** Less history than this costs little to keep as segments, which serve every shape. */
+    private static final long MIN_CUBE_ROW_COUNT =
+            Math.min(8_000_000, Runtime.getRuntime().maxMemory() >> 11);
+
+    /** The result has no batches. */
+    CacheResult startView(IncrementalView view, IncrementalView.Version target, boolean waitsForRows) {
+        return startFromNearestView(view, target, waitsForRows)
+                .or(() -> startFromCube(view, target, waitsForRows))
+                .orElseGet(() -> installState(
+                        view,
+                        target,
+                        List.of(),
+                        stepper.requestDelta(target, List.of(), null, waitsForRows),
+                        CacheOutcome.FROM_SEGMENTS));
+    }
+
+    CacheResult readCube(IncrementalView.Version target, CacheRequest.CubePurpose purpose) {
+        return stepper.peers()
+                .readCube(new CacheRequest.CubeRead(
+                        target.cut(),
+                        target.plan().createStateFragment(),
+                        demand.listVaryingColumns(target.cut().getDefinition()),
+                        purpose));
+    }
+
+    private Optional<CacheResult> startFromNearestView(
+            IncrementalView view, IncrementalView.Version target, boolean waitsForRows) {
+
+        return registry.findNearestView(view.getKey(), target.plan())
+                .filter(nearest -> {
+                    WindowShift shift = WindowShift.between(nearest.getVersion().plan(), target.plan());
+                    return shift.getEdgeLength()
+                            < shift.stable().intersect(shift.past()).getLength() / 4;
+                })
+                .flatMap(IncrementalView::copyState)
+                .map(copy -> installState(
+                        view,
+                        target,
+                        List.of(copy.states()),
+                        stepper.computeDelta(copy.version(), target, waitsForRows),
+                        CacheOutcome.FROM_SEGMENTS))
+                .filter(result -> result.hasOutput() || result.getOutcome() == CacheOutcome.COLD);
+    }
+
+    private Optional<CacheResult> startFromCube(
+            IncrementalView view, IncrementalView.Version target, boolean waitsForRows) {
+        TableDefinition table = target.cut().getDefinition();
+        TimeRanges history = target.plan().findHistory();
+        if (table.isKeyed()
+                || !TimeColumn.hasMicroseconds(table)
+                || history.isEmpty()
+                || ArchivedTimes.planFiles(archive.loadSnapshot(target.cut().entry()), history)
+                                .estimateRowCount()
+                        < MIN_CUBE_ROW_COUNT) {
+            return Optional.empty();
+        }
+        boolean isRepeated = view.getUsage() != IncrementalView.Usage.EXECUTED_ONCE;
+        CacheResult cube = readCube(
+                target,
+                isRepeated ? CacheRequest.CubePurpose.REPEATED_EXECUTION : CacheRequest.CubePurpose.FIRST_EXECUTION);
+        if (!cube.hasOutput()) {
+            return isRepeated ? Optional.empty() : Optional.of(CacheResult.of(CacheOutcome.FIRST_EXECUTION));
+        }
+        view.markFromCube();
+        return Optional.of(installState(
+                view,
+                target,
+                cube.batches(),
+                stepper.requestDelta(target, cube.summary().windows(), null, waitsForRows),
+                CacheOutcome.FROM_CUBE));
+    }
+
+    private CacheResult installState(
+            IncrementalView view,
+            IncrementalView.Version target,
+            List<Batch> states,
+            CacheResult delta,
+            CacheOutcome source) {
+        if (!delta.hasOutput()) {
+            return delta;
+        }
+        CacheResult result = view.accessState(
+                () -> stepper.applyDelta(view, IncrementalView.createTable(target.plan(), states), target, delta));
+        return result.hasOutput() ? CacheResult.of(source, result.summary().readRowCount(), List.of()) : result;
+    }
+}

@@ -1,0 +1,90 @@
+package com.sonmar.incremental.view;
+
+import com.sonmar.execution.aggregate.RetractableTable;
+import com.sonmar.incremental.plan.TimeConditions;
+import com.sonmar.incremental.request.CacheOutcome;
+import com.sonmar.incremental.request.CachePeers;
+import com.sonmar.incremental.request.CacheRequest;
+import com.sonmar.incremental.request.CacheResult;
+import com.sonmar.incremental.request.ChangeWindow;
+import com.sonmar.incremental.request.Positions;
+import com.sonmar.incremental.time.TimeRanges;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Moves a view's state to other time conditions and another cut, forwards or backwards. Thread-safe. */
+record ViewStepper(CachePeers peers, long maxStateBytes) {
+    /**
+     * Steps {@code view}, whose state the caller has locked. A step that fails or is canceled leaves the state unchanged.
+     * A state that no step can reach {@code target} from is discarded, unless it is the newer one.
+     */
+    CacheResult stepView(IncrementalView view, IncrementalView.Version target, boolean waitsForRows) {
+        IncrementalView.Version current = view.getVersion();
+        CacheResult delta = computeDelta(current, target, waitsForRows);
+        if (delta.hasOutput()) {
+            return applyDelta(view, view.getTable(), target, delta);
+        }
+        if (delta.getOutcome() != CacheOutcome.COLD
+                && current.cut().positions().isAtOrBefore(target.cut().positions())) {
+            view.discardState();
+        }
+        return delta;
+    }
+
+    /** Returns what turns the state at {@code current} into that at {@code target}. */
+    CacheResult computeDelta(IncrementalView.Version current, IncrementalView.Version target, boolean waitsForRows) {
+        WindowShift shift = WindowShift.between(current.plan(), target.plan());
+        Positions positions = current.cut().positions();
+        if (shift.added().isEmpty()
+                && shift.removed().isEmpty()
+                && positions.equals(target.cut().positions())) {
+            return CacheResult.of(CacheOutcome.REFRESHED);
+        }
+        if (!shift.isCheaperThanRestart()) {
+            return CacheResult.of(CacheOutcome.CHANGES_UNAVAILABLE);
+        }
+        CacheRequest.Removal removal = shift.removed().isEmpty()
+                ? null
+                : new CacheRequest.Removal(
+                        current.plan().createStateFragment(), new ChangeWindow(shift.removed(), positions));
+        return requestDelta(target, List.of(new ChangeWindow(shift.stable(), positions)), removal, waitsForRows);
+    }
+
+    /** Returns what turns a state that has the rows of {@code windows} and of {@code removal} into that at {@code target}. */
+    CacheResult requestDelta(
+            IncrementalView.Version target,
+            List<ChangeWindow> windows,
+            CacheRequest.@Nullable Removal removal,
+            boolean waitsForRows) {
+        TimeConditions conditions = target.plan().conditions();
+        TimeRanges added = windows.stream().map(ChangeWindow::times).reduce(conditions.times(), TimeRanges::subtract);
+        return peers.computeDelta(new CacheRequest.Delta(
+                target.cut(),
+                target.cut().listShards(),
+                target.plan().createStateFragment(),
+                windows,
+                added,
+                removal,
+                conditions.findUpcomingTimes(target.cut().getDefinition()),
+                waitsForRows));
+    }
+
+    /** Makes {@code table}, with {@code delta}, the state of the locked {@code view}. The result has no batches. */
+    CacheResult applyDelta(
+            IncrementalView view, RetractableTable table, IncrementalView.Version target, CacheResult delta) {
+        CacheOutcome outcome = CacheOutcome.NOT_SUBTRACTABLE;
+        try {
+            if (delta.batches().isEmpty() || table.applyDelta(delta.getAdded(), delta.getRemoved())) {
+                outcome =
+                        table.getSizeInBytes() > maxStateBytes ? CacheOutcome.STATE_TOO_LARGE : CacheOutcome.REFRESHED;
+            }
+        } finally {
+            if (outcome.hasOutput()) {
+                view.setTable(target, table);
+            } else {
+                view.discardState();
+            }
+        }
+        return CacheResult.of(outcome, delta.summary().readRowCount(), List.of());
+    }
+}

@@ -1,0 +1,249 @@
+package com.sonmar.incremental.view;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.sonmar.archive.Archive;
+import com.sonmar.common.batch.Batch;
+import com.sonmar.common.codec.BatchCodec;
+import com.sonmar.common.concurrent.TaskGroup;
+import com.sonmar.common.error.SonmarException;
+import com.sonmar.execution.aggregate.RetractableTable;
+import com.sonmar.incremental.plan.ViewKey;
+import com.sonmar.incremental.plan.ViewPlan;
+import com.sonmar.incremental.request.CacheOutcome;
+import com.sonmar.incremental.request.CachePeers;
+import com.sonmar.incremental.request.CacheRequest;
+import com.sonmar.incremental.request.CacheResult;
+import com.sonmar.incremental.request.ChangeWindow;
+import com.sonmar.incremental.request.Positions;
+import com.sonmar.incremental.time.TimeRanges;
+import com.sonmar.metadata.Member;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Answers aggregating fragments from views, sends their checkpoints, and keeps those that are rarely refreshed current. Thread-safe. */
+public final class Views {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Views.class);
+
+    /** A view that cannot be kept is not tried again for this long. */
+    private static final Duration REJECTION_PERIOD = Duration.ofMinutes(1);
+
+    /** Shorter than the changes that a segment store retains at peak. */
+    private static final Duration MAX_STEP_INTERVAL = Duration.ofSeconds(30);
+
+    private static final int MAX_BACKGROUND_STEP_COUNT = 2;
+    private static final int MAX_CHECKPOINT_BYTES = 16 << 20;
+
+    private final CachePeers peers;
+    private final Executor threads;
+    private final ViewRegistry registry = new ViewRegistry();
+    private final TableDemand demand = new TableDemand();
+    private final ViewStepper stepper;
+    private final ViewStarter starter;
+    private final Cache<IncrementalView, CacheOutcome> rejections = Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .expireAfterWrite(REJECTION_PERIOD)
+            .build();
+
+    public Views(CachePeers peers, Archive archive, long maxStateBytes, Executor threads) {
+        this.peers = peers;
+        this.threads = threads;
+        stepper = new ViewStepper(peers, maxStateBytes);
+        starter = new ViewStarter(registry, stepper, archive, demand);
+    }
+
+    public CacheResult refreshView(CacheRequest.Refresh request) {
+        IncrementalView.Version target =
+                new IncrementalView.Version(ViewPlan.create(request.fragment()).orElseThrow(), request.cut());
+        ViewKey key = target.plan().createKey(request.cut().createKey());
+        if (request.seed() instanceof List<Batch> seed) {
+            return seedView(registry.getOrCreateView(key, target), target, seed);
+        }
+        Optional<IncrementalView> existing = registry.findView(key, target.plan());
+        if (request.effort() == CacheRequest.Effort.EXISTING_VIEW
+                && existing.filter(IncrementalView::hasState).isEmpty()) {
+            return CacheResult.of(CacheOutcome.COLD);
+        }
+        boolean isShared = demand.recordRequest(target.plan());
+        IncrementalView view = existing.orElseGet(() -> registry.getOrCreateView(key, target));
+        if (existing.isPresent()) {
+            view.recordUse(IncrementalView.Usage.REFRESHED);
+        } else if (!isShared && registry.findNearestView(key, target.plan()).isEmpty()) {
+            // A query that is never repeated costs least as a scan, which can spill and obeys its user's limits.
+            return CacheResult.of(CacheOutcome.FIRST_EXECUTION);
+        }
+        if (rejections.getIfPresent(view) instanceof CacheOutcome rejection) {
+            return CacheResult.of(rejection);
+        }
+        CacheResult result = CacheResult.catchFailure(() -> answerRequest(view, target, request.effort()));
+        switch (result.getOutcome()) {
+            case STATE_TOO_LARGE, NOT_SUBTRACTABLE, EVALUATION_ERROR -> rejectView(view, result.getOutcome());
+            default -> scheduleCheckpoint(view);
+        }
+        return result;
+    }
+
+    /** Keeps another serving group's state, and loads the rows that its next steps would read. */
+    public CacheResult storeCheckpoint(CacheRequest.Checkpoint checkpoint) {
+        IncrementalView.Version version = new IncrementalView.Version(
+                ViewPlan.create(checkpoint.fragment()).orElseThrow(), checkpoint.cut());
+        IncrementalView view = registry.getOrCreateView(
+                version.plan().createKey(checkpoint.cut().createKey()), version);
+        demand.recordRequest(version.plan());
+        view.accessState(() -> {
+            if (!view.hasState()
+                    || !version.cut()
+                            .positions()
+                            .isAtOrBefore(view.getVersion().cut().positions())) {
+                view.setEncodedStates(version, checkpoint.states());
+            }
+            view.recordUse(IncrementalView.Usage.STANDBY);
+            return view;
+        });
+        return stepper.requestDelta(
+                version, List.of(new ChangeWindow(TimeRanges.ALL, version.cut().positions())), null, false);
+    }
+
+    /** Removes views that are idle or beyond {@code maxBytes}, and returns the size of the others. */
+    public long evictViews(long maxBytes) {
+        demand.expireFilters();
+        return registry.evictViews(maxBytes);
+    }
+
+    /** Adds the log's changes to the views over history that have not been refreshed for a while. Others are cheap to restart. */
+    public void stepIdleViews(Supplier<Positions> committedPositions) {
+        long nowNanos = System.nanoTime();
+        List<IncrementalView> due = registry.listViews().stream()
+                .filter(view -> view.hasState()
+                        && view.getUsage() == IncrementalView.Usage.REFRESHED
+                        && nowNanos - view.getLastStepNanos() > MAX_STEP_INTERVAL.toNanos())
+                .filter(view -> !view.getVersion().plan().findHistory().isEmpty())
+                .toList();
+        if (!due.isEmpty()) {
+            Positions positions = committedPositions.get();
+            TaskGroup.mapConcurrently(due, MAX_BACKGROUND_STEP_COUNT, view -> stepIdleView(view, positions));
+        }
+    }
+
+    private CacheResult stepIdleView(IncrementalView view, Positions positions) {
+        CacheResult result = CacheResult.catchFailure(() -> view.accessState(() -> {
+            IncrementalView.Version current = view.getVersion();
+            return view.hasState()
+                    ? stepper.stepView(
+                            view,
+                            new IncrementalView.Version(
+                                    current.plan(),
+                                    current.cut()
+                                            .withPositions(
+                                                    positions.max(current.cut().positions()))),
+                            false)
+                    : CacheResult.of(CacheOutcome.COLD);
+        }));
+        if (result.getOutcome() == CacheOutcome.EVALUATION_ERROR) {
+            rejectView(view, result.getOutcome());
+        }
+        scheduleCheckpoint(view);
+        return result;
+    }
+
+    /** A state that cannot step, or has forgotten too much to give its result, is computed again once. */
+    private CacheResult answerRequest(
+            IncrementalView view, IncrementalView.Version target, CacheRequest.Effort effort) {
+        boolean waitsForRows = effort == CacheRequest.Effort.LOAD_ROWS;
+        while (true) {
+            if (effort == CacheRequest.Effort.EXISTING_VIEW && !view.hasState()) {
+                return CacheResult.of(CacheOutcome.COLD);
+            }
+            Optional<CacheResult> start = view.awaitState(() -> starter.startView(view, target, waitsForRows));
+            if (start.isPresent() && !start.get().hasOutput()) {
+                return start.get();
+            }
+            CacheResult result = view.accessState(() -> view.hasState()
+                    ? readView(view, target, waitsForRows, start)
+                    : CacheResult.of(CacheOutcome.NOT_SUBTRACTABLE));
+            if (result.hasOutput() || start.isPresent() || view.hasState()) {
+                return result;
+            }
+        }
+    }
+
+    private CacheResult readView(
+            IncrementalView view, IncrementalView.Version target, boolean waitsForRows, Optional<CacheResult> start) {
+        CacheResult step = stepper.stepView(view, target, waitsForRows);
+        if (!step.hasOutput()) {
+            return step;
+        }
+        Optional<Batch> states =
+                view.getTable().computeOriginalStates(target.plan().getLimit());
+        if (states.isEmpty()) {
+            view.discardState();
+            return CacheResult.of(CacheOutcome.NOT_SUBTRACTABLE);
+        }
+        CacheResult.Summary summary = start.orElse(step).summary();
+        return CacheResult.of(summary.outcome(), summary.readRowCount(), List.of(states.get()));
+    }
+
+    private CacheResult seedView(IncrementalView view, IncrementalView.Version version, List<Batch> seed) {
+        RetractableTable table = IncrementalView.createTable(version.plan(), seed);
+        Batch states = table.computeOriginalStates(version.plan().getLimit()).orElseThrow();
+        view.accessState(() -> !view.hasState()
+                        || view.getVersion()
+                                .cut()
+                                .positions()
+                                .isAtOrBefore(version.cut().positions())
+                ? stepper.applyDelta(view, table, version, CacheResult.of(CacheOutcome.SEEDED))
+                : CacheResult.of(CacheOutcome.SEEDED));
+        runInBackground(() -> stepper.requestDelta(
+                version, List.of(new ChangeWindow(TimeRanges.ALL, version.cut().positions())), null, false));
+        scheduleCheckpoint(view);
+        return CacheResult.of(CacheOutcome.SEEDED, 0, List.of(states));
+    }
+
+    private void rejectView(IncrementalView view, CacheOutcome outcome) {
+        rejections.put(view, outcome);
+        view.accessState(() -> {
+            view.discardState();
+            return view;
+        });
+    }
+
+    private void scheduleCheckpoint(IncrementalView view) {
+        List<Member> standbys = peers.listStandbys(view.getPlacementKey());
+        if (view.hasState() && view.getCheckpoints().takeTurn(standbys) && (view.isFromCube() || !standbys.isEmpty())) {
+            runInBackground(() -> {
+                if (!standbys.isEmpty()) {
+                    sendCheckpoint(view, standbys);
+                }
+                return view.isFromCube()
+                        ? starter.readCube(view.getVersion(), CacheRequest.CubePurpose.READ_AHEAD)
+                        : CacheResult.of(CacheOutcome.REFRESHED);
+            });
+        }
+    }
+
+    private void sendCheckpoint(IncrementalView view, List<Member> standbys) {
+        view.copyState().ifPresent(copy -> {
+            byte[] states = BatchCodec.encodeTransient(copy.states());
+            if (states.length <= MAX_CHECKPOINT_BYTES) {
+                CacheRequest.Checkpoint checkpoint = new CacheRequest.Checkpoint(
+                        copy.version().cut(), copy.version().plan().getFragment(), states);
+                standbys.forEach(standby -> peers.sendCheckpoint(standby, checkpoint));
+            }
+        });
+    }
+
+    private void runInBackground(Supplier<CacheResult> work) {
+        threads.execute(() -> {
+            try {
+                CacheResult.catchFailure(work);
+            } catch (SonmarException e) {
+                LOGGER.warn("The upkeep of a view failed: {}", e.getMessage());
+            }
+        });
+    }
+}

@@ -1,0 +1,192 @@
+package com.sonmar.union;
+
+import com.google.common.primitives.Longs;
+import com.sonmar.archive.Archive;
+import com.sonmar.archive.ArchiveFile;
+import com.sonmar.archive.ArchiveReader;
+import com.sonmar.archive.ArchiveSnapshot;
+import com.sonmar.archive.FileGroup;
+import com.sonmar.archive.RowGroup;
+import com.sonmar.archive.cache.ColumnBlocks;
+import com.sonmar.archive.cache.ColumnCache;
+import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.EncodedBatch;
+import com.sonmar.common.concurrent.TaskGroup;
+import com.sonmar.common.schema.ScanBounds;
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.keyed.KeyChanges;
+import com.sonmar.keyed.KeyLocator;
+import com.sonmar.keyed.KeyRanges;
+import com.sonmar.metadata.TableEntry;
+import com.sonmar.union.tail.TailChanges;
+import com.sonmar.union.tail.TailStore;
+import com.sonmar.union.tail.TailView;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+
+/**
+ * Reads log ranges as the rows that they add and remove. A change of a keyed table removes its key's previous version,
+ * which is in the tail if that is beyond the snapshot, and otherwise in one of the snapshot's files. Thread-safe.
+ */
+public final class ChangeReader {
+    private static final int MAX_CONCURRENT_FILE_COUNT = 16;
+
+    private final Archive archive;
+    private final TailStore tails;
+    private final ArchiveReader reader;
+    private final ColumnCache cache;
+    private final KeyLocator locator;
+
+    public ChangeReader(Archive archive, TailStore tails, ArchiveReader reader, ColumnCache cache, KeyLocator locator) {
+        this.archive = archive;
+        this.tails = tails;
+        this.reader = reader;
+        this.cache = cache;
+        this.locator = locator;
+    }
+
+    /**
+     * Returns rows that have {@code columns}, and then the shard and the position of their change.
+     *
+     * @param ranges of different shards; none starts before the coverage of {@code table}
+     */
+    public SignedRows readChanges(TableEntry table, List<LogRange> ranges, List<Integer> columns) {
+        List<Long> coverage = archive.loadCoverage(table).positions();
+        List<TailView> views = tails.getViews(
+                table,
+                ranges.stream()
+                        .map(range -> new LogRange(range.shard(), coverage.get(range.shard()), range.end()))
+                        .toList());
+        SignedRows rows = SignedRows.createEmpty();
+        List<TailChanges> unresolved = new ArrayList<>();
+        for (int index = 0; index < ranges.size(); index++) {
+            TailChanges changes = views.get(index).readChanges(ranges.get(index).start(), columns);
+            rows.addAll(changes.getRows());
+            if (!changes.getFirstChanges().isEmpty()) {
+                unresolved.add(changes);
+            }
+        }
+        if (!unresolved.isEmpty()) {
+            rows.removed().addAll(readArchivedVersions(table, unresolved, columns));
+        }
+        return rows;
+    }
+
+    /** Loads what {@link #readChanges} needs of a keyed table's newest files, until they have {@code maxRowCount} rows. */
+    public void preloadFiles(
+            TableEntry table,
+            List<Integer> shards,
+            List<Integer> columns,
+            long maxRowCount,
+            Consumer<Supplier<?>> stepRunner) {
+        ArchiveSnapshot snapshot = archive.loadSnapshot(table);
+        List<FileGroup> groups = snapshot.getGroups().stream()
+                .sorted(Comparator.comparingLong(FileGroup::getSequenceNumber).reversed())
+                .toList();
+        try (TaskGroup tasks = new TaskGroup(MAX_CONCURRENT_FILE_COUNT)) {
+            long rowCount = 0;
+            for (int index = 0; index < groups.size() && rowCount < maxRowCount; index++) {
+                for (ArchiveFile file :
+                        snapshot.listFiles(groups.get(index), Long.MAX_VALUE).reversed()) {
+                    if (shards.contains(file.shard()) && rowCount < maxRowCount) {
+                        rowCount += file.rowCount();
+                        tasks.submit(() -> preloadFile(table.definition(), file, columns, stepRunner));
+                    }
+                }
+            }
+            tasks.awaitCompletion();
+        }
+    }
+
+    private void preloadFile(
+            TableDefinition table, ArchiveFile file, List<Integer> columns, Consumer<Supplier<?>> stepRunner) {
+        reader.loadDeletedRows(file);
+        locator.loadIndex(table, file);
+        for (RowGroup rowGroup : reader.listRowGroups(table, file, ScanBounds.ALL)) {
+            stepRunner.accept(cache.fetchColumns(table, file, rowGroup, columns));
+        }
+    }
+
+    private Collection<EncodedBatch> readArchivedVersions(
+            TableEntry table, List<TailChanges> shards, List<Integer> columns) {
+        TableDefinition definition = table.definition();
+        ScanBounds bounds = KeyRanges.findKeyBounds(
+                definition,
+                shards.stream()
+                        .flatMap(changes -> changes.getLeadingKeys().stream())
+                        .toList());
+        Map<Integer, List<ArchiveFile>> filesByShard = archive.loadSnapshot(table).planFiles(bounds).stream()
+                .collect(Collectors.groupingBy(ArchiveFile::shard));
+        Queue<EncodedBatch> versions = new ConcurrentLinkedQueue<>();
+        try (TaskGroup tasks = new TaskGroup(MAX_CONCURRENT_FILE_COUNT)) {
+            for (TailChanges changes : shards) {
+                if (filesByShard.get(changes.getShard()) instanceof List<ArchiveFile> files) {
+                    tasks.submit(() -> files.forEach(file ->
+                            readRows(definition, file, findLiveRows(definition, file, changes), columns, versions)));
+                }
+            }
+            tasks.awaitCompletion();
+        }
+        return versions;
+    }
+
+    /** Returns the position of the change that supersedes each row. */
+    private NavigableMap<Integer, Long> findLiveRows(TableDefinition table, ArchiveFile file, TailChanges changes) {
+        NavigableMap<Integer, Long> positionsByRow = new TreeMap<>();
+        for (KeyChanges keys : changes.getFirstChanges()) {
+            locator.matchKeys(
+                    table, file, keys.keys(), (index, row) -> positionsByRow.put(row, keys.positions()[index]));
+        }
+        if (!positionsByRow.isEmpty()) {
+            positionsByRow.keySet().removeIf(reader.loadDeletedRows(file)::contains);
+        }
+        return positionsByRow;
+    }
+
+    private void readRows(
+            TableDefinition table,
+            ArchiveFile file,
+            NavigableMap<Integer, Long> positionsByRow,
+            List<Integer> columns,
+            Collection<EncodedBatch> output) {
+        if (positionsByRow.isEmpty()) {
+            return;
+        }
+        for (RowGroup rowGroup : reader.listRowGroups(table, file, ScanBounds.ALL)) {
+            int endRow = rowGroup.firstRow() + rowGroup.rowCount();
+            List<ColumnBlocks> blocks = null;
+            while (!positionsByRow.isEmpty() && positionsByRow.firstKey() < endRow) {
+                blocks = blocks != null
+                        ? blocks
+                        : cache.fetchColumns(table, file, rowGroup, columns).get();
+                int block = (positionsByRow.firstKey() - rowGroup.firstRow()) / Batch.TARGET_ROW_COUNT;
+                int firstRow = rowGroup.firstRow() + block * Batch.TARGET_ROW_COUNT;
+                int rowCount = Math.min(Batch.TARGET_ROW_COUNT, endRow - firstRow);
+                Map<Integer, Long> matches = positionsByRow.headMap(firstRow + rowCount);
+                int[] rows = matches.keySet().stream()
+                        .mapToInt(row -> row - firstRow)
+                        .toArray();
+                output.add(TailChanges.createRemovals(
+                        new EncodedBatch(
+                                blocks.stream()
+                                        .map(column -> column.getBlock(block, rowCount))
+                                        .toList(),
+                                rows,
+                                rows.length),
+                        file.shard(),
+                        Longs.toArray(matches.values())));
+                matches.clear();
+            }
+        }
+    }
+}

@@ -1,0 +1,164 @@
+package com.sonmar.union.tail;
+
+import com.sonmar.common.concurrent.Futures;
+import com.sonmar.common.error.SonmarException;
+import com.sonmar.log.CutRound;
+import com.sonmar.log.DataEntry;
+import com.sonmar.log.LogReader;
+import com.sonmar.log.ReadRequest;
+import com.sonmar.log.ReadResult;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentMap;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Serves the tails of all tables from one long poll for each shard. A query then finds the entries before its cut in memory,
+ * and the calls to the log do not grow with the tables or the queries. Thread-safe.
+ */
+public final class SharedLogReader implements LogReader, AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(SharedLogReader.class);
+    private static final long MAX_RETAINED_BYTES =
+            Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 32);
+    private static final int ENTRY_OVERHEAD_BYTES = 128;
+    private static final Duration POLL_WAIT = Duration.ofSeconds(1);
+
+    /** After this, a reader asks the log itself, whose errors then reach it. */
+    private static final Duration ARRIVAL_TIMEOUT = Duration.ofMillis(100);
+
+    private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(30);
+
+    private final LogReader log;
+    private final int maxShardBytes;
+    private final ConcurrentMap<Integer, ShardPoller> pollers = new ConcurrentHashMap<>();
+    private volatile Set<Integer> ownedShards = Set.of();
+
+    public SharedLogReader(LogReader log) {
+        this.log = log;
+        maxShardBytes = (int) Math.min(4 << 20, MAX_RETAINED_BYTES / log.getShardCount());
+    }
+
+    /** Sets the shards of which this process needs every table's entries. Only those are polled. */
+    public void setOwnedShards(Set<Integer> shards) {
+        ownedShards = shards;
+    }
+
+    @Override
+    public int getShardCount() {
+        return log.getShardCount();
+    }
+
+    @Override
+    public CompletableFuture<CutRound> runCutRound() {
+        return log.runCutRound();
+    }
+
+    @Override
+    public CompletableFuture<ReadResult> read(ReadRequest request) {
+        boolean isForCut = !request.maxWait().isZero();
+        if (isForCut && ownedShards.contains(request.shard())) {
+            pollers.computeIfAbsent(request.shard(), ShardPoller::new).lastUseNanos = System.nanoTime();
+        }
+        ShardPoller poller = pollers.get(request.shard());
+        if (poller == null) {
+            return log.read(request);
+        }
+        CompletableFuture<Boolean> arrival = poller.nextArrival;
+        if (!isForCut || poller.end != request.fromPosition()) {
+            return poller.readEntries(request);
+        }
+        return arrival.copy()
+                .completeOnTimeout(false, ARRIVAL_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                .thenCompose(_ -> poller.readEntries(request));
+    }
+
+    @Override
+    public void close() {
+        ownedShards = Set.of();
+        pollers.values().forEach(poller -> poller.thread.interrupt());
+    }
+
+    private final class ShardPoller {
+        private final int shard;
+        private final Thread thread = Thread.ofVirtual().unstarted(this::pollShard);
+        private final Deque<DataEntry> entries = new ArrayDeque<>();
+        private long start = Long.MAX_VALUE;
+        private volatile long end = -1;
+        private long retainedBytes;
+        private volatile CompletableFuture<Boolean> nextArrival = new CompletableFuture<>();
+        private volatile long lastUseNanos = System.nanoTime();
+
+        ShardPoller(int shard) {
+            this.shard = shard;
+            thread.start();
+        }
+
+        CompletableFuture<ReadResult> readEntries(ReadRequest request) {
+            return findEntries(request).map(CompletableFuture::completedFuture).orElseGet(() -> log.read(request));
+        }
+
+        private synchronized Optional<ReadResult> findEntries(ReadRequest request) {
+            long position = request.fromPosition();
+            if (position < start
+                    || position > end
+                    || (position == end && !request.maxWait().isZero())) {
+                return Optional.empty();
+            }
+            Long tableId = request.tableId();
+            List<DataEntry> found = new ArrayList<>();
+            for (DataEntry entry : entries.reversed()) {
+                if (entry.position() < position) {
+                    break;
+                }
+                if (tableId == null || entry.tableId() == tableId) {
+                    found.add(entry);
+                }
+            }
+            return Optional.of(new ReadResult(found.reversed(), end));
+        }
+
+        private void pollShard() {
+            try {
+                long position = Futures.getResult(log.runCutRound()).positions().get(shard);
+                while (ownedShards.contains(shard) && System.nanoTime() - lastUseNanos < IDLE_TIMEOUT.toNanos()) {
+                    ReadResult result = Futures.getResult(
+                            log.read(new ReadRequest(shard, position, null, maxShardBytes, POLL_WAIT)));
+                    addEntries(position, result).complete(true);
+                    position = result.nextPosition();
+                }
+            } catch (SonmarException e) {
+                LOGGER.debug("Stopped polling shard {}: {}", shard, e.getMessage());
+            } finally {
+                pollers.remove(shard, this);
+                nextArrival.complete(false);
+            }
+        }
+
+        /** Returns the future that readers of these entries wait for. */
+        private synchronized CompletableFuture<Boolean> addEntries(long position, ReadResult result) {
+            for (DataEntry entry : result.entries()) {
+                entries.addLast(entry);
+                retainedBytes += ENTRY_OVERHEAD_BYTES + entry.payload().length;
+            }
+            start = Math.min(start, position);
+            end = result.nextPosition();
+            while (retainedBytes > maxShardBytes) {
+                DataEntry oldest = entries.removeFirst();
+                retainedBytes -= ENTRY_OVERHEAD_BYTES + oldest.payload().length;
+                start = oldest.position() + 1;
+            }
+            CompletableFuture<Boolean> arrival = nextArrival;
+            nextArrival = new CompletableFuture<>();
+            return arrival;
+        }
+    }
+}
