@@ -48,7 +48,7 @@ final class IcebergFileIo implements FileIO {
             this.location = location;
         }
 
-        /** Every location has a random part, so the object does not exist. */
+        /** Every location has a random part or a hash of its content, so no object changes. */
         @Override
         public PositionOutputStream create() {
             return new UploadStream(location);

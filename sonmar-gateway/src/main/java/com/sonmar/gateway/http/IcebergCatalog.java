@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
 import com.sonmar.archive.Archive;
 import com.sonmar.archive.ArchiveSettings;
+import com.sonmar.archive.PublishedMetadata;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.security.Privilege;
@@ -14,7 +15,6 @@ import com.sonmar.coordinator.PinnedCut;
 import com.sonmar.gateway.schema.StagingNames;
 import com.sonmar.gateway.security.User;
 import com.sonmar.gateway.session.SessionServices;
-import com.sonmar.metadata.ArchivePointer;
 import com.sonmar.metadata.TableEntry;
 import java.net.HttpURLConnection;
 import java.net.URI;
@@ -137,12 +137,11 @@ public record IcebergCatalog(SessionServices services, Archive archive, String c
                     .findTable(name)
                     .orElseThrow(() -> toNotFound(SqlState.UNDEFINED_TABLE, "table", name));
             services.getPermissions(user).checkPrivilege(table.definition(), Privilege.READ);
-            ArchivePointer pointer = table.archive();
-            if (pointer != null) {
-                body.put("metadata-location", pointer.metadataLocation());
+            PublishedMetadata metadata = PublishedMetadata.publishTable(archive, table, clusterId);
+            if (metadata.location() != null) {
+                body.put("metadata-location", metadata.location());
             }
-            body.putRawValue(
-                    "metadata", new RawValue(archive.loadSnapshot(table).formatMetadata(clusterId)));
+            body.putRawValue("metadata", new RawValue(metadata.json()));
             body.putObject("config");
         }
     }

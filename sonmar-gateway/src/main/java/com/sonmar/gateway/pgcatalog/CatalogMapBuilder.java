@@ -57,7 +57,8 @@ final class CatalogMapBuilder {
                         .forEach(relation -> relation.comments()
                                 .forEach((column, text) -> putEntry(relation.oid() + "/" + column, text)));
             case DEFINITIONS -> {
-                snapshot.streamViews().forEach(view -> putEntry(view.oid() + "/view", view.getViewDefinition()));
+                snapshot.streamViews()
+                        .forEach(view -> putEntry(view.oid() + "/view", snapshot.formatViewDefinition(view)));
                 snapshot.streamKeyedTables().forEach(this::putKeyDefinitions);
             }
             case PRIVILEGES ->

@@ -103,11 +103,6 @@ record CatalogRelation(
                 .formatted(quoteIdentifier(getKeyName()), schemaPrefix, quoteIdentifier(name), joinKeyColumns());
     }
 
-    @Nullable
-    String getViewDefinition() {
-        return view == null ? null : view.sql();
-    }
-
     private String joinKeyColumns() {
         return getKeyColumns().stream()
                 .map(column -> quoteIdentifier(column.name()))

@@ -7,6 +7,7 @@ import com.sonmar.archive.SnapshotTotals;
 import com.sonmar.common.schema.CatalogObject;
 import com.sonmar.common.schema.CatalogObject.Account;
 import com.sonmar.common.security.Privilege;
+import com.sonmar.gateway.schema.CatalogLookup;
 import com.sonmar.gateway.security.AccountTables;
 import com.sonmar.gateway.security.Permissions;
 import com.sonmar.gateway.security.User;
@@ -14,6 +15,7 @@ import com.sonmar.gateway.system.SystemContext;
 import com.sonmar.gateway.system.SystemTables;
 import com.sonmar.metadata.Catalog;
 import com.sonmar.metadata.TableEntry;
+import com.sonmar.sql.binder.ViewDefinition;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +23,7 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The objects that one statement sees. Statistics are those of the archive, so they lag by the tiering interval. */
 record CatalogSnapshot(SystemContext context, SystemTables systemTables, Archive archive) {
@@ -42,6 +45,14 @@ record CatalogSnapshot(SystemContext context, SystemTables systemTables, Archive
     /** A system table counts as a view. */
     Stream<CatalogRelation> streamViews() {
         return streamRelations().filter(relation -> !relation.isTable());
+    }
+
+    /** Returns null for a system table. */
+    @Nullable
+    String formatViewDefinition(CatalogRelation relation) {
+        return relation.view() == null
+                ? null
+                : ViewDefinition.formatQuery(relation.view(), new CatalogLookup(context.getCatalog(), systemTables));
     }
 
     Stream<Account> streamUsers() {

@@ -33,7 +33,7 @@ final class InformationSchemaRows {
     static Stream<CatalogRow> listViews(CatalogSnapshot snapshot) {
         return snapshot.streamViews()
                 .map(view -> createRow(view)
-                        .set("view_definition", view.getViewDefinition())
+                        .set("view_definition", snapshot.formatViewDefinition(view))
                         .set("check_option", "NONE")
                         .set("is_updatable", "NO")
                         .set("is_insertable_into", "NO")

@@ -132,7 +132,7 @@ final class RelationRows {
                         .set("schemaname", view.schema())
                         .set("viewname", view.name())
                         .set("viewowner", CatalogSnapshot.OWNER_NAME)
-                        .set("definition", view.getViewDefinition()));
+                        .set("definition", snapshot.formatViewDefinition(view)));
     }
 
     static Stream<CatalogRow> listTableStatistics(CatalogSnapshot snapshot) {

@@ -155,6 +155,7 @@ final class ExpressionBinder {
     private Expression bindColumn(ColumnName column) {
         Scope.Field field = scope.findField(column);
         if (field != null) {
+            context.getNamedRelations().recordUse(uses -> uses.addColumn(column, scope, field));
             return field.value();
         }
         String qualifier = column.qualifier();
@@ -162,6 +163,7 @@ final class ExpressionBinder {
         boolean isTableKnown = qualifier != null && scope.findTable(qualifier) != null;
         for (Correlation outer : environment.correlations()) {
             if (!isTableKnown && outer.getScope().findField(column) instanceof Scope.Field outerField) {
+                context.getNamedRelations().recordUse(uses -> uses.addColumn(column, outer.getScope(), outerField));
                 return outer.addReference(outerField.value());
             }
             isTableKnown |= qualifier != null && outer.getScope().findTable(qualifier) != null;

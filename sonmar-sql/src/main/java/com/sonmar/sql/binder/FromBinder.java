@@ -108,7 +108,7 @@ final class FromBinder {
                 .toList();
         List<Expression> primaryKey =
                 table.primaryKey().stream().map(columns::get).toList();
-        Table entry = new Table(alias == null ? table.name() : alias.name(), fields, primaryKey);
+        Table entry = new Table(alias == null ? table.name() : alias.name(), fields, primaryKey, null);
         return new Source(scan, new Scope(List.of(entry), fields));
     }
 
@@ -117,12 +117,8 @@ final class FromBinder {
         return switch (item) {
             case TableReference table -> {
                 BoundQuery commonTable = table.schema() == null ? environment.findCommonTable(table.name()) : null;
-                if (commonTable == null) {
-                    environment.checkHintScope(table.offset(), table.name());
-                    commonTable = context.getNamedRelations().findRelation(context, table);
-                }
                 yield commonTable == null
-                        ? bindScan(context.getTable(table), table.alias())
+                        ? bindCatalogRelation(table)
                         : toSource(commonTable, table.name(), table.alias());
             }
             case FromItem.SampledTable(TableReference table, double percentage) -> {
@@ -151,6 +147,16 @@ final class FromBinder {
                         aliased.alias());
             }
         };
+    }
+
+    private Source bindCatalogRelation(TableReference reference) {
+        environment.checkHintScope(reference.offset(), reference.name());
+        NamedRelations relations = context.getNamedRelations();
+        Alias alias = relations.resolveAlias(reference);
+        BoundQuery query = relations.findRelation(context, reference);
+        Source source =
+                query == null ? bindScan(context.getTable(reference), alias) : toSource(query, reference.name(), alias);
+        return new Source(source.relation(), source.scope().withReference(reference));
     }
 
     /** The alias of a function with one column also names that column. */

@@ -9,6 +9,7 @@ import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.sql.parser.SqlParser;
 import com.sonmar.sql.statement.TableLookup;
+import com.sonmar.sql.syntax.Alias;
 import com.sonmar.sql.syntax.FromItem.TableReference;
 import com.sonmar.sql.syntax.QueryNode;
 import com.sonmar.sql.syntax.SqlException;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Resolves the names of relations in one statement. As in PostgreSQL, pg_catalog is searched first. */
@@ -30,6 +32,9 @@ final class NamedRelations {
     /** The sources of the view whose text is being bound. */
     private Map<String, Source> sources = Map.of();
 
+    /** Receives the names of the view text that is being bound, if that text is to be rewritten. */
+    private @Nullable NameUses uses;
+
     private int viewExpansionCount;
 
     NamedRelations(TableLookup tables) {
@@ -39,7 +44,7 @@ final class NamedRelations {
     /** Binds a view or a system table, and returns null if {@code reference} names neither. */
     @Nullable
     BoundQuery findRelation(BindContext context, TableReference reference) {
-        String systemName = Objects.requireNonNullElse(reference.schema(), "pg_catalog") + "." + reference.name();
+        String systemName = toSystemName(reference);
         List<Column> columns = tables.findSystemTable(systemName).orElse(null);
         if (columns != null) {
             PlanNode plan = new PlanNode.TableFunction(
@@ -55,7 +60,7 @@ final class NamedRelations {
         if (view == null) {
             return null;
         }
-        BoundQuery query = bindViewText(context, view.sql(), view.sources());
+        BoundQuery query = bindViewText(context, view.sql(), view.sources(), null);
         List<String> names = getNames(source == null ? view.columns() : toSourceColumns(view.columns(), source));
         if (query.outputs().size() != view.columns().size()) {
             throw SqlState.UNDEFINED_COLUMN.toException("a column of view \"%s\" does not exist", view.name());
@@ -95,13 +100,41 @@ final class NamedRelations {
         return storedTablesById.getOrDefault(table.id(), table);
     }
 
-    private BoundQuery bindViewText(BindContext context, String sql, Map<String, Source> viewSources) {
+    /** Returns the alias of {@code reference}, without the column aliases whose columns were dropped after its view was defined. */
+    @Nullable
+    Alias resolveAlias(TableReference reference) {
+        Source source = sources.get(reference.name());
+        if (source == null
+                || !reference.isInPublicSchema()
+                || tables.findSystemTable(toSystemName(reference)).isPresent()) {
+            return reference.alias();
+        }
+        RelationUse relation = tables.findViewById(source.relationId())
+                .map(view -> new RelationUse(reference, source, view.name(), view.columns()))
+                .orElseGet(() -> {
+                    TableDefinition table = getStoredTable(getTable(reference));
+                    return new RelationUse(reference, source, table.name(), table.columns());
+                });
+        recordUse(names -> names.relations().put(reference, relation));
+        return relation.getCurrentAlias();
+    }
+
+    void recordUse(Consumer<NameUses> recorder) {
+        if (uses != null) {
+            recorder.accept(uses);
+        }
+    }
+
+    BoundQuery bindViewText(
+            BindContext context, String sql, Map<String, Source> viewSources, @Nullable NameUses viewUses) {
         if (++viewExpansionCount > MAX_VIEW_EXPANSION_COUNT) {
             throw SqlState.STATEMENT_TOO_COMPLEX.toException(
                     "statement expands more than %d views", MAX_VIEW_EXPANSION_COUNT);
         }
         Map<String, Source> outerSources = sources;
+        NameUses outerUses = uses;
         sources = viewSources;
+        uses = viewUses;
         context.enterNesting();
         try {
             return new QueryBinder(Environment.of(context))
@@ -112,6 +145,7 @@ final class NamedRelations {
         } finally {
             context.leaveNesting();
             sources = outerSources;
+            uses = outerUses;
         }
     }
 
@@ -126,5 +160,9 @@ final class NamedRelations {
 
     private static List<String> getNames(List<Column> columns) {
         return columns.stream().map(Column::name).toList();
+    }
+
+    private static String toSystemName(TableReference reference) {
+        return Objects.requireNonNullElse(reference.schema(), "pg_catalog") + "." + reference.name();
     }
 }

@@ -6,6 +6,7 @@ import com.sonmar.execution.plan.Plans;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.sql.syntax.ExpressionNode.ColumnName;
 import com.sonmar.sql.syntax.ExpressionNode.Star;
+import com.sonmar.sql.syntax.FromItem.TableReference;
 import com.sonmar.sql.syntax.SqlException;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -23,14 +24,19 @@ record Scope(List<Table> tables, List<Field> fields) {
     /** A {@code hidden} field is not a part of {@code *}. */
     record Field(String name, Expression value, boolean hidden) {}
 
-    record Table(String name, List<Field> fields, List<Expression> primaryKey) {}
+    /** {@code reference} is null unless the table is a relation of the catalog. */
+    record Table(
+            String name,
+            List<Field> fields,
+            List<Expression> primaryKey,
+            @Nullable TableReference reference) {}
 
     /** Returns the scope of one table whose first columns are {@code values}, named by {@code names}. */
     static Scope of(String tableName, List<String> names, List<Expression> values) {
         List<Field> fields = IntStream.range(0, names.size())
                 .mapToObj(index -> new Field(names.get(index), values.get(index), false))
                 .toList();
-        return new Scope(List.of(new Table(tableName, fields, List.of())), fields);
+        return new Scope(List.of(new Table(tableName, fields, List.of(), null)), fields);
     }
 
     static List<Expression> shiftAll(List<Expression> expressions, int distance) {
@@ -44,9 +50,16 @@ record Scope(List<Table> tables, List<Field> fields) {
                         .map(table -> new Table(
                                 table.name(),
                                 shiftFields(table.fields(), distance),
-                                shiftAll(table.primaryKey(), distance)))
+                                shiftAll(table.primaryKey(), distance),
+                                table.reference()))
                         .toList(),
                 shiftFields(fields, distance));
+    }
+
+    /** Returns this scope of one table, which {@code reference} names. */
+    Scope withReference(TableReference reference) {
+        Table table = tables.getFirst();
+        return new Scope(List.of(new Table(table.name(), table.fields(), table.primaryKey(), reference)), fields);
     }
 
     Scope concatenate(Scope right) {

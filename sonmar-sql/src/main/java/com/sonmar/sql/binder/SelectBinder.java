@@ -134,6 +134,7 @@ final class SelectBinder {
                                     : ColumnLabels.getLabel(item.expression(), expression, placeholders));
             list.expressions().add(expression);
         }
+        context.getNamedRelations().recordUse(uses -> uses.addItem(item, from.scope(), list));
         QueryBinder.checkColumnCount(list.names().size());
     }
 

@@ -315,7 +315,7 @@ final class Lexer {
         return character >= 0x80 || character == '_' || Character.isLetter(character);
     }
 
-    private static boolean isIdentifierPart(char character) {
+    static boolean isIdentifierPart(char character) {
         return isIdentifierStart(character) || isDigit(character);
     }
 }

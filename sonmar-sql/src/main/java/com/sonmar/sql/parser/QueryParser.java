@@ -278,13 +278,17 @@ final class QueryParser {
 
     private SelectItem parseSelectItem() {
         int offset = tokens.getOffset();
-        if (tokens.accept("*")) {
-            return new SelectItem(new Star(offset, null), null);
-        }
-        ExpressionNode expression = expressions.parseExpression();
-        boolean hasAlias = tokens.accept("as")
-                || (tokens.peek().isLabel() && !tokens.peek().isKeywordIn(Keywords.LABELS_REQUIRING_AS));
-        return new SelectItem(expression, hasAlias ? tokens.parseLabel() : null);
+        boolean isStar = tokens.accept("*");
+        ExpressionNode expression = isStar ? new Star(offset, null) : expressions.parseExpression();
+        int expressionEnd = tokens.getConsumedEnd();
+        boolean hasAlias = !isStar
+                && (tokens.accept("as")
+                        || (tokens.peek().isLabel() && !tokens.peek().isKeywordIn(Keywords.LABELS_REQUIRING_AS)));
+        String alias = hasAlias ? tokens.parseLabel() : null;
+        return new SelectItem(
+                expression,
+                alias,
+                new QueryBody.ItemSpan(tokens.getText(), offset, expressionEnd, tokens.getConsumedEnd()));
     }
 
     private FromItem parseFromItem() {

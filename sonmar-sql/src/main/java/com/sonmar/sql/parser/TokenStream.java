@@ -74,7 +74,16 @@ final class TokenStream {
 
     /** Returns the text from {@code startOffset} to the end of the last consumed token. */
     String getTextSince(int startOffset) {
-        return text.substring(startOffset, tokens.get(index - 1).end());
+        return text.substring(startOffset, getConsumedEnd());
+    }
+
+    /** Returns the offset after the last consumed token. */
+    int getConsumedEnd() {
+        return tokens.get(index - 1).end();
+    }
+
+    String getText() {
+        return text;
     }
 
     int getOffset() {

@@ -27,7 +27,18 @@ public sealed interface QueryBody permits QueryNode, QueryBody.Select, QueryBody
     /** Two or more operands, combined from left to right. */
     record SetOperation(int offset, SetOperator operator, List<QueryBody> operands) implements QueryBody {}
 
-    record SelectItem(ExpressionNode expression, @Nullable String alias) {}
+    /** {@code span} is null for an item that the parser generates. */
+    record SelectItem(
+            ExpressionNode expression,
+            @Nullable String alias,
+            @Nullable ItemSpan span) {
+        public SelectItem(ExpressionNode expression, @Nullable String alias) {
+            this(expression, alias, null);
+        }
+    }
+
+    /** The offsets of a select item in {@code sql}. Its alias lies between the exclusive {@code expressionEnd} and {@code end}. */
+    record ItemSpan(String sql, int start, int expressionEnd, int end) {}
 
     enum SetOperator {
         UNION_ALL,
