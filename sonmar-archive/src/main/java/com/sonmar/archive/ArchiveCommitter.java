@@ -120,9 +120,15 @@ public final class ArchiveCommitter {
                 Set<String> digests = imported.sources().stream()
                         .map(ImportLedger.Source::digest)
                         .collect(Collectors.toSet());
+                ImportLedger ledger = archive.loadLedger(head);
                 checkNoConflict(
                         head,
-                        archive.loadLedger(head).sources().stream()
+                        Set.copyOf(ledger.sources()).containsAll(imported.replacedSources()),
+                        "a replaced source file is no longer in the import ledger");
+                checkFilesUnchanged(base, head, imported.removedFiles());
+                checkNoConflict(
+                        head,
+                        ledger.withoutSources(imported.replacedSources()).sources().stream()
                                 .noneMatch(source -> digests.contains(source.digest())),
                         "a source file is already in the import ledger");
             }

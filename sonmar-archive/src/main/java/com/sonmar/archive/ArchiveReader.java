@@ -9,6 +9,7 @@ import com.sonmar.archive.parquet.ParquetFooter.ChunkMetadata;
 import com.sonmar.archive.parquet.ParquetFooter.RowGroupMetadata;
 import com.sonmar.archive.parquet.ParquetTypes;
 import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.codec.Checksums;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SqlState;
@@ -29,6 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -151,6 +153,23 @@ public final class ArchiveReader {
                                 : rows.batch().select(liveRows, liveRows.length));
             });
         }
+    }
+
+    /** Like {@link #readLiveRows}, without the rows whose non-null value in the output at {@code filterIndex} satisfies {@code isExcluded}. */
+    public void readLiveRowsExcept(
+            TableDefinition table,
+            ArchiveFile file,
+            List<Integer> columns,
+            int filterIndex,
+            LongPredicate isExcluded,
+            Consumer<Batch> consumer) {
+        readLiveRows(table, file, columns, batch -> {
+            LongVector values = (LongVector) batch.getColumn(filterIndex);
+            int[] rows = IntStream.range(0, batch.rowCount())
+                    .filter(row -> values.isNull(row) || !isExcluded.test(values.values()[row]))
+                    .toArray();
+            consumer.accept(batch.select(rows, rows.length));
+        });
     }
 
     private static boolean overlapsBounds(

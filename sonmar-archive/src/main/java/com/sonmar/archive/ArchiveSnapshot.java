@@ -4,6 +4,8 @@ import static com.sonmar.common.batch.BinarySearch.findPartitionPoint;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.Column;
@@ -15,17 +17,20 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.function.BiConsumer;
 import java.util.function.LongPredicate;
+import java.util.stream.Gatherers;
+import org.apache.iceberg.DataFile;
 import org.apache.iceberg.SnapshotSummary;
 import org.apache.iceberg.TableMetadata;
-import org.apache.iceberg.TableMetadataParser;
 import org.jspecify.annotations.Nullable;
 
 /** One immutable snapshot of a table's archive. Manifests are indexed on first use, and snapshots share the indexes. */
@@ -77,6 +82,30 @@ public final class ArchiveSnapshot {
                     files.add(file);
                 });
         return files;
+    }
+
+    /** Returns the files that may have an imported row of {@code rowIdentities}. It reads every data manifest. */
+    public List<ArchiveFile> findImportedFiles(RangeSet<Long> rowIdentities) {
+        return groups.stream()
+                .gather(Gatherers.mapConcurrent(
+                        Manifests.PARALLELISM, group -> findImportedFiles(group, rowIdentities)))
+                .flatMap(List::stream)
+                .toList();
+    }
+
+    private List<ArchiveFile> findImportedFiles(FileGroup group, RangeSet<Long> rowIdentities) {
+        Set<String> paths = new HashSet<>();
+        getManifests().readFiles(group.getDataManifest(), Manifests.ALL_FIELDS, file -> {
+            IntegerRange range = IcebergSchemas.decodeRange((DataFile) file, StoredColumns.IMPORT_IDENTITY);
+            if (!range.equals(IntegerRange.EMPTY) && rowIdentities.intersects(Range.closed(range.min(), range.max()))) {
+                paths.add(file.location());
+            }
+        });
+        return paths.isEmpty()
+                ? List.of()
+                : listFiles(group, Long.MAX_VALUE).stream()
+                        .filter(file -> paths.contains(file.path()))
+                        .toList();
     }
 
     public List<FileGroup> getGroups() {
@@ -141,15 +170,6 @@ public final class ArchiveSnapshot {
     /** Returns nothing before the table's first commit. */
     public Optional<SnapshotTotals> findTotals() {
         return Optional.ofNullable(metadata).map(value -> SnapshotTotals.fromSnapshot(value.currentSnapshot()));
-    }
-
-    /** Returns Iceberg's table metadata as JSON; before the first commit, that of a table with no snapshot. */
-    public String formatMetadata(String clusterId) {
-        return TableMetadataParser.toJson(
-                metadata != null
-                        ? metadata
-                        : IcebergSchemas.createMetadata(
-                                table, ObjectLocations.getTableLocation(archive.getStore(), clusterId, table.id())));
     }
 
     @Nullable

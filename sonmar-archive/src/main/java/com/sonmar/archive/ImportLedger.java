@@ -1,7 +1,12 @@
 package com.sonmar.archive;
 
+import com.google.common.collect.ImmutableRangeSet;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
 import com.sonmar.common.schema.HiddenColumn;
+import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** The source files that have been imported into a table. */
@@ -15,6 +20,15 @@ public record ImportLedger(List<Source> sources) {
      * @param firstImportRow the table-wide import row number of its first row
      */
     public record Source(String digest, String path, long firstImportRow, long rowCount) {}
+
+    /** Returns the row identities that were assigned to {@code sources}. */
+    public static RangeSet<Long> getRowIdentities(Collection<Source> sources) {
+        return ImmutableRangeSet.unionOf(sources.stream()
+                .map(source -> Range.closedOpen(
+                        toRowIdentity(source.firstImportRow()),
+                        toRowIdentity(source.firstImportRow() + source.rowCount())))
+                .toList());
+    }
 
     /** Returns the negative {@link HiddenColumn#ROW_IDENTITY} of an import row number. */
     public static long toRowIdentity(long importRow) {
@@ -32,5 +46,11 @@ public record ImportLedger(List<Source> sources) {
     public ImportLedger withSources(List<Source> addedSources) {
         return new ImportLedger(
                 Stream.concat(sources.stream(), addedSources.stream()).toList());
+    }
+
+    ImportLedger withoutSources(Set<Source> removedSources) {
+        return new ImportLedger(sources.stream()
+                .filter(source -> !removedSources.contains(source))
+                .toList());
     }
 }

@@ -3,6 +3,7 @@ package com.sonmar.archive;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -55,6 +56,15 @@ public sealed interface SnapshotChange {
     /** Replaces files with others that lack the expired rows. */
     record Retention(List<ArchiveFile> removedFiles, List<WrittenFile> addedFiles) implements SnapshotChange {}
 
-    /** Adds the rows of source files. */
-    record Import(List<ImportLedger.Source> sources, List<WrittenFile> addedFiles) implements SnapshotChange {}
+    /** Adds the rows of {@code sources}, and replaces {@code removedFiles} with files that lack the rows of {@code replacedSources}. */
+    record Import(
+            List<ImportLedger.Source> sources,
+            List<WrittenFile> addedFiles,
+            Set<ImportLedger.Source> replacedSources,
+            List<ArchiveFile> removedFiles)
+            implements SnapshotChange {
+        public Import(List<ImportLedger.Source> sources, List<WrittenFile> addedFiles) {
+            this(sources, addedFiles, Set.of(), List.of());
+        }
+    }
 }

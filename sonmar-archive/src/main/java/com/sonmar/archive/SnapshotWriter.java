@@ -128,9 +128,11 @@ final class SnapshotWriter {
             return archive.loadSnapshot(parent).findLedgerLocation();
         }
         String location = locations.createLocation(".ledger.json");
-        List<ImportLedger.Source> sources =
-                change instanceof SnapshotChange.Import imported ? imported.sources() : List.of();
-        JsonFiles.write(archive.getStore(), location, archive.loadLedger(parent).withSources(sources));
+        ImportLedger ledger = archive.loadLedger(parent);
+        if (change instanceof SnapshotChange.Import imported) {
+            ledger = ledger.withoutSources(imported.replacedSources()).withSources(imported.sources());
+        }
+        JsonFiles.write(archive.getStore(), location, ledger);
         return Optional.of(location);
     }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.Column;
+import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.DataType;
 import com.sonmar.metadata.ArchivePointer;
@@ -21,8 +22,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -155,6 +158,29 @@ class ArchiveCommitterTest {
         assertConflict(() -> committer.commitChange(emptyEntry, imported), "import ledger");
         assertConflict(() -> committer.commitChange(emptyEntry, createRound(emptyEntry, 1)), "an import added keys");
         assertThat(readIds()).containsExactly(1L);
+    }
+
+    @Test
+    void replacementConflictsWithCompactionOfItsFiles() {
+        ImportLedger.Source oldSource = new ImportLedger.Source("old", "a.parquet", 0, 1);
+        ImportLedger.Source newSource = new ImportLedger.Source("new", "a.parquet", 1, 1);
+        committer.commitChange(emptyEntry, new SnapshotChange.Import(List.of(oldSource), writeRow(1)));
+        Function<TableEntry, SnapshotChange> createReplacement = entry -> new SnapshotChange.Import(
+                List.of(newSource),
+                writeRow(2),
+                Set.of(oldSource),
+                fixture.archive.loadSnapshot(entry).planFiles(ScanBounds.ALL));
+        TableEntry base = readHead();
+        committer.commitChange(base, createCompaction(base));
+        TableEntry compacted = readHead();
+
+        assertConflict(() -> committer.commitChange(base, createReplacement.apply(base)), "a file was replaced");
+        committer.commitChange(compacted, createReplacement.apply(compacted));
+
+        assertConflict(() -> committer.commitChange(compacted, createCompaction(compacted)), "a file was replaced");
+        assertConflict(() -> committer.commitChange(compacted, createReplacement.apply(compacted)), "import ledger");
+        assertThat(readIds()).containsExactly(2L);
+        assertThat(fixture.archive.loadLedger(readHead()).sources()).containsExactly(newSource);
     }
 
     /** Returns a committer whose first compare-and-set is handed to {@code fault} and reported as unknown. */

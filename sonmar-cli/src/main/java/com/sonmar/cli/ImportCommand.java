@@ -6,11 +6,13 @@ import com.sonmar.archive.ArchiveSettings;
 import com.sonmar.archive.ObjectStore;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.settings.Setting;
 import com.sonmar.common.settings.Settings;
 import com.sonmar.log.client.RemoteLogClient;
 import com.sonmar.metadata.MetadataSettings;
 import com.sonmar.metadata.zookeeper.ZooKeeperMetadataClient;
 import com.sonmar.rpc.NettyTransport;
+import com.sonmar.tiering.importer.ChangedFilePolicy;
 import com.sonmar.tiering.importer.ImportResult;
 import com.sonmar.tiering.importer.Importer;
 import java.io.PrintWriter;
@@ -38,6 +40,10 @@ import picocli.CommandLine.Spec;
         description =
                 "Load Parquet files straight into a table's archive. Columns are matched by name, and a file whose content has been imported before is skipped.")
 final class ImportCommand implements Runnable {
+    /** With other values than the cluster's, an import would commit objects that the cluster cannot read. */
+    private static final List<Setting<?>> LOCATION_SETTINGS =
+            List.of(MetadataSettings.SERVERS, ArchiveSettings.ENDPOINTS, ArchiveSettings.BUCKET);
+
     @Option(
             names = "--url",
             required = true,
@@ -51,8 +57,15 @@ final class ImportCommand implements Runnable {
     @Option(
             names = "--set",
             paramLabel = "KEY=VALUE",
-            description = "A setting, such as the object store's bucket or credentials.")
+            description = "A setting, such as the object store's credentials.")
     Map<String, String> overrides = new HashMap<>();
+
+    @Option(
+            names = "--changed-files",
+            paramLabel = "POLICY",
+            description =
+                    "For a file whose path was imported with other content: refuse (the default), replace its earlier rows, or append to them.")
+    ChangedFilePolicy changedFilePolicy = ChangedFilePolicy.REFUSE;
 
     @Parameters(
             arity = "1..*",
@@ -73,7 +86,8 @@ final class ImportCommand implements Runnable {
                 ZooKeeperMetadataClient metadata = ZooKeeperMetadataClient.connectTool("import", settings, transport);
                 RemoteLogClient log = RemoteLogClient.start(transport, metadata, settings);
                 ObjectStore store = new ObjectStore(settings)) {
-            ImportResult result = new Importer(metadata, log, store, output::println).importFiles(table, paths);
+            ImportResult result =
+                    new Importer(metadata, log, store, output::println).importFiles(table, paths, changedFilePolicy);
             output.println(String.format(
                     Locale.ROOT,
                     "Imported %,d rows from %,d files into %s; skipped %,d files that were imported before.",
@@ -91,13 +105,23 @@ final class ImportCommand implements Runnable {
         try (Connection connection = DriverManager.getConnection(url, defaults)) {
             values.put(MetadataSettings.SERVERS.key(), showParameter(connection, "sonmar.metadata_address"));
             values.put(ArchiveSettings.ENDPOINTS.key(), showParameter(connection, "sonmar.object_store_endpoints"));
+            values.put(ArchiveSettings.BUCKET.key(), showParameter(connection, "sonmar.object_store_bucket"));
+            values.put(ArchiveSettings.REGION.key(), showParameter(connection, "sonmar.object_store_region"));
         } catch (SQLException e) {
             throw new SonmarException(
                     SqlState.CONNECTION_FAILURE, "could not query the gateway of --url: " + e.getMessage(), e);
         }
+        Settings clusterSettings = new Settings(Map.copyOf(values));
         values.putAll(overrides);
         Settings settings = new Settings(values);
         settings.validate(NodeAssembly.listSettings());
+        for (Setting<?> setting : LOCATION_SETTINGS) {
+            if (!settings.get(setting).equals(clusterSettings.get(setting))) {
+                throw SqlState.INVALID_PARAMETER_VALUE.toException(
+                        "--set %s=%s differs from the cluster's value %s, so the cluster could not read the imported rows; omit the option",
+                        setting.key(), overrides.get(setting.key()), clusterSettings.get(setting));
+            }
+        }
         return settings;
     }
 

@@ -105,7 +105,9 @@ public final class GatewayNode implements RoleService {
                 new SourceCatalog(metadata.getCatalogStore(), registers, coordinator.getCutResolver(), secrets),
                 Map.of(
                         "sonmar.metadata_address", joinItems(settings.get(MetadataSettings.SERVERS)),
-                        "sonmar.object_store_endpoints", joinItems(settings.get(ArchiveSettings.ENDPOINTS))));
+                        "sonmar.object_store_endpoints", joinItems(settings.get(ArchiveSettings.ENDPOINTS)),
+                        "sonmar.object_store_bucket", settings.get(ArchiveSettings.BUCKET),
+                        "sonmar.object_store_region", settings.get(ArchiveSettings.REGION)));
 
         systemTables.register(QueryTable.createTable(services));
         int maxMessageBytes = getBufferLimit(settings, GatewaySettings.MAX_MESSAGE_SIZE);

@@ -1,5 +1,7 @@
 package com.sonmar.tiering;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.math.LongMath;
 import com.sonmar.archive.ArchiveFile;
 import com.sonmar.archive.DataFileWriter;
@@ -7,7 +9,6 @@ import com.sonmar.archive.ObjectLocations;
 import com.sonmar.archive.SnapshotChange;
 import com.sonmar.archive.StoredColumns;
 import com.sonmar.archive.WrittenFile;
-import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.schema.TableOption;
@@ -24,11 +25,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.IntStream;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 
 /** Removes the archived rows whose time is before a UTC day, in passes of bounded size, without committing them. */
-final class TableRetention {
+public final class TableRetention {
     /** A file of one day is removed without being read, so a pass may take many. */
     private static final int MAX_PASS_FILE_COUNT = 10_000;
 
@@ -50,17 +51,26 @@ final class TableRetention {
                 .toEpochDay();
     }
 
+    /** Returns the lowest value of the time column that is retained at {@code now}; nothing if the table has no retention. */
+    public static OptionalLong findFirstRetainedTime(TableDefinition table, Instant now) {
+        String retention = table.options().get(TableOption.RETENTION);
+        return retention == null || table.timeColumn() == null
+                ? OptionalLong.empty()
+                : OptionalLong.of(LongMath.saturatedMultiply(
+                        getFirstRetainedDay(now, IntervalParser.parse(retention)),
+                        StoredColumns.getTimeUnitsPerDay(table)));
+    }
+
     /** Returns nothing if the table has no retention or no expired row. Rows whose time is null stay. */
     Optional<SnapshotChange.Retention> writeChange(TableEntry base) {
         TableDefinition table = base.definition();
-        String retention = table.options().get(TableOption.RETENTION);
-        Integer timeColumn = table.timeColumn();
-        if (retention == null || timeColumn == null) {
+        OptionalLong firstRetainedTime =
+                findFirstRetainedTime(table, context.metadata().getClock().instant());
+        if (firstRetainedTime.isEmpty()) {
             return Optional.empty();
         }
-        long firstTime = LongMath.saturatedMultiply(
-                getFirstRetainedDay(context.metadata().getClock().instant(), IntervalParser.parse(retention)),
-                StoredColumns.getTimeUnitsPerDay(table));
+        int timeColumn = requireNonNull(table.timeColumn());
+        long firstTime = firstRetainedTime.getAsLong();
         DataType type = table.getColumnType(timeColumn);
         ValueRange expiredTimes =
                 new ValueRange(Value.ofNull(type), new Value(type, LongMath.saturatedSubtract(firstTime, 1)));
@@ -89,13 +99,14 @@ final class TableRetention {
     private List<WrittenFile> copyRetainedRows(
             TableDefinition table, ArchiveFile file, int timeColumn, long firstTime) {
         DataFileWriter writer = context.createWriter(locations, table, file.shard());
-        context.reader().readLiveRows(table, file, StoredColumns.getWholeRowColumns(table), batch -> {
-            LongVector times = (LongVector) batch.getColumn(timeColumn);
-            int[] rows = IntStream.range(0, batch.rowCount())
-                    .filter(row -> times.isNull(row) || times.values()[row] >= firstTime)
-                    .toArray();
-            writer.appendRows(batch.select(rows, rows.length));
-        });
+        context.reader()
+                .readLiveRowsExcept(
+                        table,
+                        file,
+                        StoredColumns.getWholeRowColumns(table),
+                        timeColumn,
+                        time -> time < firstTime,
+                        writer::appendRows);
         return writer.finishFiles();
     }
 }

@@ -29,6 +29,7 @@ import com.sonmar.node.NodeContext;
 import com.sonmar.pgwire.Client;
 import com.sonmar.pgwire.StatementResult;
 import com.sonmar.sql.Planner;
+import com.sonmar.tiering.importer.ChangedFilePolicy;
 import com.sonmar.tiering.importer.ImportResult;
 import com.sonmar.tiering.importer.Importer;
 import com.sonmar.union.Cut;
@@ -123,7 +124,8 @@ final class SimulatedGateway implements AutoCloseable {
 
     /** Runs the importer with this process's clients, so that the gateway's faults are also the importer's. */
     ImportResult importFiles(String table, List<Path> paths) {
-        return new Importer(context.metadata(), log, store, _ -> {}).importFiles(table, paths);
+        return new Importer(context.metadata(), log, store, _ -> {})
+                .importFiles(table, paths, ChangedFilePolicy.REFUSE);
     }
 
     static List<List<Long>> toRows(Batch batch) {

@@ -4,7 +4,6 @@ import static com.sonmar.testing.promises.PromiseClusters.addCutHint;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sonmar.archive.parquet.ParquetFileWriter;
-import com.sonmar.cli.Sonmar;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.schema.Column;
@@ -13,8 +12,6 @@ import com.sonmar.testing.SqlClient;
 import com.sonmar.testing.TestCluster;
 import com.sonmar.union.Cut;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -428,13 +425,6 @@ class UnionReadTest {
     }
 
     private static String runImport(Path directory, int expectedExitStatus) {
-        StringWriter output = new StringWriter();
-        String url = cluster.getProcesses().getNode(TestCluster.FIRST_GATEWAY).getJdbcUrl();
-        int exitStatus = Sonmar.createCommandLine()
-                .setOut(new PrintWriter(output, true))
-                .setErr(new PrintWriter(output, true))
-                .execute("import", "--url", url, "--table", "t", directory.toString());
-        assertThat(exitStatus).as(output.toString()).isEqualTo(expectedExitStatus);
-        return output.toString();
+        return ImportRunner.runImport(cluster, expectedExitStatus, "--table=t", directory.toString());
     }
 }

@@ -49,10 +49,7 @@ record ImportUnit(List<Part> parts, List<ImportLedger.Source> completedSources) 
             units.getLast()
                     .completedSources()
                     .add(new ImportLedger.Source(
-                            file.getDigest(),
-                            file.getPath().toAbsolutePath().toString(),
-                            importRow,
-                            file.getRowCount()));
+                            file.getDigest(), file.getCanonicalPath().toString(), importRow, file.getRowCount()));
             importRow += file.getRowCount();
         }
         return units;

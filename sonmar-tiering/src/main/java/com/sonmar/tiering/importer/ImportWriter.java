@@ -2,6 +2,7 @@ package com.sonmar.tiering.importer;
 
 import com.sonmar.archive.Archive;
 import com.sonmar.archive.ArchiveCommitter;
+import com.sonmar.archive.ArchiveFile;
 import com.sonmar.archive.DataFileWriter;
 import com.sonmar.archive.ImportLedger;
 import com.sonmar.archive.LogCoverage;
@@ -9,6 +10,7 @@ import com.sonmar.archive.ObjectLocations;
 import com.sonmar.archive.SnapshotChange;
 import com.sonmar.archive.WrittenFile;
 import com.sonmar.common.concurrent.Futures;
+import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.log.LogClient;
@@ -25,13 +27,15 @@ import com.sonmar.tiering.WriterPool;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 
-/** Writes checked source files in parallel, and commits the completed ones every few seconds. */
+/** Writes checked source files in parallel, and commits the completed ones every few seconds. An import that replaces rows commits only once. */
 final class ImportWriter {
     private static final Duration COMMIT_INTERVAL = Duration.ofSeconds(10);
     private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(1);
+    private static final int MAX_COMMIT_ATTEMPT_COUNT = 10;
     private static final long UNIT_ROW_COUNT = DataFileWriter.MAX_ROW_COUNT / 2;
 
     private final MetadataClient metadata;
@@ -90,8 +94,9 @@ final class ImportWriter {
         }
     }
 
-    /** Writes and commits {@code files}, and returns their row count. */
-    long writeFiles(List<SourceFile> files, long firstImportRow, WriterPool pool) {
+    /** Writes and commits the files of {@code plan}, and returns their row count. */
+    long writeFiles(ImportPlan plan, long firstImportRow, WriterPool pool) {
+        List<SourceFile> files = plan.files();
         long totalRowCount = files.stream().mapToLong(SourceFile::getRowCount).sum();
         int shardCount = metadata.getClusterInfo().shardCount();
         int writerCount = table.isKeyed() ? BucketRouter.getUsedShardCount(table, shardCount) : 1;
@@ -102,14 +107,19 @@ final class ImportWriter {
                 unit -> new WrittenUnit(unit, unit.writeFiles(table, shardCount, writerFactory)),
                 written -> {
                     addUnit(written);
+                    if (plan.replacedSources().isEmpty()
+                            && !written.unit().completedSources().isEmpty()
+                            && System.nanoTime() - lastCommitNanos >= COMMIT_INTERVAL.toNanos()) {
+                        commitPendingSources(Set.of(), pool);
+                    }
                     if (System.nanoTime() - lastProgressNanos >= PROGRESS_INTERVAL.toNanos()) {
                         lastProgressNanos = System.nanoTime();
                         progress.accept("Wrote %,d of %,d rows; committed %,d of %,d files"
                                 .formatted(writtenRowCount, totalRowCount, committedSourceCount, files.size()));
                     }
                 });
-        if (!pendingSources.isEmpty()) {
-            commitPendingSources();
+        if (!pendingSources.isEmpty() || !plan.replacedSources().isEmpty()) {
+            commitPendingSources(plan.replacedSources(), pool);
         }
         return totalRowCount;
     }
@@ -118,27 +128,41 @@ final class ImportWriter {
         pendingFiles.addAll(written.files());
         pendingSources.addAll(written.unit().completedSources());
         writtenRowCount += written.unit().getRowCount();
-        if (!written.unit().completedSources().isEmpty()
-                && System.nanoTime() - lastCommitNanos >= COMMIT_INTERVAL.toNanos()) {
-            commitPendingSources();
-        }
     }
 
-    private void commitPendingSources() {
-        Catalog catalog;
-        try (Pin pin = LatestPins.pinLatestVersion(metadata)) {
-            TableEntry head =
-                    metadata.getCatalogStore().getVersion(pin.getVersion()).getTable(table.id());
-            if (table.isKeyed()) {
-                checkNoLoggedWrite(archive, log, head);
-            }
-            catalog = committer.commitChange(
-                    head, new SnapshotChange.Import(List.copyOf(pendingSources), List.copyOf(pendingFiles)));
-        }
+    private void commitPendingSources(Set<ImportLedger.Source> replacedSources, WriterPool pool) {
+        Catalog catalog = commitChange(replacedSources, pool);
         Futures.getResult(log.writeBarrier(catalog.getContentVersion()));
         committedSourceCount += pendingSources.size();
         pendingSources.clear();
         pendingFiles.clear();
         lastCommitNanos = System.nanoTime();
+    }
+
+    /** Compaction or retention may rewrite a file with replaced rows first. The change is then derived from the new head. */
+    private Catalog commitChange(Set<ImportLedger.Source> replacedSources, WriterPool pool) {
+        for (int attempt = 1; ; attempt++) {
+            try (Pin pin = LatestPins.pinLatestVersion(metadata)) {
+                TableEntry head =
+                        metadata.getCatalogStore().getVersion(pin.getVersion()).getTable(table.id());
+                ImportedRows rows = new ImportedRows(archive, head, pool);
+                List<ArchiveFile> removedFiles = rows.findFiles(replacedSources);
+                List<WrittenFile> addedFiles = new ArrayList<>(pendingFiles);
+                addedFiles.addAll(rows.rewriteFiles(removedFiles, replacedSources, locations));
+                if (table.isKeyed()) {
+                    checkNoLoggedWrite(archive, log, head);
+                }
+                return committer.commitChange(
+                        head,
+                        new SnapshotChange.Import(
+                                List.copyOf(pendingSources), addedFiles, replacedSources, removedFiles));
+            } catch (SonmarException e) {
+                if (e.getState() != SqlState.SERIALIZATION_FAILURE
+                        || replacedSources.isEmpty()
+                        || attempt == MAX_COMMIT_ATTEMPT_COUNT) {
+                    throw e;
+                }
+            }
+        }
     }
 }

@@ -1,15 +1,13 @@
 package com.sonmar.tiering.importer;
 
 import com.sonmar.archive.Archive;
-import com.sonmar.archive.ArchiveFile;
-import com.sonmar.archive.ArchiveReader;
 import com.sonmar.archive.ImportLedger;
 import com.sonmar.archive.ObjectStore;
 import com.sonmar.archive.maintenance.TaskNames;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SqlState;
-import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.common.schema.TableOption;
 import com.sonmar.log.LogClient;
 import com.sonmar.logoffload.OffloadStore;
 import com.sonmar.logoffload.OffloadingLogClient;
@@ -19,13 +17,12 @@ import com.sonmar.metadata.MetadataClient;
 import com.sonmar.metadata.Pin;
 import com.sonmar.metadata.TableEntry;
 import com.sonmar.metadata.TaskLease;
+import com.sonmar.tiering.TableRetention;
 import com.sonmar.tiering.WriterPool;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 
@@ -39,7 +36,6 @@ public final class Importer {
 
     private static final Duration LEASE_RETRY_DELAY = Duration.ofMillis(250);
     private static final int MAX_THREAD_COUNT = 64;
-    private static final double CHUNK_CACHE_FRACTION = 0.05;
 
     private final MetadataClient metadata;
     private final LogClient log;
@@ -54,8 +50,11 @@ public final class Importer {
         archive = new Archive(store);
     }
 
-    /** Imports files and directories, and returns when every later query sees their rows. */
-    public ImportResult importFiles(String tableName, List<Path> paths) {
+    /**
+     * Imports files and directories, and returns when every later query sees their rows. If retention has removed rows of
+     * a file and still excludes them, it throws SQLSTATE 55000 after it has imported the other files.
+     */
+    public ImportResult importFiles(String tableName, List<Path> paths, ChangedFilePolicy policy) {
         TableDefinition table =
                 metadata.getCatalogStore().readLatest().getTable(tableName).definition();
         try (WriterPool pool = new WriterPool(MAX_THREAD_COUNT)) {
@@ -64,24 +63,48 @@ public final class Importer {
             List<SourceFile> files = pool.runJobs(filePaths, path -> new SourceFile(path, table));
             try (TaskLease lease = acquireLease(table)) {
                 ImportLedger ledger;
-                List<SourceFile> newFiles;
+                ImportPlan plan;
                 try (Pin pin = LatestPins.pinLatestVersion(metadata)) {
                     Catalog catalog = metadata.getCatalogStore().getVersion(pin.getVersion());
                     // An earlier import may have crashed between a commit and its barrier.
                     Futures.getResult(log.writeBarrier(catalog.getContentVersion()));
                     TableEntry entry = catalog.getTable(table.id());
                     ledger = archive.loadLedger(entry);
-                    newFiles = selectNewFiles(files, ledger);
-                    if (table.isKeyed() && !newFiles.isEmpty()) {
+                    ImportedRows rows = new ImportedRows(archive, entry, pool);
+                    ImportPlanner planner = new ImportPlanner(table, ledger, files, policy, progress);
+                    planner.planIncompleteFiles(
+                            rows,
+                            TableRetention.findFirstRetainedTime(
+                                    entry.definition(), metadata.getClock().instant()),
+                            !table.isKeyed() || !archive.loadCoverage(entry).hasRows());
+                    plan = planner.getPlan();
+                    if (table.isKeyed() && plan.changesTable()) {
                         ImportWriter.checkNoLoggedWrite(archive, log, entry);
                         progress.accept("Checking that primary keys are unique");
-                        new DuplicateKeyCheck(table, listKeySources(entry, newFiles), pool).checkKeys();
+                        new DuplicateKeyCheck(table, listKeySources(table, rows, plan), pool).checkKeys();
                     }
                 }
                 long rowCount = new ImportWriter(metadata, log, archive, table, lease, progress)
-                        .writeFiles(newFiles, ledger.findNextImportRow(), pool);
-                return new ImportResult(newFiles.size(), rowCount, files.size() - newFiles.size());
+                        .writeFiles(plan, ledger.findNextImportRow(), pool);
+                checkNoExpiredFile(table, plan, rowCount);
+                return new ImportResult(
+                        plan.files().size(),
+                        rowCount,
+                        files.size() - plan.files().size());
             }
+        }
+    }
+
+    private static void checkNoExpiredFile(TableDefinition table, ImportPlan plan, long importedRowCount) {
+        if (!plan.expiredFiles().isEmpty()) {
+            throw SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.toException(
+                    "table \"%s\" lacks rows of %d files, such as %s, because they are older than its retention of '%s'; raise the retention or omit those files. The other files are complete: %d rows were imported from %d files",
+                    table.name(),
+                    plan.expiredFiles().size(),
+                    plan.expiredFiles().getFirst().getPath(),
+                    table.options().get(TableOption.RETENTION),
+                    importedRowCount,
+                    plan.files().size());
         }
     }
 
@@ -101,33 +124,10 @@ public final class Importer {
                 table.name(), LEASE_TIMEOUT.toSeconds());
     }
 
-    private List<SourceFile> selectNewFiles(List<SourceFile> files, ImportLedger ledger) {
-        Map<String, String> pathsByDigest = new HashMap<>();
-        ledger.sources().forEach(source -> pathsByDigest.put(source.digest(), source.path()));
-        List<SourceFile> newFiles = new ArrayList<>();
-        for (SourceFile file : files) {
-            String path = file.getPath().toAbsolutePath().toString();
-            String earlierPath = pathsByDigest.putIfAbsent(file.getDigest(), path);
-            if (earlierPath == null) {
-                newFiles.add(file);
-            } else if (!earlierPath.equals(path) && file.getRowCount() > 0) {
-                progress.accept("Skipping %s, which has the same content as %s".formatted(path, earlierPath));
-            }
-        }
-        return newFiles;
-    }
-
-    private List<DuplicateKeyCheck.KeySource> listKeySources(TableEntry entry, List<SourceFile> files) {
-        TableDefinition table = entry.definition();
-        ArchiveReader reader = new ArchiveReader(archive.getStore(), CHUNK_CACHE_FRACTION);
-        List<DuplicateKeyCheck.KeySource> sources = new ArrayList<>();
-        for (ArchiveFile file : archive.loadSnapshot(entry).planFiles(ScanBounds.ALL)) {
-            sources.add(new DuplicateKeyCheck.KeySource(
-                    file.getLiveRowCount(),
-                    consumer -> reader.readLiveRows(table, file, table.primaryKey(), keys -> consumer.accept(keys, 0)),
-                    row -> "an earlier import"));
-        }
-        for (SourceFile file : files) {
+    private static List<DuplicateKeyCheck.KeySource> listKeySources(
+            TableDefinition table, ImportedRows rows, ImportPlan plan) {
+        List<DuplicateKeyCheck.KeySource> sources = new ArrayList<>(rows.listKeySources(plan.replacedSources()));
+        for (SourceFile file : plan.files()) {
             file.getRowGroups()
                     .forEach(rowGroup -> sources.add(new DuplicateKeyCheck.KeySource(
                             rowGroup.rowCount(),

@@ -70,6 +70,11 @@ final class SourceFile {
         return path;
     }
 
+    /** Returns the path that the import ledger records. */
+    Path getCanonicalPath() {
+        return SourcePaths.toCanonicalPath(path);
+    }
+
     String getDigest() {
         return digest;
     }

@@ -1,5 +1,7 @@
 package com.sonmar.tiering.importer;
 
+import static java.util.Objects.requireNonNull;
+
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import java.io.IOException;
@@ -39,6 +41,19 @@ final class SourcePaths {
         }
         TableFormat.checkStandaloneFiles(files);
         return List.copyOf(files);
+    }
+
+    /** Returns the absolute path with the symbolic links, {@code .} and {@code ..} of its directory resolved. It need not exist. */
+    static Path toCanonicalPath(Path file) {
+        try {
+            return requireNonNull(file.toAbsolutePath().getParent())
+                    .toFile()
+                    .getCanonicalFile()
+                    .toPath()
+                    .resolve(file.getFileName());
+        } catch (IOException e) {
+            throw toReadError(file, e);
+        }
     }
 
     static SonmarException toReadError(Path path, Exception cause) {

@@ -412,7 +412,7 @@ class ImporterTest {
 
     private static ImportResult importPath(TableDefinition table, Path path) {
         return new Importer(fixture.metadata, fixture.log, fixture.store, line -> {})
-                .importFiles(table.name(), List.of(path));
+                .importFiles(table.name(), List.of(path), ChangedFilePolicy.REFUSE);
     }
 
     private static List<List<Object>> createEvents(int firstId, int endId) {

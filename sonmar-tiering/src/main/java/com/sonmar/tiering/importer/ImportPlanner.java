@@ -1,0 +1,153 @@
+package com.sonmar.tiering.importer;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Multimaps;
+import com.sonmar.archive.ImportLedger;
+import com.sonmar.common.batch.LongVector;
+import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.TableDefinition;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
+import org.roaringbitmap.longlong.Roaring64NavigableMap;
+
+/** Compares the files of one import with a table's import ledger, and with the rows that the table still has. */
+final class ImportPlanner {
+    private final TableDefinition table;
+    private final ImportLedger ledger;
+    private final Consumer<String> progress;
+    private final ImportPlan plan = new ImportPlan(new ArrayList<>(), new HashSet<>(), new ArrayList<>());
+
+    /** The files whose content is in the ledger. */
+    private final Map<ImportLedger.Source, SourceFile> knownFiles = new LinkedHashMap<>();
+
+    /** Plans to load each of {@code files} whose content is new, once. */
+    ImportPlanner(
+            TableDefinition table,
+            ImportLedger ledger,
+            List<SourceFile> files,
+            ChangedFilePolicy policy,
+            Consumer<String> progress) {
+        this.table = table;
+        this.ledger = ledger;
+        this.progress = progress;
+        planNewFiles(files);
+        if (policy != ChangedFilePolicy.APPEND) {
+            planChangedFiles(files, policy);
+        }
+    }
+
+    ImportPlan getPlan() {
+        return plan;
+    }
+
+    /**
+     * Plans to load a known file again if the table lacks one of its rows that the retention admits.
+     *
+     * @param firstRetainedTime absent if the table has no retention
+     * @param acceptsImports false for a keyed table with a logged write, which may have superseded any row
+     */
+    void planIncompleteFiles(ImportedRows rows, OptionalLong firstRetainedTime, boolean acceptsImports) {
+        if (knownFiles.isEmpty() || table.timeColumn() == null || !rows.mayLackRows(ledger)) {
+            return;
+        }
+        Roaring64NavigableMap liveRows = rows.readLiveImportRows(knownFiles.keySet());
+        knownFiles.forEach((source, file) -> {
+            long missingRowCount = source.rowCount()
+                    - countRowsBelow(liveRows, source.firstImportRow() + source.rowCount())
+                    + countRowsBelow(liveRows, source.firstImportRow());
+            if (missingRowCount == 0) {
+                return;
+            }
+            long expiredRowCount = firstRetainedTime.isEmpty()
+                    ? 0
+                    : countExpiredRows(
+                            file,
+                            firstRetainedTime.getAsLong(),
+                            row -> !liveRows.contains(source.firstImportRow() + row));
+            progress.accept("%s was imported before, and %,d of its %,d rows have since been %s"
+                    .formatted(
+                            file.getPath(),
+                            missingRowCount,
+                            source.rowCount(),
+                            acceptsImports ? "removed by retention" : "updated, deleted or removed by retention"));
+            if (acceptsImports && missingRowCount > expiredRowCount) {
+                plan.files().add(file);
+                plan.replacedSources().add(source);
+            } else if (expiredRowCount > 0) {
+                plan.expiredFiles().add(file);
+            }
+        });
+    }
+
+    private void planNewFiles(List<SourceFile> files) {
+        Map<String, ImportLedger.Source> sourcesByDigest =
+                Maps.uniqueIndex(ledger.sources(), ImportLedger.Source::digest);
+        Map<String, String> pathsByDigest =
+                new HashMap<>(Maps.transformValues(sourcesByDigest, ImportLedger.Source::path));
+        for (SourceFile file : files) {
+            String path = file.getCanonicalPath().toString();
+            String earlierPath = pathsByDigest.putIfAbsent(file.getDigest(), path);
+            if (earlierPath == null) {
+                plan.files().add(file);
+            } else if (!earlierPath.equals(path) && file.getRowCount() > 0) {
+                progress.accept("Skipping %s, which has the same content as %s".formatted(path, earlierPath));
+            }
+            if (sourcesByDigest.get(file.getDigest()) instanceof ImportLedger.Source source) {
+                knownFiles.putIfAbsent(source, file);
+            }
+        }
+    }
+
+    /** A source whose content this import has under another path was renamed, and not changed. */
+    private void planChangedFiles(List<SourceFile> files, ChangedFilePolicy policy) {
+        ListMultimap<Path, ImportLedger.Source> sourcesByPath =
+                Multimaps.index(ledger.sources(), source -> SourcePaths.toCanonicalPath(Path.of(source.path())));
+        for (SourceFile file : files) {
+            List<ImportLedger.Source> versions = sourcesByPath.get(file.getCanonicalPath());
+            if (versions.isEmpty()
+                    || knownFiles.containsKey(versions.getLast())
+                    || versions.stream().anyMatch(version -> version.digest().equals(file.getDigest()))) {
+                continue;
+            }
+            if (policy == ChangedFilePolicy.REFUSE) {
+                throw SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.toException(
+                        "%s has changed since %d rows were imported from it into table \"%s\"; use --changed-files=replace to replace those rows, or --changed-files=append to keep them",
+                        file.getPath(), versions.getLast().rowCount(), table.name());
+            }
+            progress.accept("Replacing the earlier version of " + file.getPath());
+            plan.replacedSources().add(versions.getLast());
+        }
+    }
+
+    private long countExpiredRows(SourceFile file, long firstRetainedTime, LongPredicate isMissingRow) {
+        LongAdder expiredRowCount = new LongAdder();
+        List<Integer> columns = List.of(requireNonNull(table.timeColumn()));
+        file.getRowGroups()
+                .forEach(rowGroup -> file.readRowGroup(rowGroup, columns, (batch, firstRow) -> {
+                    LongVector times = (LongVector) batch.getColumn(0);
+                    expiredRowCount.add(IntStream.range(0, batch.rowCount())
+                            .filter(row -> !times.isNull(row)
+                                    && times.values()[row] < firstRetainedTime
+                                    && isMissingRow.test(firstRow + row))
+                            .count());
+                }));
+        return expiredRowCount.sum();
+    }
+
+    private static long countRowsBelow(Roaring64NavigableMap importRows, long endRow) {
+        return endRow == 0 ? 0 : importRows.rankLong(endRow - 1);
+    }
+}
