@@ -21,8 +21,8 @@ import java.util.stream.IntStream;
 
 /** Computes one query's answer from the rows that are added to it, on any number of threads. */
 final class ExpectedAnswer {
-    /** A group's key packs its period and up to two values. */
-    private static final int VALUE_BITS = 24;
+    /** A group's key packs its period and up to two values. With a power of two, the keys' hash codes would collide. */
+    private static final long VALUE_RADIX = 10_000_019;
 
     private final Panel panel;
     private final Periods periods;
@@ -90,8 +90,8 @@ final class ExpectedAnswer {
         long key = period;
         for (int index = 0; index < panel.groups().size(); index++) {
             Field field = panel.groups().get(index);
-            key = key << VALUE_BITS
-                    | (field.requiresStoreJoin()
+            key = key * VALUE_RADIX
+                    + (field.requiresStoreJoin()
                             ? Retail.getStoreAttribute(field, rows.getColumn(Field.STORE_ID)[row])
                             : rows.getColumn(field)[row]);
         }
@@ -117,8 +117,8 @@ final class ExpectedAnswer {
         List<Object> row = new ArrayList<>();
         long key = packedKey;
         for (Field field : panel.groups().reversed()) {
-            row.addFirst(field.toCell(key & (1 << VALUE_BITS) - 1));
-            key >>>= VALUE_BITS;
+            row.addFirst(field.toCell(key % VALUE_RADIX));
+            key /= VALUE_RADIX;
         }
         if (panel.hasPeriodColumn()) {
             row.addFirst(periods.getLabel((int) key));
