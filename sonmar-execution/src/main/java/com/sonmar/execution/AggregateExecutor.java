@@ -2,6 +2,7 @@ package com.sonmar.execution;
 
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.Vector;
+import com.sonmar.common.collect.Transforms;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.TypeKind;
 import com.sonmar.common.type.Value;
@@ -75,10 +76,7 @@ final class AggregateExecutor {
 
         List<AggregateCall> callsInPassOrder =
                 passes.values().stream().flatMap(List::stream).toList();
-        return combinePasses(
-                passResults,
-                keys.size(),
-                calls.stream().map(callsInPassOrder::indexOf).toList());
+        return combinePasses(passResults, keys.size(), Transforms.mapList(calls, callsInPassOrder::indexOf));
     }
 
     /**
@@ -128,13 +126,12 @@ final class AggregateExecutor {
         if (runner.estimateSourceRowCount(passes.getFirst()) > MAX_SORTED_GROUP_COUNT) {
             return mergePasses(passes, keyCount, resultIndexes);
         }
-        List<Batch> results = passes.stream().map(this::collectGroups).toList();
+        List<Batch> results = Transforms.mapList(passes, this::collectGroups);
         return PipelineRelation.of(
                 new Batch(
-                        concatenatePasses(results.stream().map(Batch::columns).toList(), keyCount, resultIndexes),
+                        concatenatePasses(Transforms.mapList(results, Batch::columns), keyCount, resultIndexes),
                         results.getFirst().rowCount()),
-                concatenatePasses(
-                        passes.stream().map(PipelineRelation::getTypes).toList(), keyCount, resultIndexes));
+                concatenatePasses(Transforms.mapList(passes, PipelineRelation::getTypes), keyCount, resultIndexes));
     }
 
     private static <T> List<T> concatenatePasses(
@@ -143,8 +140,7 @@ final class AggregateExecutor {
                 .flatMap(columns -> columns.stream().skip(keyCount))
                 .toList();
         return Lists.concatenate(
-                columnsByPass.getFirst().subList(0, keyCount),
-                resultIndexes.stream().map(results::get).toList());
+                columnsByPass.getFirst().subList(0, keyCount), Transforms.mapList(resultIndexes, results::get));
     }
 
     /** Like {@link #executeAggregate}, but may omit the groups beyond {@code limit}. */
@@ -169,9 +165,7 @@ final class AggregateExecutor {
             List<AggregateCall> calls,
             FragmentOutput.@Nullable GroupLimit limit) {
         ConditionalSums sums = new ConditionalSums(input, calls, context);
-        List<AggregateCall> parts = sums.getParts().stream()
-                .map(call -> narrowArgument(sums.getInput(), call))
-                .toList();
+        List<AggregateCall> parts = Transforms.mapList(sums.getParts(), call -> narrowArgument(sums.getInput(), call));
         List<DataType> keyTypes = ColumnMapping.getTypes(keys);
         SpillingGroupTable table = new SpillingGroupTable(keyTypes, parts, budget);
         Shuffle states = runner.shuffleBranches(
@@ -189,11 +183,8 @@ final class AggregateExecutor {
         List<Expression> outputs = sums.combineResults(ColumnMapping.createReferences(types, 0));
         List<Expression> order =
                 keys.isEmpty() ? List.of(new Expression.Constant(Value.ofBigint(0))) : outputs.subList(0, keys.size());
-        return PipelineRelation.of(new Pipeline(
-                source,
-                List.of(),
-                outputs,
-                order.stream().map(OrderKey::createAscending).toList()));
+        return PipelineRelation.of(
+                new Pipeline(source, List.of(), outputs, Transforms.mapList(order, OrderKey::createAscending)));
     }
 
     private Source bufferResults(SpillingGroupTable table, int columnCount) {
@@ -269,9 +260,7 @@ final class AggregateExecutor {
             PipelineRelation percentiles =
                     streamPercentiles(valueCounts, keys, callsInPassOrder.subList(distinctCalls.size(), calls.size()));
             return mergePasses(
-                    List.of(groups, percentiles),
-                    keys.size(),
-                    calls.stream().map(callsInPassOrder::indexOf).toList());
+                    List.of(groups, percentiles), keys.size(), Transforms.mapList(calls, callsInPassOrder::indexOf));
         }
         Batch sortedCounts = collectGroups(valueCounts);
         Batch sortedGroups = collectGroups(groups);
@@ -291,9 +280,7 @@ final class AggregateExecutor {
         SpillBuffer results = new SpillBuffer(budget);
         groups.readGroups(runner.streamRows(valueCounts), rows -> {
             int[] starts = groups.findStarts(rows);
-            List<Vector> percentiles = calls.stream()
-                    .map(call -> Percentiles.computeResults(call, rows))
-                    .toList();
+            List<Vector> percentiles = Transforms.mapList(calls, call -> Percentiles.computeResults(call, rows));
             results.addRows(Batches.appendColumns(
                     Batches.sliceColumns(rows, 0, keys.size()).select(starts, starts.length),
                     new Batch(percentiles, starts.length)));
@@ -317,8 +304,6 @@ final class AggregateExecutor {
     }
 
     private static List<DataType> getResultTypes(List<Expression> keys, List<AggregateCall> calls) {
-        return Lists.concatenate(
-                ColumnMapping.getTypes(keys),
-                calls.stream().map(AggregateCall::type).toList());
+        return Lists.concatenate(ColumnMapping.getTypes(keys), Transforms.mapList(calls, AggregateCall::type));
     }
 }

@@ -1,6 +1,8 @@
 package com.sonmar.execution;
 
+import com.google.common.collect.Iterables;
 import com.sonmar.common.batch.Batch;
+import com.sonmar.common.collect.Transforms;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.schema.HiddenColumn;
 import com.sonmar.common.type.DataType;
@@ -42,7 +44,7 @@ record Pipeline(Source source, List<Step> steps, List<Expression> outputs, List<
         List<Integer> columns = new ArrayList<>();
         Function<Integer, Expression> toReference = column -> new Expression.ColumnReference(
                 Lists.addIfAbsent(columns, column), scan.table().getColumnType(column));
-        List<Expression> outputs = scan.columns().stream().map(toReference).toList();
+        List<Expression> outputs = Transforms.mapList(scan.columns(), toReference);
         List<OrderKey> order = new ArrayList<>();
         Integer timeColumn = scan.table().timeColumn();
         if (timeColumn != null) {
@@ -103,19 +105,23 @@ record Pipeline(Source source, List<Step> steps, List<Expression> outputs, List<
 
     /** Returns the conjuncts that are true for every output row. */
     List<Expression> getConjuncts() {
-        return steps.stream()
-                .filter(step -> !(step instanceof JoinStep join) || join.requiresMatch())
-                .flatMap(step -> Expressions.splitConjuncts(step.predicate()).stream())
-                .toList();
+        List<Expression> conjuncts = new ArrayList<>();
+        for (Step step : steps) {
+            if (!(step instanceof JoinStep join) || join.requiresMatch()) {
+                conjuncts.addAll(Expressions.splitConjuncts(step.predicate()));
+            }
+        }
+        return conjuncts;
     }
 
     /** Returns whether a constant predicate or an empty join side rules out every row. */
     boolean isEvidentlyEmpty() {
-        return getConjuncts().stream()
-                        .anyMatch(conjunct ->
-                                conjunct instanceof Expression.Constant && !conjunct.equals(Expressions.TRUE))
-                || steps.stream()
-                        .anyMatch(step -> step instanceof JoinStep join
+        return Iterables.any(
+                        getConjuncts(),
+                        conjunct -> conjunct instanceof Expression.Constant && !conjunct.equals(Expressions.TRUE))
+                || Iterables.any(
+                        steps,
+                        step -> step instanceof JoinStep join
                                 && join.requiresMatch()
                                 && join.build().rowCount() == 0);
     }

@@ -1,6 +1,8 @@
 package com.sonmar.execution;
 
+import com.google.common.collect.Iterables;
 import com.sonmar.common.batch.Batch;
+import com.sonmar.common.collect.Transforms;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Value;
 import com.sonmar.execution.memory.SpillBuffer;
@@ -30,9 +32,8 @@ record PipelineRelation(List<Pipeline> branches) implements PlanNode.Evaluated.R
     static PipelineRelation concatenate(List<PipelineRelation> inputs) {
         // Rows of different inputs differ in the first key, so inputs share the keys of equal type and direction.
         List<OrderKey> sharedKeys = new ArrayList<>();
-        List<List<Integer>> keyIndexes = inputs.stream()
-                .map(input -> addSubsequence(sharedKeys, input.getNullOrder()))
-                .toList();
+        List<List<Integer>> keyIndexes =
+                Transforms.mapList(inputs, input -> addSubsequence(sharedKeys, input.getNullOrder()));
         List<Pipeline> branches = new ArrayList<>();
         for (int index = 0; index < inputs.size(); index++) {
             for (Pipeline branch : inputs.get(index).branches()) {
@@ -65,15 +66,15 @@ record PipelineRelation(List<Pipeline> branches) implements PlanNode.Evaluated.R
 
     /** Returns order keys of this relation's shape that sort after all of its rows. */
     List<OrderKey> getNullOrder() {
-        return branches.getFirst().order().stream().map(OrderKey::withNullValue).toList();
+        return Transforms.mapList(branches.getFirst().order(), OrderKey::withNullValue);
     }
 
     boolean isLocal() {
-        return branches.stream().noneMatch(Pipeline::runsOnWorkers);
+        return !Iterables.any(branches, Pipeline::runsOnWorkers);
     }
 
     boolean runsOnWorkers() {
-        return branches.stream().allMatch(Pipeline::runsOnWorkers);
+        return Iterables.all(branches, Pipeline::runsOnWorkers);
     }
 
     /** Returns the rows for a consumer whose result does not depend on their order. */
@@ -82,6 +83,6 @@ record PipelineRelation(List<Pipeline> branches) implements PlanNode.Evaluated.R
     }
 
     PipelineRelation mapBranches(UnaryOperator<Pipeline> mapper) {
-        return new PipelineRelation(branches.stream().map(mapper).toList());
+        return new PipelineRelation(Transforms.mapList(branches, mapper));
     }
 }

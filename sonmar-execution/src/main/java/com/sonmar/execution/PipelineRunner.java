@@ -1,5 +1,6 @@
 package com.sonmar.execution;
 
+import com.sonmar.common.collect.Transforms;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BatchStream;
 import com.sonmar.common.batch.EncodedBatch;
@@ -201,7 +202,7 @@ final class PipelineRunner {
         Source.RowProducer producer = (columns, consumer) -> readRows(
                 relation,
                 branch ->
-                        columns.stream().map(layout.getExpressions(branch)::get).toList(),
+                        Transforms.mapList(columns, layout.getExpressions(branch)::get),
                 consumer);
         return PipelineRelation.of(layout.createPipeline(
                 new Source.Streamed(producer, layout.getTypes().size(), estimateRowCount(relation))));
@@ -348,7 +349,7 @@ final class PipelineRunner {
         Source.Table table = (Source.Table) pipeline.source();
         ScanBounds bounds = deriveBounds(pipeline, table);
         List<Integer> columns =
-                pruned.sourceColumns().stream().map(table.columns()::get).toList();
+                Transforms.mapList(pruned.sourceColumns(), table.columns()::get);
         return ScanBoundsBuilder.isEmpty(bounds)
                 ? Optional.empty()
                 : Optional.of(new Fragment(table.table(), columns, bounds, context, pruned.stages(), pruned.output()));

@@ -1,6 +1,7 @@
 package com.sonmar.execution;
 
 import com.sonmar.common.batch.Batch;
+import com.sonmar.common.collect.Transforms;
 import com.sonmar.execution.fragment.FragmentOutput;
 import com.sonmar.execution.fragment.Stage;
 import com.sonmar.execution.plan.ColumnMapping;
@@ -32,8 +33,7 @@ record PrunedPipeline(List<Integer> sourceColumns, List<Stage> stages, FragmentO
             liveColumns.or(Expressions.getReferencedColumns(step.predicate()));
             ColumnMapping mapping = new ColumnMapping(liveColumns);
             Expression predicate = mapping.mapExpression(step.predicate());
-            List<Integer> outputColumns =
-                    columnsAfter.stream().map(mapping::mapColumn).toList();
+            List<Integer> outputColumns = Transforms.mapList(columnsAfter, mapping::mapColumn);
             if (step instanceof Pipeline.JoinStep join) {
                 int end = join.firstBuildColumn() + join.build().columns().size();
                 Batch build = join.build()

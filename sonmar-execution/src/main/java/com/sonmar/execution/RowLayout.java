@@ -1,5 +1,6 @@
 package com.sonmar.execution;
 
+import com.sonmar.common.collect.Transforms;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.DataType;
 import com.sonmar.execution.fragment.FragmentOutput;
@@ -57,9 +58,8 @@ record RowLayout(Pipeline firstBranch, List<Integer> hiddenKeys, List<SortKey> k
     /** Returns the relation's rows and order over a source whose columns have this layout. */
     Pipeline createPipeline(Source source) {
         List<Expression> columns = ColumnMapping.createReferences(getTypes(), 0);
-        List<OrderKey> order = keys.stream()
-                .map(key -> new OrderKey(columns.get(key.column()), key.descending(), key.nullsFirst()))
-                .toList();
+        List<OrderKey> order = Transforms.mapList(
+                keys, key -> new OrderKey(columns.get(key.column()), key.descending(), key.nullsFirst()));
         return new Pipeline(
                 source, List.of(), columns.subList(0, firstBranch.outputs().size()), order);
     }
@@ -67,9 +67,8 @@ record RowLayout(Pipeline firstBranch, List<Integer> hiddenKeys, List<SortKey> k
     List<Expression> getExpressions(Pipeline branch) {
         return Lists.concatenate(
                 branch.outputs(),
-                hiddenKeys.stream()
-                        .map(index -> branch.order().get(index).value())
-                        .toList());
+                Transforms.mapList(
+                        hiddenKeys, index -> branch.order().get(index).value()));
     }
 
     /** Returns the output that equals the order key at {@code keyIndex} in every branch, or -1. */

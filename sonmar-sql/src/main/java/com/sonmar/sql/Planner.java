@@ -34,6 +34,7 @@ public final class Planner {
     private record CacheEntry(BoundStatement template, RecordingLookup.UsedRelations relations) {}
 
     private final Cache<CacheKey, CacheEntry> cache = Caffeine.newBuilder()
+            .executor(Runnable::run)
             .maximumWeight(MAX_CACHE_WEIGHT)
             .<CacheKey, CacheEntry>weigher((key, _) -> key.shape().length())
             .build();

@@ -1,5 +1,6 @@
 package com.sonmar.common.batch;
 
+import com.sonmar.common.collect.Transforms;
 import com.sonmar.common.type.DataType;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,11 +25,7 @@ public record Batch(List<Vector> columns, int rowCount) {
         List<Vector> columns = new ArrayList<>(types.size());
         for (int column = 0; column < types.size(); column++) {
             int index = column;
-            if (ObjectVector.concatenateDecimals(
-                            batches.stream()
-                                    .map(batch -> batch.getColumn(index))
-                                    .toList(),
-                            rowCount)
+            if (ObjectVector.concatenateDecimals(Transforms.mapList(batches, batch -> batch.getColumn(index)), rowCount)
                     instanceof Vector decimals) {
                 columns.add(decimals);
                 continue;
@@ -66,7 +63,7 @@ public record Batch(List<Vector> columns, int rowCount) {
     }
 
     public Batch selectColumns(List<Integer> indexes) {
-        return new Batch(indexes.stream().map(columns::get).toList(), rowCount);
+        return new Batch(Transforms.mapList(indexes, columns::get), rowCount);
     }
 
     public long getSizeInBytes() {

@@ -1,6 +1,7 @@
 package com.sonmar.common.codec;
 
 import com.google.common.primitives.Primitives;
+import com.sonmar.common.collect.MemoizedFunction;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.ByteString;
 import com.sonmar.common.type.Value;
@@ -17,8 +18,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicReferenceArray;
-import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -29,8 +28,10 @@ final class TypeCodecResolver {
     /** A table's definition is most of a typical request, so it is encoded and decoded only once. */
     private static final TypeCodec DEFINITION_CODEC = ScalarCodecs.createBytesCodec(
             TableDefinition.class,
-            memoize(MessageCodec::encode),
-            memoize((ByteString encoded) -> MessageCodec.decode(encoded.bytes(), TableDefinition.class))
+            new MemoizedFunction<>(MAX_DEFINITION_COUNT, MessageCodec::encode),
+            new MemoizedFunction<>(
+                            MAX_DEFINITION_COUNT,
+                            (ByteString encoded) -> MessageCodec.decode(encoded.bytes(), TableDefinition.class))
                     .compose(ByteString::new));
 
     private final Map<Type, TypeCodec> codecs = new HashMap<>(ScalarCodecs.BY_TYPE);
@@ -169,19 +170,5 @@ final class TypeCodecResolver {
                     }
                     return map;
                 });
-    }
-
-    /** The cache is direct-mapped and takes no lock, so that simulations in one JVM do not affect each other's schedules. */
-    private static <K, V> Function<K, V> memoize(Function<K, V> function) {
-        AtomicReferenceArray<Map.Entry<K, V>> entries = new AtomicReferenceArray<>(MAX_DEFINITION_COUNT);
-        return key -> {
-            int slot = Math.floorMod(key.hashCode(), entries.length());
-            Map.Entry<K, V> entry = entries.get(slot);
-            if (entry == null || !entry.getKey().equals(key)) {
-                entry = Map.entry(key, function.apply(key));
-                entries.set(slot, entry);
-            }
-            return entry.getValue();
-        };
     }
 }

@@ -11,7 +11,6 @@ import com.sonmar.functions.expression.EvaluationContext;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
 import com.sonmar.functions.resolve.FunctionResolver;
-import com.sonmar.functions.resolve.Volatility;
 import com.sonmar.functions.scalar.ComparisonOperator;
 import java.util.List;
 import java.util.stream.Stream;
@@ -75,7 +74,7 @@ final class PredicateBounds {
         // Constant folding writes a comparison that never holds, such as that of a date with noon, as x <> x.
         if (comparison.isStrict()
                 && comparison.left().equals(comparison.right())
-                && FunctionResolver.getVolatility(comparison.left()) != Volatility.VOLATILE) {
+                && !FunctionResolver.isVolatile(comparison.left())) {
             return ColumnRanges.NONE;
         }
         if (searchCount < MAX_SEARCH_COUNT

@@ -1,19 +1,23 @@
 package com.sonmar.execution.plan;
 
+import com.sonmar.common.collect.Transforms;
 import com.sonmar.common.type.DataType;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /** A subset of an input's columns, and the translation of expressions to that subset. */
 public final class ColumnMapping {
     private final List<Integer> columns;
 
     public ColumnMapping(BitSet columns) {
-        this.columns = columns.stream().boxed().toList();
+        this.columns = new ArrayList<>(columns.cardinality());
+        for (int column = columns.nextSetBit(0); column >= 0; column = columns.nextSetBit(column + 1)) {
+            this.columns.add(column);
+        }
     }
 
     public static BitSet findColumns(List<Expression> expressions) {
@@ -35,13 +39,15 @@ public final class ColumnMapping {
 
     /** Returns references to consecutive columns from {@code firstIndex}. */
     public static List<Expression> createReferences(List<DataType> types, int firstIndex) {
-        return IntStream.range(0, types.size())
-                .<Expression>mapToObj(i -> new Expression.ColumnReference(firstIndex + i, types.get(i)))
-                .toList();
+        List<Expression> references = new ArrayList<>(types.size());
+        for (DataType type : types) {
+            references.add(new Expression.ColumnReference(firstIndex + references.size(), type));
+        }
+        return references;
     }
 
     public static List<DataType> getTypes(List<Expression> expressions) {
-        return expressions.stream().map(Expression::type).toList();
+        return Transforms.mapList(expressions, Expression::type);
     }
 
     /** Returns the input's indexes of the columns in the subset, in ascending order. */
@@ -59,6 +65,6 @@ public final class ColumnMapping {
     }
 
     public List<SortKey> mapSortKeys(List<SortKey> keys) {
-        return keys.stream().map(key -> key.withColumn(mapColumn(key.column()))).toList();
+        return Transforms.mapList(keys, key -> key.withColumn(mapColumn(key.column())));
     }
 }

@@ -1,5 +1,7 @@
 package com.sonmar.execution.plan;
 
+import com.google.common.collect.Iterables;
+import com.sonmar.common.collect.Transforms;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.type.Value;
@@ -7,7 +9,6 @@ import com.sonmar.execution.memory.Cancellation;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
 import com.sonmar.functions.resolve.FunctionResolver;
-import com.sonmar.functions.resolve.Volatility;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -57,7 +58,7 @@ public final class Plans {
 
     /** Returns whether any node of {@code plan} satisfies {@code predicate}. */
     public static boolean containsNode(PlanNode plan, Predicate<PlanNode> predicate) {
-        return predicate.test(plan) || getInputs(plan).stream().anyMatch(input -> containsNode(input, predicate));
+        return predicate.test(plan) || Iterables.any(getInputs(plan), input -> containsNode(input, predicate));
     }
 
     /** Replaces each {@link Expression.Parameter} by the value at its index. */
@@ -87,8 +88,7 @@ public final class Plans {
 
     /** Returns whether an expression of this one node calls a function such as {@code random()}. */
     public static boolean isVolatile(PlanNode plan) {
-        return getExpressions(plan).stream()
-                .anyMatch(expression -> FunctionResolver.getVolatility(expression) == Volatility.VOLATILE);
+        return Iterables.any(getExpressions(plan), FunctionResolver::isVolatile);
     }
 
     public static PlanNode rewriteInputs(PlanNode plan, UnaryOperator<PlanNode> rewriter) {
@@ -105,10 +105,9 @@ public final class Plans {
                         node.joinType(),
                         inputRewriter.apply(node.input()),
                         inputRewriter.apply(node.subquery()),
-                        node.bindings().stream()
-                                .map(binding ->
-                                        new PlanNode.Binding(binding.parameter(), rewriter.apply(binding.value())))
-                                .toList(),
+                        Transforms.mapList(
+                                node.bindings(),
+                                binding -> new PlanNode.Binding(binding.parameter(), rewriter.apply(binding.value()))),
                         rewriter.apply(node.guard()),
                         rewriter.apply(node.condition()));
             case PlanNode.Window node ->
@@ -116,16 +115,11 @@ public final class Plans {
                         inputRewriter.apply(node.input()),
                         node.partitionColumns(),
                         node.order(),
-                        node.calls().stream()
-                                .map(call -> call.rewriteExpressions(rewriter))
-                                .toList());
+                        Transforms.mapList(node.calls(), call -> call.rewriteExpressions(rewriter)));
             case PlanNode.Expansion node ->
                 new PlanNode.Expansion(
-                        inputRewriter.apply(node.input()),
-                        node.functions().stream()
-                                .map(function ->
-                                        (PlanNode.TableFunction) rewriteNode(function, inputRewriter, rewriter))
-                                .toList());
+                        inputRewriter.apply(node.input()), Transforms.mapList(node.functions(), function ->
+                                (PlanNode.TableFunction) rewriteNode(function, inputRewriter, rewriter)));
             case PlanNode.Recursion node ->
                 new PlanNode.Recursion(
                         node.id(),
@@ -133,11 +127,7 @@ public final class Plans {
                         inputRewriter.apply(node.step()),
                         rewriteAll(node.distinctKeys(), rewriter));
             case PlanNode.Values node ->
-                new PlanNode.Values(
-                        node.types(),
-                        node.rows().stream()
-                                .map(row -> rewriteAll(row, rewriter))
-                                .toList());
+                new PlanNode.Values(node.types(), Transforms.mapList(node.rows(), row -> rewriteAll(row, rewriter)));
             case PlanNode.TableFunction node ->
                 new PlanNode.TableFunction(node.function(), rewriteAll(node.arguments(), rewriter), node.types());
             case PlanNode.Filter node ->
@@ -160,8 +150,7 @@ public final class Plans {
             case PlanNode.Limit node ->
                 new PlanNode.Limit(
                         inputRewriter.apply(node.input()), rewriter.apply(node.count()), rewriter.apply(node.offset()));
-            case PlanNode.UnionAll node ->
-                new PlanNode.UnionAll(node.inputs().stream().map(inputRewriter).toList());
+            case PlanNode.UnionAll node -> new PlanNode.UnionAll(Transforms.mapList(node.inputs(), inputRewriter));
         };
     }
 
@@ -182,6 +171,6 @@ public final class Plans {
     }
 
     public static List<Expression> rewriteAll(List<Expression> expressions, UnaryOperator<Expression> rewriter) {
-        return expressions.stream().map(rewriter).toList();
+        return Transforms.mapList(expressions, rewriter);
     }
 }

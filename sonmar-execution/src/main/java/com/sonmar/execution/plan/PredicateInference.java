@@ -3,7 +3,6 @@ package com.sonmar.execution.plan;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
 import com.sonmar.functions.resolve.FunctionResolver;
-import com.sonmar.functions.resolve.Volatility;
 import com.sonmar.functions.scalar.ComparisonOperator;
 import com.sonmar.functions.scalar.ScalarFunction.Trait;
 import java.util.ArrayList;
@@ -131,7 +130,6 @@ final class PredicateInference {
     }
 
     private static boolean canEvaluateEarly(Expression expression) {
-        return !FunctionResolver.canFail(expression)
-                && FunctionResolver.getVolatility(expression) != Volatility.VOLATILE;
+        return !FunctionResolver.canFail(expression) && !FunctionResolver.isVolatile(expression);
     }
 }

@@ -3,7 +3,6 @@ package com.sonmar.execution.plan;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
 import com.sonmar.functions.resolve.FunctionResolver;
-import com.sonmar.functions.resolve.Volatility;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
@@ -34,7 +33,7 @@ public final class PredicatePushdown {
                 List<Expression> movable = new ArrayList<>();
                 List<Expression> fixed = new ArrayList<>();
                 for (Expression conjunct : Expressions.splitConjuncts(filter.predicate())) {
-                    (isVolatile(conjunct) ? fixed : movable).add(conjunct);
+                    (FunctionResolver.isVolatile(conjunct) ? fixed : movable).add(conjunct);
                 }
                 movable.addAll(conjuncts);
                 yield addFilter(pushConjuncts(filter.input(), movable), fixed);
@@ -159,15 +158,10 @@ public final class PredicatePushdown {
     private static PlanNode addFilter(PlanNode plan, List<Expression> conjuncts) {
         return conjuncts.isEmpty()
                 ? plan
-                : new PlanNode.Filter(
-                        plan, Expressions.and(conjuncts.stream().distinct().toList()));
+                : new PlanNode.Filter(plan, Expressions.and(List.copyOf(new LinkedHashSet<>(conjuncts))));
     }
 
     private static boolean isMovable(Expression conjunct, int startColumn, int endColumn) {
-        return ColumnMapping.readsOnly(conjunct, startColumn, endColumn) && !isVolatile(conjunct);
-    }
-
-    private static boolean isVolatile(Expression expression) {
-        return FunctionResolver.getVolatility(expression) == Volatility.VOLATILE;
+        return ColumnMapping.readsOnly(conjunct, startColumn, endColumn) && !FunctionResolver.isVolatile(conjunct);
     }
 }

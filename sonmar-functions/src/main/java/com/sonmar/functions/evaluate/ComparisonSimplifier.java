@@ -13,7 +13,6 @@ import com.sonmar.functions.expression.Expression.In;
 import com.sonmar.functions.expression.Expressions;
 import com.sonmar.functions.numeric.Numerics;
 import com.sonmar.functions.resolve.FunctionResolver;
-import com.sonmar.functions.resolve.Volatility;
 import com.sonmar.functions.scalar.Casts;
 import com.sonmar.functions.scalar.ComparisonOperator;
 import com.sonmar.functions.time.Dates;
@@ -141,7 +140,7 @@ final class ComparisonSimplifier {
         DataType source = cast.operand().type();
         TypeKind target = cast.type().kind();
         Object value = constant.object();
-        if (value == null || FunctionResolver.getVolatility(cast) == Volatility.VOLATILE) {
+        if (value == null || FunctionResolver.isVolatile(cast)) {
             return null;
         }
         if (Numerics.isExact(source.kind()) && Numerics.isExact(target)) {

@@ -1,6 +1,7 @@
 package com.sonmar.functions.evaluate;
 
 import com.sonmar.common.batch.Batch;
+import com.sonmar.common.collect.Transforms;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Value;
@@ -18,7 +19,6 @@ import com.sonmar.functions.scalar.ComparisonOperator;
 import com.sonmar.functions.scalar.ScalarFunction.Trait;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 
 /**
  * Evaluates constant subexpressions with the kernels that evaluate rows, and simplifies what remains. As in
@@ -55,7 +55,7 @@ public final class ConstantFolder {
         return folded instanceof Constant(Value value) ? value : evaluateFolded(folded, context);
     }
 
-    private static Value evaluateFolded(Expression expression, EvaluationContext context) {
+    static Value evaluateFolded(Expression expression, EvaluationContext context) {
         return new Value(
                 expression.type(),
                 ExpressionCompiler.compileFolded(expression, context)
@@ -69,30 +69,29 @@ public final class ConstantFolder {
             case Logical logical when logical.operator() != LogicalOperator.NOT -> foldLogical(logical);
             case Case branches -> foldCase(branches);
             case Coalesce coalesce -> foldCoalesce(coalesce);
-            default ->
-                foldOperation(Expressions.withChildren(
-                        expression,
-                        Expressions.getChildren(expression).stream()
-                                .map(this::foldNode)
-                                .toList()));
+            default -> {
+                List<Expression> children = Transforms.mapList(Expressions.getChildren(expression), this::foldNode);
+                yield foldOperation(Expressions.withChildren(expression, children), children);
+            }
         };
     }
 
-    private Expression foldOperation(Expression expression) {
-        List<Expression> children = Expressions.getChildren(expression);
-        Set<Trait> traits = expression instanceof Call call
-                ? FunctionResolver.getFunction(call).traits()
-                : Set.of();
-        if (traits.contains(Trait.VOLATILE)) {
+    private Expression foldOperation(Expression expression, List<Expression> children) {
+        if (FunctionResolver.isVolatileCall(expression)) {
             return expression;
         }
-
-        if (expression instanceof Call
-                && !traits.contains(Trait.ACCEPTS_NULL)
-                && children.stream().anyMatch(ConstantFolder::isNullConstant)) {
+        boolean hasNullChild = false;
+        boolean isConstant = true;
+        for (Expression child : children) {
+            hasNullChild |= isNullConstant(child);
+            isConstant &= child instanceof Constant;
+        }
+        if (hasNullChild
+                && expression instanceof Call call
+                && !FunctionResolver.getFunction(call).traits().contains(Trait.ACCEPTS_NULL)) {
             return new Constant(Value.ofNull(expression.type()));
         }
-        if (children.stream().allMatch(Constant.class::isInstance)) {
+        if (isConstant) {
             return evaluateOperation(expression);
         }
         return switch (expression) {
@@ -107,7 +106,8 @@ public final class ConstantFolder {
 
     private Expression evaluateOperation(Expression expression) {
         try {
-            return new Constant(evaluateFolded(expression, context));
+            return new Constant(LiteralCasts.findValue(expression, context.timeZone())
+                    .orElseGet(() -> evaluateFolded(expression, context)));
         } catch (SonmarException e) {
             if (!defersErrors) {
                 throw e;

@@ -12,7 +12,6 @@ import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expression.ColumnReference;
 import com.sonmar.functions.expression.Expressions;
 import com.sonmar.functions.resolve.FunctionResolver;
-import com.sonmar.functions.resolve.Volatility;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -35,7 +34,7 @@ record DictionaryEvaluator(int columnIndex, TypeKind columnKind, Evaluator evalu
                         node -> node instanceof ColumnReference column
                                 && columns.add(column)
                                 && (columns.size() > 1 || !isAccepted.test(column.type())));
-        return isExcluded || columns.isEmpty() || FunctionResolver.getVolatility(expression) == Volatility.VOLATILE
+        return isExcluded || columns.isEmpty() || FunctionResolver.isVolatile(expression)
                 ? null
                 : columns.iterator().next();
     }

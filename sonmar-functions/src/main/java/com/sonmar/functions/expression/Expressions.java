@@ -70,6 +70,9 @@ public final class Expressions {
 
     /** Applies {@code rule} to every node, children first. The result of {@code rule} is not visited again. */
     public static Expression rewrite(Expression expression, UnaryOperator<Expression> rule) {
+        if (isLeaf(expression)) {
+            return rule.apply(expression);
+        }
         List<Expression> children = getChildren(expression);
         List<Expression> rewritten = new ArrayList<>(children.size());
         boolean changed = false;
@@ -109,13 +112,18 @@ public final class Expressions {
     /** Returns the indexes of the input columns that {@code expression} reads. */
     public static BitSet getReferencedColumns(Expression expression) {
         BitSet columns = new BitSet();
+        addReferencedColumns(expression, columns);
+        return columns;
+    }
+
+    private static void addReferencedColumns(Expression expression, BitSet columns) {
         if (expression instanceof ColumnReference column) {
             columns.set(column.index());
+        } else {
+            for (Expression child : getChildren(expression)) {
+                addReferencedColumns(child, columns);
+            }
         }
-        for (Expression child : getChildren(expression)) {
-            columns.or(getReferencedColumns(child));
-        }
-        return columns;
     }
 
     /** Replaces each column index by the one that {@code mapping} gives. */
@@ -135,9 +143,11 @@ public final class Expressions {
     /** Returns the operands of nested ANDs; none for the constant TRUE. */
     public static List<Expression> splitConjuncts(Expression predicate) {
         if (predicate instanceof Logical logical && logical.operator() == LogicalOperator.AND) {
-            return logical.operands().stream()
-                    .flatMap(operand -> splitConjuncts(operand).stream())
-                    .toList();
+            List<Expression> conjuncts = new ArrayList<>();
+            for (Expression operand : logical.operands()) {
+                conjuncts.addAll(splitConjuncts(operand));
+            }
+            return conjuncts;
         }
         return predicate.equals(TRUE) ? List.of() : List.of(predicate);
     }
@@ -168,5 +178,11 @@ public final class Expressions {
 
     private static Expression combine(LogicalOperator operator, List<Expression> operands) {
         return operands.size() == 1 ? operands.getFirst() : new Logical(operator, List.copyOf(operands));
+    }
+
+    private static boolean isLeaf(Expression expression) {
+        return expression instanceof ColumnReference
+                || expression instanceof Constant
+                || expression instanceof Parameter;
     }
 }

@@ -1,5 +1,7 @@
 package com.sonmar.functions.resolve;
 
+import com.sonmar.common.collect.MemoizedFunction;
+import com.sonmar.common.collect.Transforms;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.type.DataType;
@@ -15,6 +17,7 @@ import com.sonmar.functions.scalar.ScalarFunction.Trait;
 import com.sonmar.functions.time.DateField;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 
 /** Resolves calls of scalar functions and operators, and reports the properties of expressions. */
@@ -23,11 +26,20 @@ public final class FunctionResolver {
     private static final Pattern RELATIVE_TIME =
             Pattern.compile("now|today|tomorrow|yesterday|\\\\", Pattern.CASE_INSENSITIVE);
 
+    private static final int CACHED_OVERLOAD_COUNT = 4096;
+    private static final Function<OverloadKey, ScalarFunction> OVERLOADS =
+            new MemoizedFunction<>(CACHED_OVERLOAD_COUNT, key -> selectOverload(key.name(), key.argumentTypes()));
+
     private FunctionResolver() {}
+
+    private record OverloadKey(String name, List<DataType> argumentTypes) {}
 
     /** Resolves {@code name}, a lower-case function name or an operator symbol. */
     public static ResolvedFunction resolve(String name, List<DataType> argumentTypes) {
-        Signature signature = selectOverload(name, argumentTypes).typeRule().derive(argumentTypes);
+        Signature signature = OVERLOADS
+                .apply(new OverloadKey(name, List.copyOf(argumentTypes)))
+                .typeRule()
+                .derive(argumentTypes);
         if (signature == null) {
             throw createUndefinedError(name, argumentTypes);
         }
@@ -46,20 +58,19 @@ public final class FunctionResolver {
 
     /** Returns the overload that {@code call} invokes. */
     public static ScalarFunction getFunction(Expression.Call call) {
-        return selectOverload(call.function(), getTypes(call.arguments()));
+        return OVERLOADS.apply(new OverloadKey(call.function(), getTypes(call.arguments())));
     }
 
-    public static Volatility getVolatility(Expression expression) {
-        if (hasTrait(expression, Trait.VOLATILE)) {
-            return Volatility.VOLATILE;
-        }
-        boolean isStable = hasTrait(expression, Trait.USES_CUT)
-                || hasTrait(expression, Trait.USES_TIME_ZONE)
-                || Expressions.anyMatch(
-                        expression,
-                        node -> node instanceof Expression.Cast cast
-                                && Casts.usesContext(cast.operand().type(), cast.type()));
-        return isStable ? Volatility.STABLE : Volatility.IMMUTABLE;
+    /** Returns whether {@code expression} calls a function such as {@code random()}. */
+    public static boolean isVolatile(Expression expression) {
+        return Expressions.anyMatch(expression, FunctionResolver::isVolatileCall);
+    }
+
+    /** Like {@link #isVolatile}, for one node without its subexpressions. */
+    public static boolean isVolatileCall(Expression node) {
+        return node instanceof Expression.Call call
+                && FunctionRegistry.hasVolatileOverload(call.function())
+                && getFunction(call).traits().contains(Trait.VOLATILE);
     }
 
     /**
@@ -100,21 +111,14 @@ public final class FunctionResolver {
         });
     }
 
-    private static boolean hasTrait(Expression expression, Trait trait) {
-        return Expressions.anyMatch(
-                expression,
-                node -> node instanceof Expression.Call call
-                        && getFunction(call).traits().contains(trait));
-    }
-
     private static ScalarFunction selectOverload(String name, List<DataType> types) {
         if (name.equals("@@") && !types.contains(DataType.JSONB)) {
             // Between untyped literals, PostgreSQL chooses its text search.
             throw createUndefinedError(name, types);
         }
         List<ScalarFunction> overloads = FunctionRegistry.getOverloads(name);
-        List<ScalarFunction> candidates = OverloadSelector.select(
-                overloads, types.stream().map(DataType::kind).toList(), isOperator(name));
+        List<ScalarFunction> candidates =
+                OverloadSelector.select(overloads, Transforms.mapList(types, DataType::kind), isOperator(name));
         if (candidates.size() == 1) {
             return candidates.getFirst();
         }
@@ -155,6 +159,6 @@ public final class FunctionResolver {
     }
 
     private static List<DataType> getTypes(List<Expression> expressions) {
-        return expressions.stream().map(Expression::type).toList();
+        return Transforms.mapList(expressions, Expression::type);
     }
 }

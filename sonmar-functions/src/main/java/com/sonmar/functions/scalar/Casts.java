@@ -75,13 +75,6 @@ public final class Casts {
         };
     }
 
-    /** Returns whether the conversion may depend on the time zone or, for text such as "today", on the current time. */
-    public static boolean usesContext(DataType source, DataType target) {
-        return getScalarKind(source) == TypeKind.TIMESTAMPTZ
-                || getScalarKind(target) == TypeKind.TIMESTAMPTZ
-                || parsesDateTime(source, target);
-    }
-
     /** Returns whether the conversion parses text as a date or time, or as an array of them. */
     public static boolean parsesDateTime(DataType source, DataType target) {
         return STRING_KINDS.contains(getScalarKind(source)) && DATETIME_KINDS.contains(getScalarKind(target));

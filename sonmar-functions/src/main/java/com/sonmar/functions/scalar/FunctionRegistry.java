@@ -10,6 +10,7 @@ import com.sonmar.functions.scalar.ScalarFunction.TypeRule;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -21,6 +22,7 @@ public final class FunctionRegistry {
     private static final FunctionRegistry INSTANCE = new FunctionRegistry();
 
     private final Map<String, List<ScalarFunction>> overloadsByName = new HashMap<>();
+    private final Set<String> volatileNames = new HashSet<>();
 
     private FunctionRegistry() {
         ComparisonFunctions.register(this);
@@ -50,6 +52,10 @@ public final class FunctionRegistry {
     /** Returns the overloads of {@code name}; none if it is unknown. */
     public static List<ScalarFunction> getOverloads(String name) {
         return Collections.unmodifiableList(INSTANCE.overloadsByName.getOrDefault(name, List.of()));
+    }
+
+    public static boolean hasVolatileOverload(String name) {
+        return INSTANCE.volatileNames.contains(name);
     }
 
     /** Starts the definition of an overload that is known under each of {@code names}. */
@@ -101,6 +107,9 @@ public final class FunctionRegistry {
             List<TypeKind> kinds = parameterTypes == null
                     ? null
                     : parameterTypes.stream().map(DataType::kind).toList();
+            if (traits.contains(Trait.VOLATILE)) {
+                volatileNames.addAll(names);
+            }
             for (String name : names) {
                 overloadsByName
                         .computeIfAbsent(name, _ -> new ArrayList<>())

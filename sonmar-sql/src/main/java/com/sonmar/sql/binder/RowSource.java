@@ -16,7 +16,6 @@ import com.sonmar.functions.expression.Expression.Logical;
 import com.sonmar.functions.expression.Expression.LogicalOperator;
 import com.sonmar.functions.expression.Expressions;
 import com.sonmar.functions.resolve.FunctionResolver;
-import com.sonmar.functions.resolve.Volatility;
 import com.sonmar.sql.algebra.Relation;
 import com.sonmar.sql.binder.Placeholders.RowSet;
 import com.sonmar.sql.binder.Placeholders.Subquery;
@@ -156,8 +155,7 @@ final class RowSource {
             return expression;
         }
         List<Expression> conjuncts = conditions.stream()
-                .filter(condition -> !condition.equals(Expressions.TRUE)
-                        && FunctionResolver.getVolatility(condition) != Volatility.VOLATILE)
+                .filter(condition -> !condition.equals(Expressions.TRUE) && !FunctionResolver.isVolatile(condition))
                 .map(context::copyOperand)
                 .toList();
         return resolve(expression, Expressions.and(conjuncts));
