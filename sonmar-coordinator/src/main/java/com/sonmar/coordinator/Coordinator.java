@@ -7,6 +7,7 @@ import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.settings.Settings;
 import com.sonmar.dispatch.CacheClient;
 import com.sonmar.dispatch.WorkerClient;
+import com.sonmar.execution.JoinSideCache;
 import com.sonmar.execution.PlanExecutor;
 import com.sonmar.execution.TableFunctionResolver;
 import com.sonmar.execution.fragment.FragmentRunner;
@@ -32,6 +33,7 @@ import org.slf4j.LoggerFactory;
 public final class Coordinator implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(Coordinator.class);
     private static final Duration ADOPTION_RETRY_DELAY = Duration.ofSeconds(1);
+    private static final double JOIN_SIDE_HEAP_FRACTION = 0.03;
 
     private final CatalogStore catalogStore;
     private final Archive archive;
@@ -42,7 +44,8 @@ public final class Coordinator implements AutoCloseable {
     private final MemoryPool memory;
     private final UserLimits userLimits;
     private final TailEstimates tailRowCounts = new TailEstimates();
-
+    private final JoinSideCache joinSides = new JoinSideCache(
+            (long) (JOIN_SIDE_HEAP_FRACTION * Runtime.getRuntime().maxMemory()));
     private final Semaphore catalogChanges = new Semaphore(1);
     private final Thread adoptionThread =
             Thread.ofVirtual().name("catalog-adoption").unstarted(this::adoptCatalogVersions);
@@ -112,7 +115,10 @@ public final class Coordinator implements AutoCloseable {
                 UserLimits.Usage usage = userLimits.new Usage(options.userName())) {
             FragmentRunner runner = new CutFragmentRunner(
                     cut, options, archive, workers, views, budget, exchange, usage, tailRowCounts);
-            return new PlanExecutor(runner, tableFunctions, context, budget)
+            JoinSideCache.Scope joinSideScope = options.cacheEnabled()
+                    ? joinSides.createScope(cut::findTableVersion, options.timeZone())
+                    : JoinSideCache.DISABLED;
+            return new PlanExecutor(runner, tableFunctions, context, budget, joinSideScope)
                     .execute(plan)
                     .onClose(budget::close);
         } catch (RuntimeException | Error e) {

@@ -3,8 +3,10 @@ package com.sonmar.coordinator;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.execution.JoinSideCache.TableVersion;
 import com.sonmar.log.CutRound;
 import com.sonmar.log.LogClient;
+import com.sonmar.log.TableVersions;
 import com.sonmar.metadata.Catalog;
 import com.sonmar.metadata.CatalogStore;
 import com.sonmar.metadata.LatestPins;
@@ -50,7 +52,21 @@ final class LogCutResolver implements CutResolver, AutoCloseable {
 
     private record PinnedCatalog(Catalog catalog, Pin pin) {}
 
-    private record OpenCut(Cut getCut, Catalog getCatalog, Pin pin) implements PinnedCut {
+    private record OpenCut(
+            Cut getCut,
+            Catalog getCatalog,
+            Pin pin,
+            @Nullable TableVersions tableVersions) implements PinnedCut {
+        OpenCut(Cut cut, Catalog catalog, Pin pin) {
+            this(cut, catalog, pin, null);
+        }
+
+        @Override
+        public Optional<TableVersion> findTableVersion(long tableId) {
+            return Optional.ofNullable(tableVersions)
+                    .map(versions -> new TableVersion(getCatalog.getContentVersion(), versions.getVersion(tableId)));
+        }
+
         @Override
         public void close() {
             pin.close();
@@ -224,7 +240,11 @@ final class LogCutResolver implements CutResolver, AutoCloseable {
             return null;
         }
         long timestampMicros = lastTimestampMicros.accumulateAndGet(toEpochMicros(clock.instant()), Math::max);
-        return new OpenCut(new Cut(catalog.getVersion(), round.positions(), timestampMicros), catalog, pinned.pin());
+        return new OpenCut(
+                new Cut(catalog.getVersion(), round.positions(), timestampMicros),
+                catalog,
+                pinned.pin(),
+                round.tableVersions());
     }
 
     private CutRound runCutRound() {

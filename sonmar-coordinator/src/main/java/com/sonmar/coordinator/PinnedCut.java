@@ -1,8 +1,10 @@
 package com.sonmar.coordinator;
 
 import com.sonmar.common.error.SqlState;
+import com.sonmar.execution.JoinSideCache.TableVersion;
 import com.sonmar.metadata.Catalog;
 import com.sonmar.union.Cut;
+import java.util.Optional;
 
 /** A cut whose files and log stay readable until it is closed. */
 public interface PinnedCut extends AutoCloseable {
@@ -18,6 +20,11 @@ public interface PinnedCut extends AutoCloseable {
                     "cannot read catalog version %d because the metadata service is unavailable",
                     getCut().catalogVersion());
         }
+    }
+
+    /** Returns the version of a table's rows, which only a fresh cut knows. */
+    default Optional<TableVersion> findTableVersion(long tableId) {
+        return Optional.empty();
     }
 
     /** Releases the pin. It is idempotent. */

@@ -22,6 +22,7 @@ import com.sonmar.functions.expression.Expressions;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -79,6 +80,12 @@ final class JoinExecutor {
             boolean buildsLeft) {
         PipelineRelation buildSide = buildsLeft ? left : right;
         PipelineRelation probe = buildsLeft ? right : left;
+        Optional<JoinSideCache.RowsKey> cacheKey = runner.getJoinSides().findKey(buildSide);
+        Batch cached = cacheKey.flatMap(runner.getJoinSides()::findRows).orElse(null);
+        if (cached != null && runner.getBuildQuota().tryReserve(Batches.getFlatSizeInBytes(cached))) {
+            return new Sides(prepareProbe(joinType, probe, cached), cached, buildSide.getTypes(), buildsLeft, condition)
+                    .join(joinType);
+        }
         List<Comparison> keys = usesEstimates && partitionLevel <= HashPartitioner.MAX_LEVEL
                 ? BroadcastJoin.findKeys(condition, left.getTypes().size())
                 : List.of();
@@ -112,14 +119,17 @@ final class JoinExecutor {
             return shuffled == null ? join.createRelation() : join.createExchange(shuffled, buildsLeft);
         }
         Batch build = runner.collectRows(buffered);
-        if (!probe.isLocal() && build.getSizeInBytes() > BuildQuota.MAX_BROADCAST_BYTES) {
-            probe = runner.moveToGateway(probe);
-        }
-        if (joinType != JoinType.INNER) {
-            // A leading constant key makes NULL-extended rows sort last even if the probe side sorts NULL first.
-            probe = PipelineRelation.concatenate(List.of(probe));
-        }
-        return new Sides(probe, build, buildSide.getTypes(), buildsLeft, condition).join(joinType);
+        cacheKey.ifPresent(key -> runner.getJoinSides().putRows(key, build));
+        return new Sides(prepareProbe(joinType, probe, build), build, buildSide.getTypes(), buildsLeft, condition)
+                .join(joinType);
+    }
+
+    private PipelineRelation prepareProbe(JoinType joinType, PipelineRelation probe, Batch build) {
+        PipelineRelation located = !probe.isLocal() && build.getSizeInBytes() > BuildQuota.MAX_BROADCAST_BYTES
+                ? runner.moveToGateway(probe)
+                : probe;
+        // A leading constant key makes NULL-extended rows sort last even if the probe side sorts NULL first.
+        return joinType == JoinType.INNER ? located : PipelineRelation.concatenate(List.of(located));
     }
 
     /** Leaves a large build side on the workers, partitioned by {@code keys}. Otherwise it fills {@code buffered}, and returns null. */

@@ -1,10 +1,10 @@
 package com.sonmar.execution;
 
-import com.sonmar.common.collect.Transforms;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BatchStream;
 import com.sonmar.common.batch.EncodedBatch;
 import com.sonmar.common.batch.LongVector;
+import com.sonmar.common.collect.Transforms;
 import com.sonmar.common.concurrent.TaskGroup;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.schema.ScanBounds;
@@ -49,9 +49,19 @@ final class PipelineRunner {
     private final EvaluationContext context;
     private final MemoryBudget budget;
     private final BuildQuota buildQuota;
+    private final JoinSideCache.Scope joinSides;
     private final Object sortLock = new Object();
 
     PipelineRunner(FragmentRunner fragmentRunner, EvaluationContext context, MemoryBudget budget) {
+        this(fragmentRunner, context, budget, JoinSideCache.DISABLED);
+    }
+
+    PipelineRunner(
+            FragmentRunner fragmentRunner,
+            EvaluationContext context,
+            MemoryBudget budget,
+            JoinSideCache.Scope joinSides) {
+        this.joinSides = joinSides;
         this.fragmentRunner = fragmentRunner;
         this.context = context;
         this.budget = budget;
@@ -60,6 +70,10 @@ final class PipelineRunner {
 
     BuildQuota getBuildQuota() {
         return buildQuota;
+    }
+
+    JoinSideCache.Scope getJoinSides() {
+        return joinSides;
     }
 
     EvaluationContext getContext() {
@@ -71,7 +85,7 @@ final class PipelineRunner {
     }
 
     PipelineRunner withBudget(MemoryBudget newBudget) {
-        return new PipelineRunner(fragmentRunner, context, newBudget);
+        return new PipelineRunner(fragmentRunner, context, newBudget, joinSides);
     }
 
     /** Runs the branches concurrently, and passes their outputs to {@code consumer}, one batch at a time. */
@@ -199,11 +213,8 @@ final class PipelineRunner {
     /** Returns {@code relation} with further steps on the gateway. Only the columns that they read are transferred. */
     PipelineRelation moveToGateway(PipelineRelation relation) {
         RowLayout layout = RowLayout.create(relation);
-        Source.RowProducer producer = (columns, consumer) -> readRows(
-                relation,
-                branch ->
-                        Transforms.mapList(columns, layout.getExpressions(branch)::get),
-                consumer);
+        Source.RowProducer producer = (columns, consumer) ->
+                readRows(relation, branch -> Transforms.mapList(columns, layout.getExpressions(branch)::get), consumer);
         return PipelineRelation.of(layout.createPipeline(
                 new Source.Streamed(producer, layout.getTypes().size(), estimateRowCount(relation))));
     }
@@ -348,8 +359,7 @@ final class PipelineRunner {
         }
         Source.Table table = (Source.Table) pipeline.source();
         ScanBounds bounds = deriveBounds(pipeline, table);
-        List<Integer> columns =
-                Transforms.mapList(pruned.sourceColumns(), table.columns()::get);
+        List<Integer> columns = Transforms.mapList(pruned.sourceColumns(), table.columns()::get);
         return ScanBoundsBuilder.isEmpty(bounds)
                 ? Optional.empty()
                 : Optional.of(new Fragment(table.table(), columns, bounds, context, pruned.stages(), pruned.output()));
@@ -382,6 +392,10 @@ final class PipelineRunner {
     }
 
     private ScanBounds deriveBounds(Pipeline pipeline, Source.Table table) {
+        return joinSides.getBounds(pipeline, table, () -> buildBounds(pipeline, table));
+    }
+
+    private ScanBounds buildBounds(Pipeline pipeline, Source.Table table) {
         ScanBoundsBuilder builder =
                 new ScanBoundsBuilder(table.table(), table.columns(), pipeline.getConjuncts(), context);
         for (Pipeline.Step step : pipeline.steps()) {

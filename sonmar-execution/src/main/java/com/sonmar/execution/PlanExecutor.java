@@ -67,11 +67,20 @@ public final class PlanExecutor {
             TableFunctionResolver tableFunctions,
             EvaluationContext context,
             MemoryBudget budget) {
+        this(fragmentRunner, tableFunctions, context, budget, JoinSideCache.DISABLED);
+    }
+
+    public PlanExecutor(
+            FragmentRunner fragmentRunner,
+            TableFunctionResolver tableFunctions,
+            EvaluationContext context,
+            MemoryBudget budget,
+            JoinSideCache.Scope joinSides) {
         this.fragmentRunner = fragmentRunner;
         this.tableFunctions = tableFunctions;
         this.context = context;
         this.budget = budget;
-        runner = new PipelineRunner(fragmentRunner, context, budget);
+        runner = new PipelineRunner(fragmentRunner, context, budget, joinSides);
         aggregateExecutor = new AggregateExecutor(runner, context, budget);
     }
 

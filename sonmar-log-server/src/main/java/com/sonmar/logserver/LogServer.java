@@ -104,7 +104,7 @@ public final class LogServer {
             expireWriteRecords();
         });
         register(ClientProtocol.APPEND, request -> getShard(request.shard()).append(request));
-        register(ClientProtocol.CUT, _ -> CompletableFuture.completedFuture(confirmCut()));
+        register(ClientProtocol.CUT, request -> CompletableFuture.completedFuture(confirmCut(request)));
         register(ClientProtocol.READ, request -> reader.read(getShard(request.shard()), request));
         register(ClientProtocol.TRIM, request -> getShard(request.shard()).trim(request.position()));
         register(PeerProtocol.HEARTBEAT, _ -> CompletableFuture.completedFuture(getStatus()));
@@ -200,9 +200,9 @@ public final class LogServer {
         }
     }
 
-    private ClientProtocol.CutReply confirmCut() {
+    private ClientProtocol.CutReply confirmCut(ClientProtocol.CutRequest request) {
         ClientProtocol.CutReply reply = new ClientProtocol.CutReply(new ArrayList<>(), new ArrayList<>());
-        shards.values().forEach(shard -> shard.confirmCut(reply));
+        shards.values().forEach(shard -> shard.confirmCut(request, reply));
         return reply;
     }
 

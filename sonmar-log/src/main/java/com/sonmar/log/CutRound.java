@@ -9,7 +9,7 @@ import java.util.List;
  * @param positions each shard's committed end
  * @param barrierVersions the highest barrier version before each of those ends, or 0 if there is none
  */
-public record CutRound(List<Long> positions, List<Long> barrierVersions) {
+public record CutRound(List<Long> positions, List<Long> barrierVersions, TableVersions tableVersions) {
     public long getMaxBarrierVersion() {
         return Collections.max(barrierVersions);
     }

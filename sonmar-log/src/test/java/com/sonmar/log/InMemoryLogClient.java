@@ -100,7 +100,9 @@ public final class InMemoryLogClient implements LogClient {
     public synchronized CompletableFuture<CutRound> runCutRound() {
         return CompletableFuture.completedFuture(new CutRound(
                 shards.stream().map(shard -> (long) shard.slots.size()).toList(),
-                shards.stream().map(shard -> shard.barrierVersion).toList()));
+                shards.stream().map(shard -> shard.barrierVersion).toList(),
+                TableVersions.ofAll(
+                        shards.stream().mapToLong(shard -> shard.slots.size()).sum())));
     }
 
     @Override

@@ -29,6 +29,7 @@ final class Leader {
     private final CommitTracker commits;
     private final ConflictWindow conflicts;
     private final KeyQueue keyQueue;
+    private final TableEnds tableEnds;
     private final List<FollowerLink> links = new ArrayList<>();
     private ShardRecord record;
     private boolean hasSealedHistory;
@@ -43,6 +44,7 @@ final class Leader {
         commits = new CommitTracker(context.loop(), epoch.startPosition());
         conflicts = new ConflictWindow(epoch.startPosition(), context.options().maxConflictHashCount());
         keyQueue = new KeyQueue(context.loop());
+        tableEnds = new TableEnds(epoch.startPosition());
         for (Replica follower : epoch.getFollowers()) {
             links.add(new FollowerLink(context, record.shard(), log, follower, this::advanceCommit));
         }
@@ -82,10 +84,14 @@ final class Leader {
                 "epoch %d of shard %d was sealed before the request completed", log.getEpoch(), record.shard()));
     }
 
-    ClientProtocol.LeaderConfirmation confirmCut() {
+    ClientProtocol.LeaderConfirmation confirmCut(ClientProtocol.CutRequest request) {
         long committedEnd = commits.getCommittedEnd();
         return new ClientProtocol.LeaderConfirmation(
-                record.shard(), log.getEpoch(), committedEnd, getHistory().getBarrierVersion(committedEnd));
+                record.shard(),
+                log.getEpoch(),
+                committedEnd,
+                getHistory().getBarrierVersion(committedEnd),
+                tableEnds.findChangedSlots(request.previousPositions().get(record.shard())));
     }
 
     CompletableFuture<ClientProtocol.AppendReply> append(ClientProtocol.Append request) {
@@ -128,6 +134,7 @@ final class Leader {
             throw SqlState.CANNOT_CONNECT_NOW.toException("the append queue of shard %d is full", record.shard());
         }
         conflicts.addChange(position, header.tableId(), request.keyHashes());
+        tableEnds.addEntry(position, header.tableId());
         appendEntry(request.entry());
         boolean isRegistration = header.kind() == EntryHeader.Kind.REGISTRATION;
         return replyAfterCommit(

@@ -164,9 +164,9 @@ public final class Shard {
     }
 
     /** Adds this node's confirmation of the open epoch to {@code reply}, if it can give one. */
-    public void confirmCut(ClientProtocol.CutReply reply) {
+    public void confirmCut(ClientProtocol.CutRequest request, ClientProtocol.CutReply reply) {
         if (leader != null && leader.isServing()) {
-            reply.leaders().add(leader.confirmCut());
+            reply.leaders().add(leader.confirmCut(request));
         } else if (isUnfencedFollower()) {
             reply.followers()
                     .add(new ClientProtocol.FollowerConfirmation(

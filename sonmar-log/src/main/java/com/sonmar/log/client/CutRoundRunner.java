@@ -1,5 +1,7 @@
 package com.sonmar.log.client;
 
+import java.util.Collections;
+import com.sonmar.log.TableVersions;
 import static java.util.Objects.requireNonNull;
 
 import com.sonmar.common.error.SonmarException;
@@ -39,10 +41,13 @@ final class CutRoundRunner {
     private final Deque<Waiter> nextWaiters = new ArrayDeque<>();
     private final Set<NodeAddress> addresses = new LinkedHashSet<>();
     private @Nullable Round currentRound;
+    private List<Long> previousPositions;
+    private TableVersions tableVersions = TableVersions.ofAll(0);
 
     CutRoundRunner(ClientContext context) {
         this.context = context;
         shardCount = context.callsByShard().size();
+        previousPositions = Collections.nCopies(shardCount, 0L);
     }
 
     void addWaiter(CompletableFuture<CutRound> result) {
@@ -94,7 +99,7 @@ final class CutRoundRunner {
             for (NodeAddress address : addresses) {
                 if (pendingAddresses.add(address)) {
                     var call = context.rpc()
-                            .call(address, ClientProtocol.CUT, new ClientProtocol.CutRequest(), CALL_TIMEOUT);
+                            .call(address, ClientProtocol.CUT, new ClientProtocol.CutRequest(previousPositions), CALL_TIMEOUT);
                     context.loop()
                             .handleResult(
                                     call, reply -> onReply(address, reply), _ -> pendingAddresses.remove(address));
@@ -115,12 +120,17 @@ final class CutRoundRunner {
             if (IntStream.range(0, shardCount).allMatch(this::isResolved)) {
                 List<Long> positions = new ArrayList<>(shardCount);
                 List<Long> barrierVersions = new ArrayList<>(shardCount);
+ long changedSlotMask = 0;
                 for (int shard = 0; shard < shardCount; shard++) {
                     ClientProtocol.LeaderConfirmation leader = requireNonNull(leaders.get(shard));
                     positions.add(leader.committedEnd());
                     barrierVersions.add(leader.barrierVersion());
+ // Only a replaced log has a lower position.
+ changedSlotMask |= leader.committedEnd() < previousPositions.get(shard) ? -1L : leader.changedSlotMask();
                 }
-                CutRound result = new CutRound(List.copyOf(positions), List.copyOf(barrierVersions));
+                previousPositions = List.copyOf(positions);
+ tableVersions = tableVersions.advanceSlots(changedSlotMask);
+ CutRound result = new CutRound(previousPositions, List.copyOf(barrierVersions), tableVersions);
                 finishRound();
                 waiters.forEach(waiter -> waiter.result().complete(result));
             }

@@ -39,12 +39,15 @@ public final class ClientProtocol {
 
     public record AppendRefused(RefusalReason reason, String message) implements AppendReply {}
 
-    public record CutRequest() {}
+    /** @param previousPositions those of the client's previous round, or zeros */
+    public record CutRequest(List<Long> previousPositions) {}
 
     /** The epochs in which a node, when it got the request, was an unfenced leader or follower. */
     public record CutReply(List<LeaderConfirmation> leaders, List<FollowerConfirmation> followers) {}
 
-    public record LeaderConfirmation(int shard, long epoch, long committedEnd, long barrierVersion) {}
+    /** @param changedSlotMask the slots of {@code TableVersions} that may have an entry at or after the previous position */
+    public record LeaderConfirmation(
+            int shard, long epoch, long committedEnd, long barrierVersion, long changedSlotMask) {}
 
     public record FollowerConfirmation(int shard, long epoch) {}
 
