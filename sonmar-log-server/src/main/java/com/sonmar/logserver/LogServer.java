@@ -34,6 +34,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -104,7 +105,10 @@ public final class LogServer {
             expireWriteRecords();
         });
         register(ClientProtocol.APPEND, request -> getShard(request.shard()).append(request));
-        register(ClientProtocol.CUT, request -> CompletableFuture.completedFuture(confirmCut(request)));
+        register(
+                ClientProtocol.CUT,
+                context.loop()::executeUnordered,
+                request -> CompletableFuture.completedFuture(confirmCut(request)));
         register(ClientProtocol.READ, request -> reader.read(getShard(request.shard()), request));
         register(ClientProtocol.TRIM, request -> getShard(request.shard()).trim(request.position()));
         register(PeerProtocol.HEARTBEAT, _ -> CompletableFuture.completedFuture(getStatus()));
@@ -153,9 +157,13 @@ public final class LogServer {
     }
 
     private <Q, R> void register(RpcMethod<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
+        register(method, context.loop(), handler);
+    }
+
+    private <Q, R> void register(RpcMethod<Q, R> method, Executor executor, Function<Q, CompletableFuture<R>> handler) {
         environment.rpcServer().register(method, request -> {
             CompletableFuture<R> reply = new CompletableFuture<>();
-            context.loop().execute(() -> handleRequest(handler, request, reply));
+            executor.execute(() -> handleRequest(handler, request, reply));
             return reply;
         });
     }

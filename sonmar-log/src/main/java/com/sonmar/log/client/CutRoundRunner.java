@@ -1,19 +1,18 @@
 package com.sonmar.log.client;
 
-import java.util.Collections;
-import com.sonmar.log.TableVersions;
 import static java.util.Objects.requireNonNull;
 
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.log.CutRound;
+import com.sonmar.log.TableVersions;
 import com.sonmar.log.protocol.ClientProtocol;
 import com.sonmar.log.protocol.ShardRecord;
-import com.sonmar.log.runtime.EventLoop;
 import com.sonmar.rpc.NodeAddress;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -41,6 +40,7 @@ final class CutRoundRunner {
     private final Deque<Waiter> nextWaiters = new ArrayDeque<>();
     private final Set<NodeAddress> addresses = new LinkedHashSet<>();
     private @Nullable Round currentRound;
+    private boolean isResendScheduled;
     private List<Long> previousPositions;
     private TableVersions tableVersions = TableVersions.ofAll(0);
 
@@ -84,12 +84,34 @@ final class CutRoundRunner {
         }
     }
 
+    /** One timer serves many rounds, because setting one wakes the loop's thread. */
+    private void scheduleResend(Round round) {
+        if (!isResendScheduled) {
+            isResendScheduled = true;
+            Duration delay = RESEND_INTERVAL.minusNanos(context.loop().getNanos() - round.sendNanos);
+            context.loop().schedule(delay, this::resendIfDue);
+        }
+    }
+
+    private void resendIfDue() {
+        isResendScheduled = false;
+        Round round = currentRound;
+        if (round == null) {
+            return;
+        }
+        if (context.loop().hasElapsed(round.sendNanos, RESEND_INTERVAL)) {
+            round.onResendTimer();
+        } else {
+            scheduleResend(round);
+        }
+    }
+
     private final class Round {
         private final Deque<Waiter> waiters;
         private final Map<Integer, ClientProtocol.LeaderConfirmation> leaders = new HashMap<>();
         private final Set<ClientProtocol.FollowerConfirmation> followers = new HashSet<>();
         private final Set<NodeAddress> pendingAddresses = new HashSet<>();
-        private EventLoop.Timer resendTimer = () -> {};
+        private long sendNanos;
 
         Round(Deque<Waiter> waiters) {
             this.waiters = waiters;
@@ -99,20 +121,24 @@ final class CutRoundRunner {
             for (NodeAddress address : addresses) {
                 if (pendingAddresses.add(address)) {
                     var call = context.rpc()
-                            .call(address, ClientProtocol.CUT, new ClientProtocol.CutRequest(previousPositions), CALL_TIMEOUT);
-                    context.loop()
-                            .handleResult(
-                                    call, reply -> onReply(address, reply), _ -> pendingAddresses.remove(address));
+                            .call(
+                                    address,
+                                    ClientProtocol.CUT,
+                                    new ClientProtocol.CutRequest(previousPositions),
+                                    CALL_TIMEOUT);
+                    call.whenComplete((reply, failure) -> context.loop().executeUnordered(() -> {
+                        pendingAddresses.remove(address);
+                        if (failure == null && currentRound == this) {
+                            onReply(reply);
+                        }
+                    }));
                 }
             }
-            resendTimer = context.loop().schedule(RESEND_INTERVAL, this::onResendTimer);
+            sendNanos = context.loop().getNanos();
+            scheduleResend(this);
         }
 
-        private void onReply(NodeAddress address, ClientProtocol.CutReply reply) {
-            if (currentRound != this) {
-                return;
-            }
-            pendingAddresses.remove(address);
+        private void onReply(ClientProtocol.CutReply reply) {
             followers.addAll(reply.followers());
             for (ClientProtocol.LeaderConfirmation leader : reply.leaders()) {
                 leaders.merge(leader.shard(), leader, (old, _) -> old.epoch() > leader.epoch() ? old : leader);
@@ -120,17 +146,18 @@ final class CutRoundRunner {
             if (IntStream.range(0, shardCount).allMatch(this::isResolved)) {
                 List<Long> positions = new ArrayList<>(shardCount);
                 List<Long> barrierVersions = new ArrayList<>(shardCount);
- long changedSlotMask = 0;
+                long changedSlotMask = 0;
                 for (int shard = 0; shard < shardCount; shard++) {
                     ClientProtocol.LeaderConfirmation leader = requireNonNull(leaders.get(shard));
                     positions.add(leader.committedEnd());
                     barrierVersions.add(leader.barrierVersion());
- // Only a replaced log has a lower position.
- changedSlotMask |= leader.committedEnd() < previousPositions.get(shard) ? -1L : leader.changedSlotMask();
+                    // Only a replaced log has a lower position.
+                    changedSlotMask |=
+                            leader.committedEnd() < previousPositions.get(shard) ? -1L : leader.changedSlotMask();
                 }
                 previousPositions = List.copyOf(positions);
- tableVersions = tableVersions.advanceSlots(changedSlotMask);
- CutRound result = new CutRound(previousPositions, List.copyOf(barrierVersions), tableVersions);
+                tableVersions = tableVersions.advanceSlots(changedSlotMask);
+                CutRound result = new CutRound(previousPositions, List.copyOf(barrierVersions), tableVersions);
                 finishRound();
                 waiters.forEach(waiter -> waiter.result().complete(result));
             }
@@ -169,7 +196,6 @@ final class CutRoundRunner {
         }
 
         private void finishRound() {
-            resendTimer.cancel();
             currentRound = null;
             startRoundIfIdle();
         }

@@ -239,7 +239,7 @@ public final class RemoteLogClient implements LogClient, AutoCloseable {
     @Override
     public CompletableFuture<CutRound> runCutRound() {
         CompletableFuture<CutRound> result = new CompletableFuture<>();
-        context.loop().execute(() -> cutRoundRunner.addWaiter(result));
+        context.loop().executeUnordered(() -> cutRoundRunner.addWaiter(result));
         return result;
     }
 

@@ -21,6 +21,14 @@ public interface EventLoop extends Executor {
 
     Timer schedule(Duration delay, Runnable task);
 
+    /**
+     * Like {@link #execute}, for a short task that may overtake queued ones. If the loop is idle, the task may run on the calling
+     * thread in its place, which saves waking the loop's thread. No other task runs at the same time.
+     */
+    default void executeUnordered(Runnable task) {
+        execute(task);
+    }
+
     default boolean hasElapsed(long startNanos, Duration duration) {
         return getNanos() - startNanos >= duration.toNanos();
     }

@@ -10,6 +10,7 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,7 @@ public final class ThreadEventLoop implements EventLoop, AutoCloseable {
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean isBurstScheduled = new AtomicBoolean();
     private final Executor taskQueue = this::enqueueTask;
+    private final ReentrantLock taskLock = new ReentrantLock();
     private volatile @Nullable Thread loopThread;
     private final ScheduledThreadPoolExecutor executor;
     private final Consumer<Throwable> failureHandler;
@@ -45,6 +47,21 @@ public final class ThreadEventLoop implements EventLoop, AutoCloseable {
             enqueueTask(() -> runTask(task));
         } else {
             HandoffBatch.submitTask(taskQueue, () -> runTask(task));
+        }
+    }
+
+    @Override
+    public void executeUnordered(Runnable task) {
+        if (taskLock.isHeldByCurrentThread() || !taskLock.tryLock()) {
+            execute(task);
+            return;
+        }
+        try {
+            if (!executor.isShutdown()) {
+                runTask(task);
+            }
+        } finally {
+            taskLock.unlock();
         }
     }
 
@@ -81,10 +98,13 @@ public final class ThreadEventLoop implements EventLoop, AutoCloseable {
     }
 
     private void runTask(Runnable task) {
+        taskLock.lock();
         try {
             task.run();
         } catch (RuntimeException | Error e) {
             failureHandler.accept(e);
+        } finally {
+            taskLock.unlock();
         }
     }
 
