@@ -1,8 +1,9 @@
 package com.sonmar.common.codec;
 
 import com.sonmar.common.error.SonmarException;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.lang.reflect.Constructor;
-import java.lang.reflect.Field;
 import java.lang.reflect.RecordComponent;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -13,24 +14,25 @@ import org.jspecify.annotations.Nullable;
 /** Encodes a record's components in their order. */
 final class RecordCodec implements TypeCodec {
     private final Constructor<?> constructor;
-    private final Field[] fields;
+    private final VarHandle[] fields;
+    private final Class<?>[] fieldTypes;
     private final TypeCodec[] codecs;
 
     RecordCodec(Class<?> type) {
         RecordComponent[] components = type.getRecordComponents();
-        fields = new Field[components.length];
+        fields = new VarHandle[components.length];
         codecs = new TypeCodec[components.length];
+        fieldTypes = Arrays.stream(components).map(RecordComponent::getType).toArray(Class<?>[]::new);
         try {
-            constructor = type.getDeclaredConstructor(
-                    Arrays.stream(components).map(RecordComponent::getType).toArray(Class<?>[]::new));
+            constructor = type.getDeclaredConstructor(fieldTypes);
+            MethodHandles.Lookup lookup = MethodHandles.privateLookupIn(type, MethodHandles.lookup());
             for (int index = 0; index < fields.length; index++) {
-                fields[index] = type.getDeclaredField(components[index].getName());
+                fields[index] = lookup.findVarHandle(type, components[index].getName(), fieldTypes[index]);
             }
         } catch (ReflectiveOperationException e) {
             throw toUnchecked(e);
         }
         constructor.setAccessible(true);
-        Field.setAccessible(fields, true);
     }
 
     /** Completes the codec. This is not part of the constructor, because a component may contain the record's own type. */
@@ -41,13 +43,25 @@ final class RecordCodec implements TypeCodec {
 
     @Override
     public void write(Object value, ByteSink sink) {
-        try {
-            for (int index = 0; index < fields.length; index++) {
-                codecs[index].writeNullable(fields[index].get(value), sink);
-            }
-        } catch (ReflectiveOperationException e) {
-            throw toUnchecked(e);
+        for (int index = 0; index < fields.length; index++) {
+            codecs[index].writeNullable(readField(value, index), sink);
         }
+    }
+
+    /** With exact types all fields share their machine code. Reflection generates code for each, which is seldom in the CPU's cache. */
+    private @Nullable Object readField(Object value, int index) {
+        VarHandle field = fields[index];
+        Class<?> type = fieldTypes[index];
+        if (type == int.class) {
+            return (int) field.get(value);
+        }
+        if (type == long.class) {
+            return (long) field.get(value);
+        }
+        if (type == boolean.class) {
+            return (boolean) field.get(value);
+        }
+        return field.get(value);
     }
 
     @Override
