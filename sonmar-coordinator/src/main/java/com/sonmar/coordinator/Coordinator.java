@@ -65,7 +65,8 @@ public final class Coordinator implements AutoCloseable {
                 metadata.getPinRegistry(),
                 log,
                 metadata.getClock(),
-                settings.get(MetadataSettings.CUT_RETENTION));
+                settings.get(MetadataSettings.CUT_RETENTION),
+                settings.get(CoordinatorSettings.MAX_BATCH_DELAY));
         workers = new WorkerClient(rpc, metadata.getMembership(), settings);
         tableFunctions = new CutOffsetsFunction(cuts, archive, workers);
         this.memory = memory;

@@ -17,6 +17,11 @@ public final class CoordinatorSettings {
             "16",
             "How many large queries one user may run on one gateway, with exceptions for users, such as \"4, etl=16\"; 0 is no limit. Others wait in a queue.",
             text -> PerUserLimit.parse(text, count -> Integer.toUnsignedLong(Integer.parseUnsignedInt(count))));
+    public static final Setting<Duration> MAX_BATCH_DELAY = Setting.ofDuration(
+            "query.max-batch-delay",
+            "8ms",
+            "How long a query on a busy gateway may wait to start together with others, which saves CPU; 0s starts each at once.");
+
     public static final Setting<Long> LARGE_QUERY_SIZE = Setting.ofByteSize(
             "query.large-size",
             "256MiB",
@@ -27,7 +32,7 @@ public final class CoordinatorSettings {
             "How long a large query waits for its user's other ones before it fails with SQLSTATE 53000.");
 
     public static final List<Setting<?>> ALL =
-            List.of(USER_MAX_SCAN_SIZE, USER_MAX_LARGE_QUERIES, LARGE_QUERY_SIZE, USER_QUEUE_TIMEOUT);
+            List.of(USER_MAX_SCAN_SIZE, USER_MAX_LARGE_QUERIES, MAX_BATCH_DELAY, LARGE_QUERY_SIZE, USER_QUEUE_TIMEOUT);
 
     private CoordinatorSettings() {}
 }

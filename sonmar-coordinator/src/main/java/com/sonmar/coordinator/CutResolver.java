@@ -10,6 +10,11 @@ public interface CutResolver {
     /** Returns a cut that includes every write and schema change acknowledged before the call. */
     PinnedCut resolveFreshCut();
 
+    /** Like {@link #resolveFreshCut}, for a query. Under load it may wait a few milliseconds for other queries. */
+    default PinnedCut resolveQueryCut() {
+        return resolveFreshCut();
+    }
+
     /** Pins an earlier cut. Throws SQLSTATE 72000 if it has expired and is not saved, and 22023 if this cluster cannot have issued it. */
     PinnedCut resolveCut(Cut cut);
 

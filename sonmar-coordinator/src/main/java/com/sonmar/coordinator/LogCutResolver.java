@@ -1,5 +1,6 @@
 package com.sonmar.coordinator;
 
+import com.google.common.base.Ticker;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
@@ -18,7 +19,9 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +37,7 @@ final class LogCutResolver implements CutResolver, AutoCloseable {
     private final LogClient log;
     private final InstantSource clock;
     private final Duration retention;
+    private final CutRoundBatcher batcher;
     private final AtomicLong lastTimestampMicros = new AtomicLong();
 
     /** The version of fresh cuts, with a pin that lets queries pin it without a remote call. */
@@ -42,12 +46,18 @@ final class LogCutResolver implements CutResolver, AutoCloseable {
     private volatile @Nullable CutRound lastRound;
 
     LogCutResolver(
-            CatalogStore catalogStore, PinRegistry pins, LogClient log, InstantSource clock, Duration retention) {
+            CatalogStore catalogStore,
+            PinRegistry pins,
+            LogClient log,
+            InstantSource clock,
+            Duration retention,
+            Duration maxQueryDelay) {
         this.catalogStore = catalogStore;
         this.pins = pins;
         this.log = log;
         this.clock = clock;
         this.retention = retention;
+        batcher = new CutRoundBatcher(log::runCutRound, maxQueryDelay, Ticker.systemTicker());
     }
 
     private record PinnedCatalog(Catalog catalog, Pin pin) {}
@@ -56,9 +66,10 @@ final class LogCutResolver implements CutResolver, AutoCloseable {
             Cut getCut,
             Catalog getCatalog,
             Pin pin,
-            @Nullable TableVersions tableVersions) implements PinnedCut {
+            @Nullable TableVersions tableVersions,
+            Runnable closeListener) implements PinnedCut {
         OpenCut(Cut cut, Catalog catalog, Pin pin) {
-            this(cut, catalog, pin, null);
+            this(cut, catalog, pin, null, () -> {});
         }
 
         @Override
@@ -70,16 +81,32 @@ final class LogCutResolver implements CutResolver, AutoCloseable {
         @Override
         public void close() {
             pin.close();
+            closeListener.run();
         }
     }
 
     @Override
     public PinnedCut resolveFreshCut() {
+        return openFreshCut(log::runCutRound, () -> {});
+    }
+
+    @Override
+    public PinnedCut resolveQueryCut() {
+        Runnable endQuery = batcher.startQuery();
+        try {
+            return openFreshCut(batcher::joinRound, endQuery);
+        } catch (RuntimeException e) {
+            endQuery.run();
+            throw e;
+        }
+    }
+
+    private PinnedCut openFreshCut(Supplier<CompletableFuture<CutRound>> roundRunner, Runnable closeListener) {
         for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
             PinnedCatalog pinned = pinAdoptedCatalog();
             PinnedCut cut = null;
             try {
-                cut = tryResolveCut(pinned);
+                cut = tryResolveCut(pinned, awaitRound(roundRunner.get()), closeListener);
             } finally {
                 if (cut == null) {
                     pinned.pin().close();
@@ -124,7 +151,7 @@ final class LogCutResolver implements CutResolver, AutoCloseable {
             throw SqlState.SNAPSHOT_TOO_OLD.toException(
                     "the cut taken at %s has expired: cut.retention is %d ms", takenAt, retention.toMillis());
         }
-        if (!isCommitted(cut, lastRound) && !isCommitted(cut, runCutRound())) {
+        if (!isCommitted(cut, lastRound) && !isCommitted(cut, awaitRound(log.runCutRound()))) {
             throw SqlState.INVALID_PARAMETER_VALUE.toException(
                     "the cut's log positions %s do not exist in this cluster", cut.positions());
         }
@@ -228,9 +255,8 @@ final class LogCutResolver implements CutResolver, AutoCloseable {
     }
 
     /** Returns null after repairing a difference between the catalog and the barriers; the caller starts over. */
-    private @Nullable PinnedCut tryResolveCut(PinnedCatalog pinned) {
+    private @Nullable PinnedCut tryResolveCut(PinnedCatalog pinned, CutRound round, Runnable closeListener) {
         Catalog catalog = pinned.catalog();
-        CutRound round = runCutRound();
         if (round.getMaxBarrierVersion() > catalog.getContentVersion()) {
             adoptAtLeast(round.getMaxBarrierVersion());
             return null;
@@ -244,11 +270,12 @@ final class LogCutResolver implements CutResolver, AutoCloseable {
                 new Cut(catalog.getVersion(), round.positions(), timestampMicros),
                 catalog,
                 pinned.pin(),
-                round.tableVersions());
+                round.tableVersions(),
+                closeListener);
     }
 
-    private CutRound runCutRound() {
-        CutRound round = Futures.getResult(log.runCutRound());
+    private CutRound awaitRound(CompletableFuture<CutRound> pendingRound) {
+        CutRound round = Futures.getResult(pendingRound);
         lastRound = round;
         return round;
     }

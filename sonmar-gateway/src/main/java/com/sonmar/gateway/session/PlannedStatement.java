@@ -61,7 +61,9 @@ final class PlannedStatement implements SessionStatement {
         session.checkNotFailed();
         parameterTypes = declaredTypes;
         cachedPlan = null;
-        try (Lease lease = acquireCut(() -> new Lease(session.getCuts().getSharedCut(), false))) {
+        SessionCuts cuts = session.getCuts();
+        try (Lease lease =
+                acquireCut(() -> new Lease(isRead() ? cuts.getSharedQueryCut() : cuts.getSharedCut(), false))) {
             BoundStatement bound = planStatement(lease.pinnedCut());
             // A client may declare parameters that the text does not use.
             List<DataType> types = new ArrayList<>(bound.parameters().types());

@@ -40,9 +40,17 @@ final class SessionCuts {
         return sharedCut;
     }
 
+    /** Like {@link #getSharedCut}, for a statement that only reads. */
+    PinnedCut getSharedQueryCut() {
+        if (sharedCut == null) {
+            sharedCut = resolver.resolveQueryCut();
+        }
+        return sharedCut;
+    }
+
     /** Returns a fresh cut that the caller closes. */
     PinnedCut takeFreshCut() {
-        PinnedCut cut = getSharedCut();
+        PinnedCut cut = getSharedQueryCut();
         sharedCut = null;
         return cut;
     }
