@@ -6,6 +6,7 @@ import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.type.DataType;
 import com.sonmar.sql.binder.LiteralSlots;
 import com.sonmar.sql.binder.StatementBinder;
+import com.sonmar.sql.parser.CachingParser;
 import com.sonmar.sql.parser.SqlParser;
 import com.sonmar.sql.statement.BoundStatement;
 import com.sonmar.sql.statement.Command;
@@ -39,11 +40,17 @@ public final class Planner {
             .<CacheKey, CacheEntry>weigher((key, _) -> key.shape().length())
             .build();
     private final LongAdder missCount = new LongAdder();
+    private final CachingParser parser = new CachingParser();
 
     /** Loads the binder and the function registry, so that no client's query waits for that. */
     public Planner() {
         StatementBinder.bind(
                 (DataStatement) SqlParser.parse(WARM_UP_QUERY).getFirst(), _ -> Optional.empty(), List.of());
+    }
+
+    /** Returns the statements of {@code sql}, for {@link #plan}. */
+    public List<Statement> parseStatements(String sql) {
+        return parser.parseStatements(sql);
     }
 
     /**

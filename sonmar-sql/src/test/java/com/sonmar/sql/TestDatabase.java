@@ -18,7 +18,6 @@ import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
 import com.sonmar.functions.format.TextFormat;
 import com.sonmar.functions.format.TypeOids;
-import com.sonmar.sql.parser.SqlParser;
 import com.sonmar.sql.statement.BoundStatement;
 import com.sonmar.sql.statement.BoundStatement.OnConflict;
 import com.sonmar.sql.statement.SchemaCommand;
@@ -89,7 +88,7 @@ final class TestDatabase implements TableLookup {
     }
 
     BoundStatement plan(String sql, DataType... parameterTypes) {
-        return planner.plan(SqlParser.parse(sql).getFirst(), this, List.of(parameterTypes));
+        return planner.plan(planner.parseStatements(sql).getFirst(), this, List.of(parameterTypes));
     }
 
     /** Returns the rows of a query as text. */

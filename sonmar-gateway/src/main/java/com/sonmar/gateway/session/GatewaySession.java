@@ -16,7 +16,6 @@ import com.sonmar.pgwire.Session;
 import com.sonmar.pgwire.SessionFactory;
 import com.sonmar.pgwire.SessionStatement;
 import com.sonmar.pgwire.TransactionStatus;
-import com.sonmar.sql.parser.SqlParser;
 import com.sonmar.sql.statement.Command;
 import com.sonmar.sql.statement.DataStatement;
 import com.sonmar.sql.statement.Statement;
@@ -63,7 +62,7 @@ public final class GatewaySession implements Session {
     public List<SessionStatement> parse(String sql) {
         List<Statement> statements;
         try {
-            statements = SqlParser.parse(sql);
+            statements = services.planner().parseStatements(sql);
         } catch (SqlException e) {
             throw new PositionedException(e, e.getPosition(sql));
         }

@@ -4,6 +4,7 @@ import com.sonmar.common.type.DataType;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.execution.plan.Plans;
 import com.sonmar.functions.expression.Expression;
+import com.sonmar.sql.parser.SqlParser;
 import com.sonmar.sql.statement.BoundStatement;
 import com.sonmar.sql.statement.BoundStatement.OutputColumn;
 import com.sonmar.sql.statement.DataStatement;
@@ -34,11 +35,13 @@ public final class StatementBinder {
     /** The plan of a statement with a shape has {@link LiteralSlots} instead of the shape's literals. */
     public static BoundStatement bind(DataStatement statement, TableLookup tables, List<DataType> parameterTypes) {
         BindContext context = new BindContext(statement, tables, parameterTypes);
-        return new StatementBinder(context, statement).bindStatement();
+        return new StatementBinder(context, statement).bindStatement(statement.syntax());
     }
 
-    private BoundStatement bindStatement() {
-        return switch (statement.syntax()) {
+    private BoundStatement bindStatement(StatementNode syntax) {
+        return switch (syntax) {
+            case StatementNode.UnparsedQuery(String text) ->
+                bindStatement(((DataStatement) SqlParser.parse(text).getFirst()).syntax());
             case QueryNode query -> bindQuery(query);
             case InsertNode insert ->
                 new WriteBinder(context, insert.commonTables(), insert.table()).bindInsert(insert);

@@ -106,6 +106,7 @@ final class OperandParser {
                     && !tokens.peek(2).matches("(")
                     && !tokens.peek(2).matches("varying")
                     && tokens.acceptSequence("::", "char")) {
+                operand = shape.pinLiteral(operand);
                 // Only padding would tell char(1) from varchar(1).
                 operand = new TypeCast(offset, operand, DataType.ofVarchar(1));
             } else if (tokens.accept("::")) {
@@ -443,7 +444,7 @@ final class OperandParser {
         return FunctionCall.of(offset, "make_interval", fields);
     }
 
-    private static Value toUntypedValue(String text) {
+    static Value toUntypedValue(String text) {
         return new Value(DataType.UNKNOWN, ByteString.ofUtf8(text));
     }
 

@@ -21,6 +21,7 @@ final class ShapeBuilder {
     private final Map<Value, Integer> slots = new HashMap<>();
     private final List<Value> values = new ArrayList<>();
     private final Map<Integer, Literal> literalsByOffset = new HashMap<>();
+    private final Map<Integer, Integer> slotsByOffset = new HashMap<>();
     private boolean enabled = true;
     private int parameterCount;
 
@@ -40,6 +41,7 @@ final class ShapeBuilder {
         }
         Literal literal = new Literal(offset, value, slot);
         literalsByOffset.put(offset, literal);
+        slotsByOffset.put(offset, slot);
         return literal;
     }
 
@@ -66,9 +68,13 @@ final class ShapeBuilder {
             return null;
         }
         StringBuilder key = new StringBuilder(tokens.size() * 8);
+        List<Shape.Occurrence> occurrences = new ArrayList<>();
         for (Token token : tokens) {
             boolean isConstant = token.kind() == Token.Kind.STRING || token.kind() == Token.Kind.NUMBER;
             Literal literal = isConstant ? literalsByOffset.get(token.start()) : null;
+            if (isConstant && slotsByOffset.get(token.start()) instanceof Integer slot) {
+                occurrences.add(new Shape.Occurrence(token.start(), token.end(), slot, literal == null));
+            }
             if (literal == null) {
                 key.append((char) ('A' + token.kind().ordinal()))
                         .append(token.text().length());
@@ -80,6 +86,6 @@ final class ShapeBuilder {
                         .append(';');
             }
         }
-        return new Shape(key.toString(), values);
+        return new Shape(key.toString(), values, occurrences);
     }
 }

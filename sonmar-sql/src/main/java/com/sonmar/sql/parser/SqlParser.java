@@ -208,7 +208,7 @@ public final class SqlParser {
 
     private static Kind getKind(StatementNode syntax) {
         return switch (syntax) {
-            case QueryNode _, StatementNode.ExplainNode _ -> Kind.QUERY;
+            case QueryNode _, StatementNode.ExplainNode _, StatementNode.UnparsedQuery _ -> Kind.QUERY;
             case InsertNode _ -> Kind.INSERT;
             case UpdateNode _ -> Kind.UPDATE;
             case DeleteNode _ -> Kind.DELETE;

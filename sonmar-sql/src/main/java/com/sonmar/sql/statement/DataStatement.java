@@ -35,4 +35,8 @@ public record DataStatement(
             return this == QUERY || this == COPY_TO;
         }
     }
+
+    public DataStatement withSyntax(StatementNode newSyntax, Shape newShape) {
+        return new DataStatement(kind, cutHint, unhintedRanges, parameterCount, newSyntax, newShape);
+    }
 }

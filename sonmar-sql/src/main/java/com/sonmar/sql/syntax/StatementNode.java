@@ -16,7 +16,8 @@ public sealed interface StatementNode
                 StatementNode.CopyFromNode,
                 StatementNode.CopyToNode,
                 StatementNode.CallNode,
-                StatementNode.ExplainNode {
+                StatementNode.ExplainNode,
+                StatementNode.UnparsedQuery {
     record InsertNode(
             List<QueryNode.CommonTable> commonTables,
             TableReference table,
@@ -81,4 +82,7 @@ public sealed interface StatementNode
 
     /** An option of CREATE TABLE or COPY; one without a value has the value {@code true}. */
     record Option(int offset, String name, String value) {}
+
+    /** A valid query whose shape is known, so that it has to be parsed only if no plan is cached. */
+    record UnparsedQuery(String text) implements StatementNode {}
 }
