@@ -9,6 +9,7 @@ import com.sonmar.common.collect.Transforms;
 import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.common.type.ByteString;
 import com.sonmar.execution.batch.Batches;
+import com.sonmar.execution.bounds.ScanBoundsBuilder.JoinCondition;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
 import com.sonmar.functions.resolve.FunctionResolver;
@@ -37,13 +38,8 @@ public final class JoinSideCache {
 
     record RowsKey(Pipeline side, TableVersion version, String timeZone) {}
 
-    /** Vectors compare their arrays by identity, so only the same cached {@code builds} match. */
-    private record BoundsKey(
-            Source.Table table,
-            List<Expression> conjuncts,
-            List<Integer> firstBuildColumns,
-            List<Batch> builds,
-            String timeZone) {}
+    /** Vectors compare their arrays by identity, so only the same cached {@code rows} match. */
+    private record BoundsKey(Batch rows, JoinCondition condition, String timeZone) {}
 
     /** @param byteCount the memory of the value and its key */
     private record Sized<T>(T value, long byteCount) {}
@@ -63,10 +59,6 @@ public final class JoinSideCache {
                 .maximumWeight(maxBytes)
                 .<K, Sized<V>>weigher((_, sized) -> Ints.saturatedCast(sized.byteCount()))
                 .build();
-    }
-
-    private static long estimateBytes(Source.Table source, List<Expression> expressions) {
-        return (long) NODE_BYTES * source.table().columns().size() + estimateBytes(expressions);
     }
 
     private static long estimateBytes(@Nullable Object part) {
@@ -125,44 +117,31 @@ public final class JoinSideCache {
         void putRows(RowsKey key, Batch rows) {
             long rowBytes = Math.max(rows.getSizeInBytes(), Batches.getFlatSizeInBytes(rows));
             if (rowBytes <= MAX_BUILD_BYTES) {
-                long keyBytes = estimateBytes((Source.Table) key.side().source(), listExpressions(key.side()));
+                long keyBytes = estimateBytes(
+                                ((Source.Table) key.side().source()).table().columns())
+                        + estimateBytes(listExpressions(key.side()));
                 rowsCache.put(key, new Sized<>(rows, rowBytes + keyBytes));
             }
         }
 
-        /** Returns the result of {@code deriver} for {@code pipeline}, which is cached if all its bounding build sides are. */
-        ScanBounds getBounds(Pipeline pipeline, Source.Table table, Supplier<ScanBounds> deriver) {
-            List<Integer> firstBuildColumns = new ArrayList<>();
-            List<Batch> builds = new ArrayList<>();
-            for (Pipeline.Step step : pipeline.steps()) {
-                if (step instanceof Pipeline.JoinStep join && join.requiresMatch()) {
-                    firstBuildColumns.add(join.firstBuildColumn());
-                    // The last column has the row numbers, which each query appends.
-                    builds.add(Batches.sliceColumns(
-                            join.build(), 0, join.build().columns().size() - 1));
-                }
-            }
-            if (builds.isEmpty() || !reusedBuilds.containsAll(builds)) {
+        /** Returns the result of {@code deriver}, which is cached if the rows of {@code numberedBuild} are. */
+        ScanBounds getBounds(Batch numberedBuild, JoinCondition condition, Supplier<ScanBounds> deriver) {
+            Batch rows = Batches.sliceColumns(
+                    numberedBuild, 0, numberedBuild.columns().size() - 1);
+            if (!reusedBuilds.contains(rows)) {
                 return deriver.get();
             }
-            BoundsKey key = new BoundsKey(table, pipeline.getConjuncts(), firstBuildColumns, builds, timeZone);
+            BoundsKey key = new BoundsKey(rows, condition, timeZone);
             Sized<ScanBounds> cached = boundsCache.getIfPresent(key);
             if (cached != null) {
                 return cached.value();
             }
             ScanBounds bounds = deriver.get();
-            int rangeCount =
-                    bounds.ranges().values().stream().mapToInt(List::size).sum();
-            // With one range for each column, deriving the bounds again costs about as much as storing them.
-            if (rangeCount > bounds.ranges().size()
-                    && !Iterables.any(key.conjuncts(), FunctionResolver::dependsOnStatement)) {
-                long buildBytes =
-                        builds.stream().mapToLong(Batch::getSizeInBytes).sum();
-                boundsCache.put(
-                        key,
-                        new Sized<>(
-                                bounds,
-                                (long) NODE_BYTES * rangeCount + buildBytes + estimateBytes(table, key.conjuncts())));
+            if (!Iterables.any(condition.relatedConjuncts(), FunctionResolver::dependsOnStatement)) {
+                long byteCount = rows.getSizeInBytes()
+                        + estimateBytes(condition.relatedConjuncts())
+                        + estimateBytes(List.copyOf(bounds.ranges().values()));
+                boundsCache.put(key, new Sized<>(bounds, byteCount));
             }
             return bounds;
         }

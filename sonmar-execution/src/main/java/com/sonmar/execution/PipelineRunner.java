@@ -392,15 +392,11 @@ final class PipelineRunner {
     }
 
     private ScanBounds deriveBounds(Pipeline pipeline, Source.Table table) {
-        return joinSides.getBounds(pipeline, table, () -> buildBounds(pipeline, table));
-    }
-
-    private ScanBounds buildBounds(Pipeline pipeline, Source.Table table) {
         ScanBoundsBuilder builder =
                 new ScanBoundsBuilder(table.table(), table.columns(), pipeline.getConjuncts(), context);
         for (Pipeline.Step step : pipeline.steps()) {
             if (step instanceof Pipeline.JoinStep join && join.requiresMatch()) {
-                builder.addJoinSide(join.build(), join.firstBuildColumn());
+                builder.addJoinSide(join.build(), join.firstBuildColumn(), joinSides::getBounds);
             }
         }
         return builder.build();

@@ -3,12 +3,14 @@ package com.sonmar.execution.bounds;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.execution.plan.ColumnMapping;
 import com.sonmar.functions.expression.EvaluationContext;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * Derives {@link ScanBounds} from conjuncts that every used row satisfies, and from the evaluated sides of its inner
@@ -24,7 +26,24 @@ public final class ScanBoundsBuilder {
     private final List<Integer> scanColumns;
     private final List<Expression> conjuncts;
     private final EvaluationContext context;
-    private ScanBounds bounds = ScanBounds.ALL;
+    private ScanBounds bounds;
+
+    /**
+     * All that determines the bounds from a join side, besides its rows and the evaluation context.
+     *
+     * @param relatedConjuncts those that share a column with {@code joinConjuncts}, which they include
+     */
+    public record JoinCondition(
+            List<Integer> scanColumns,
+            int firstBuildColumn,
+            List<Expression> joinConjuncts,
+            List<Expression> relatedConjuncts) {}
+
+    /** Supplies the bounds from a join side. */
+    @FunctionalInterface
+    public interface JoinBoundsCache {
+        ScanBounds getBounds(Batch build, JoinCondition condition, Supplier<ScanBounds> deriver);
+    }
 
     public ScanBoundsBuilder(
             TableDefinition table, List<Integer> scanColumns, List<Expression> conjuncts, EvaluationContext context) {
@@ -32,7 +51,7 @@ public final class ScanBoundsBuilder {
         this.scanColumns = scanColumns;
         this.conjuncts = conjuncts;
         this.context = context;
-        restrictByRows(new Batch(List.of(), 1), 0, conjuncts);
+        bounds = deriveBounds(new Batch(List.of(), 1), new JoinCondition(scanColumns, 0, conjuncts, conjuncts));
     }
 
     /** Returns whether {@code bounds} admit no row. */
@@ -42,6 +61,10 @@ public final class ScanBoundsBuilder {
 
     /** Restricts the bounds to rows that can match a row of {@code build}, whose columns start at {@code firstColumn}. */
     public void addJoinSide(Batch build, int firstColumn) {
+        addJoinSide(build, firstColumn, (_, _, deriver) -> deriver.get());
+    }
+
+    public void addJoinSide(Batch build, int firstColumn, JoinBoundsCache cache) {
         if (build.rowCount() == 0 || build.rowCount() > MAX_ROWS_FOR_SORTED_COLUMNS) {
             return;
         }
@@ -55,7 +78,13 @@ public final class ScanBoundsBuilder {
             }
         }
         if (!joinConjuncts.isEmpty()) {
-            restrictByRows(build, firstColumn, joinConjuncts);
+            BitSet joinColumns = ColumnMapping.findColumns(joinConjuncts);
+            List<Expression> relatedConjuncts = new ArrayList<>(conjuncts);
+            relatedConjuncts.removeIf(
+                    conjunct -> !Expressions.getReferencedColumns(conjunct).intersects(joinColumns));
+            JoinCondition condition = new JoinCondition(scanColumns, firstColumn, joinConjuncts, relatedConjuncts);
+            bounds = ColumnRanges.intersectBounds(
+                    bounds, cache.getBounds(build, condition, () -> deriveBounds(build, condition)));
         }
     }
 
@@ -69,15 +98,18 @@ public final class ScanBoundsBuilder {
                         || table.primaryKey().contains(scanColumns.get(index)));
     }
 
-    private void restrictByRows(Batch build, int firstColumn, List<Expression> predicates) {
-        KnownValues knownValues = new KnownValues(build, firstColumn, context);
+    private ScanBounds deriveBounds(Batch build, JoinCondition condition) {
+        KnownValues knownValues = new KnownValues(build, condition.firstBuildColumn(), context);
         PredicateBounds predicateBounds = new PredicateBounds(
-                scanColumns, knownValues, new RangeInverter(conjuncts, knownValues, context), context);
+                scanColumns,
+                knownValues,
+                new RangeInverter(condition.relatedConjuncts(), knownValues, context),
+                context);
         List<ScanBounds> alternatives = new ArrayList<>(build.rowCount());
         for (int row = 0; row < build.rowCount(); row++) {
             knownValues.setRow(row);
-            alternatives.add(predicateBounds.deriveConjunction(predicates));
+            alternatives.add(predicateBounds.deriveConjunction(condition.joinConjuncts()));
         }
-        bounds = ColumnRanges.intersectBounds(bounds, ColumnRanges.uniteBounds(alternatives));
+        return ColumnRanges.uniteBounds(alternatives);
     }
 }
