@@ -35,11 +35,6 @@ interface Accumulator {
     /** Adds the states in the columns from {@code firstColumn}. */
     void mergeStates(int[] groups, Batch states, int firstColumn);
 
-    /** Returns whether {@link #subtractStates} also takes states that were never merged. */
-    default boolean isSubtractable() {
-        return false;
-    }
-
     /** Undoes {@link #mergeStates}. */
     default void subtractStates(int[] groups, Batch states, int firstColumn) {
         throw new UnsupportedOperationException(getClass().getSimpleName() + " cannot subtract states");

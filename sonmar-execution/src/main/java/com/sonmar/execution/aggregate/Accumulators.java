@@ -17,8 +17,6 @@ final class Accumulators {
         return switch (function) {
             case COUNT -> new CountAccumulator();
             case MIN, MAX -> createExtremum(call.type(), function);
-            case RETRACTABLE_MIN, RETRACTABLE_MAX ->
-                new GroupStateAccumulator(() -> new RetractableExtremum(function), nullResult);
             case COUNTED_MIN, COUNTED_MAX -> createCountedExtremum(call.type(), function);
             case COUNTED_SUM -> new CountedScaleAccumulator(new DecimalSumAccumulator(function));
             case COUNTED_VARIANCE ->

@@ -10,9 +10,6 @@ public enum AggregateFunction {
     AVG,
     MIN,
     MAX,
-    /** Forms of {@code min} and {@code max} of integers that can be subtracted, for caches. SQL has no name for them. */
-    RETRACTABLE_MIN,
-    RETRACTABLE_MAX,
     BOOL_AND,
     BOOL_OR,
     VAR_SAMP,
@@ -61,9 +58,5 @@ public enum AggregateFunction {
 
     boolean isStandardDeviation() {
         return this == STDDEV_SAMP || this == STDDEV_POP;
-    }
-
-    public boolean isRetractable() {
-        return this == RETRACTABLE_MIN || this == RETRACTABLE_MAX;
     }
 }

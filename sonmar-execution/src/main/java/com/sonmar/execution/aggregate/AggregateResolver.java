@@ -76,7 +76,7 @@ public final class AggregateResolver {
         return switch (function) {
             case COUNT, APPROX_COUNT_DISTINCT, PERCENTILE_DISC -> kind == TypeKind.UNKNOWN ? DataType.TEXT : type;
             case SUM, AVG -> isNumber(type) || kind == TypeKind.INTERVAL ? type : null;
-            case MIN, MAX, RETRACTABLE_MIN, RETRACTABLE_MAX -> {
+            case MIN, MAX -> {
                 if (kind == TypeKind.UNKNOWN || kind == TypeKind.VARCHAR) {
                     yield DataType.TEXT;
                 }
@@ -127,7 +127,6 @@ public final class AggregateResolver {
         for (AggregateFunction function : AggregateFunction.values()) {
             functions.put(function.getId(), function);
         }
-        functions.values().removeIf(AggregateFunction::isRetractable);
         functions.values().removeIf(AggregateFunction::isCounted);
         functions.put("every", AggregateFunction.BOOL_AND);
         functions.put("variance", AggregateFunction.VAR_SAMP);

@@ -42,11 +42,6 @@ final class CountAccumulator implements Accumulator {
     }
 
     @Override
-    public boolean isSubtractable() {
-        return true;
-    }
-
-    @Override
     public void subtractStates(int[] groups, Batch states, int firstColumn) {
         addCounts(groups, (LongVector) states.getColumn(firstColumn), -1);
     }

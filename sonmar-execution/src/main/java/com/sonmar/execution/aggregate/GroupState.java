@@ -17,10 +17,6 @@ interface GroupState {
     /** Adds a state that {@link #writeState} wrote. */
     void mergeState(ByteBuffer input);
 
-    default boolean isSubtractable() {
-        return false;
-    }
-
     /** Undoes {@link #mergeState}. */
     default void subtractState(ByteBuffer input) {
         throw new UnsupportedOperationException(getClass().getSimpleName() + " cannot subtract states");

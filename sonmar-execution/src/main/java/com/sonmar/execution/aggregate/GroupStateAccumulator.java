@@ -69,11 +69,6 @@ final class GroupStateAccumulator implements Accumulator {
     }
 
     @Override
-    public boolean isSubtractable() {
-        return stateFactory.get().isSubtractable();
-    }
-
-    @Override
     public void subtractStates(int[] groups, Batch batch, int firstColumn) {
         combineStates(groups, batch, firstColumn, GroupState::subtractState);
     }

@@ -54,11 +54,6 @@ public final class GroupTable {
         }
     }
 
-    /** Returns whether every aggregate is a count, or a sum or average of integers or of decimals of up to 18 digits. */
-    public boolean isSubtractable() {
-        return accumulators.stream().allMatch(Accumulator::isSubtractable);
-    }
-
     /**
      * Undoes {@link #mergeStates}. A group that loses all its rows stays in the table, so a
      * caller includes {@code count(*)} and drops the groups where it is 0.

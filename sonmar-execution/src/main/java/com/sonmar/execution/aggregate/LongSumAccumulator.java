@@ -101,11 +101,6 @@ final class LongSumAccumulator implements Accumulator {
     }
 
     @Override
-    public boolean isSubtractable() {
-        return true;
-    }
-
-    @Override
     public void subtractStates(int[] groups, Batch states, int firstColumn) {
         addStates(groups, states, firstColumn, -1);
     }

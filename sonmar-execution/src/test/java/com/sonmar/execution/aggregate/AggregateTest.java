@@ -98,7 +98,6 @@ class AggregateTest {
         table.mergeStates(computeStates(aggregator, Long.MIN_VALUE, Long.MAX_VALUE, Long.MAX_VALUE, 5));
         table.subtractStates(computeStates(aggregator, Long.MIN_VALUE));
         table.subtractStates(computeStates(aggregator, Long.MAX_VALUE, Long.MAX_VALUE));
-        assertThat(table.isSubtractable()).isTrue();
         assertThat(toRows(List.of(table.getResults()))).containsExactly(List.of(1L, BigDecimal.valueOf(5)));
     }
 
