@@ -75,6 +75,10 @@ public record ViewPlan(FlatFragment body, FlatFragment shape, TimeConditions con
         return conditions.times().intersect(TimeColumn.getHistory(getFragment().table(), getNowMicros()));
     }
 
+    public boolean groupsByTime() {
+        return body.groupKeys().stream().anyMatch(key -> Expressions.anyMatch(key, body::isTime));
+    }
+
     public RetractableAggregation createAggregation() {
         return new RetractableAggregation(
                 (FragmentOutput.PartialAggregate) getFragment().output());

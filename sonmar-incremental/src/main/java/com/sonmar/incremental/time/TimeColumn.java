@@ -1,5 +1,7 @@
 package com.sonmar.incremental.time;
 
+import com.sonmar.execution.bounds.ScanBoundsBuilder;
+
 import com.google.common.math.LongMath;
 import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.common.schema.TableDefinition;
@@ -23,6 +25,9 @@ public final class TimeColumn {
 
     /** Returns the times that {@code bounds} admit. */
     public static TimeRanges toRanges(TableDefinition table, ScanBounds bounds) {
+        if (ScanBoundsBuilder.isEmpty(bounds)) {
+            return TimeRanges.NONE;
+        }
         List<ValueRange> ranges =
                 table.timeColumn() == null ? null : bounds.ranges().get(table.timeColumn());
         if (ranges == null) {

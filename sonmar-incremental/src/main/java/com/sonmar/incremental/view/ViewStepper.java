@@ -1,5 +1,10 @@
 package com.sonmar.incremental.view;
 
+import com.sonmar.common.batch.Batch;
+import com.sonmar.execution.fragment.FragmentOutput;
+import com.sonmar.execution.fragment.FragmentOutput.GroupLimit;
+import java.util.Optional;
+
 import com.sonmar.execution.aggregate.RetractableTable;
 import com.sonmar.incremental.plan.TimeConditions;
 import com.sonmar.incremental.request.CacheOutcome;
@@ -14,6 +19,30 @@ import org.jspecify.annotations.Nullable;
 
 /** Moves a view's state to other time conditions and another cut, forwards or backwards. Thread-safe. */
 record ViewStepper(CachePeers peers, long maxStateBytes) {
+    /** The parts of a window, from its start, that are read again for a group that has forgotten too much. */
+    private static final List<Integer> REREAD_DIVISORS = List.of(64, 8);
+
+    /**
+     * Returns the fragment's output from the locked {@code view}, or nothing if a state has forgotten too much. That happens
+     * to an extremum or a sketch whose time bucket has almost left the window, so the window's oldest rows are counted again first.
+     */
+    Optional<Batch> computeOutput(IncrementalView view, FragmentOutput.@Nullable GroupLimit limit, boolean waitsForRows) {
+        IncrementalView.Version version = view.getVersion();
+        Optional<Batch> output = view.getTable().computeOriginalStates(limit);
+        for (int index = 0; output.isEmpty() && index < REREAD_DIVISORS.size() && version.plan().groupsByTime(); index++) {
+            TimeRanges times = version.plan().conditions().times();
+            long length = times.intersect(WindowShift.between(version.plan(), version.plan()).past()).getLength() / REREAD_DIVISORS.get(index);
+            TimeRanges kept = times.isEmpty() ? times : TimeRanges.of(times.getStart(0) + length + 1, TimeRanges.MAX_TIME);
+            CacheResult oldest = requestDelta(version, List.of(new ChangeWindow(kept, version.cut().positions())), null, waitsForRows);
+            if (!oldest.hasOutput()
+                    || !applyDelta(view, view.getTable(), version, CacheResult.ofDelta(oldest.getOutcome(), 0, oldest.getRemoved(), oldest.getAdded())).hasOutput()
+                    || !applyDelta(view, view.getTable(), version, oldest).hasOutput()) {
+                break;
+            }
+            output = view.getTable().computeOriginalStates(limit);
+        }
+        return output;
+    }
     /**
      * Steps {@code view}, whose state the caller has locked. A step that fails or is canceled leaves the state unchanged.
      * A state that no step can reach {@code target} from is discarded, unless it is the newer one.

@@ -179,7 +179,7 @@ public final class Views {
             return step;
         }
         Optional<Batch> states =
-                view.getTable().computeOriginalStates(target.plan().getLimit());
+                stepper.computeOutput(view, target.plan().getLimit(), waitsForRows);
         if (states.isEmpty()) {
             view.discardState();
             return CacheResult.of(CacheOutcome.NOT_SUBTRACTABLE);

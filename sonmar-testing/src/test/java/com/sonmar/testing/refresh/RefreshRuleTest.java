@@ -82,6 +82,20 @@ class RefreshRuleTest {
         }
     }
 
+    /** The earliest times of the expiring bucket are all that its minimum has counted. */
+    @Test
+    void expiringBucketThatForgetsItsExtremumIsCountedAgainAlone() throws SQLException {
+        String panel = "SELECT date_trunc('hour', t), min(t), approx_count_distinct(id) FROM events WHERE t >= '%s' GROUP BY 1";
+        for (int index = 0; index < WARM_UP_COUNT; index++) {
+            checker.checkRefresh(panel.formatted(START));
+        }
+        for (int seconds = 20; seconds < 1000; seconds += 20) {
+            String moved = panel.formatted(START.plusSeconds(seconds));
+            assertThat(cluster.queryRows("EXPLAIN ANALYZE " + moved).toString()).contains("a view was refreshed");
+            checker.checkRefresh(moved);
+        }
+    }
+
     @Test
     void columnsAreIdentifiedByFieldIdAndType() throws SQLException {
         for (String table : List.of("events", "orders")) {
