@@ -62,7 +62,7 @@ final class Cube {
         List<DataType> types = createTable().getStateTypes();
         writer = new SegmentWriter(
                 new SegmentLayout(
-                        IntStream.range(0, types.size()).boxed().toList(), types, SegmentLayout.NONE, clusterDimension),
+                        IntStream.range(0, types.size()).boxed().toList(), types, SegmentLayout.NONE, clusterDimension, List.of()),
                 memory);
     }
 

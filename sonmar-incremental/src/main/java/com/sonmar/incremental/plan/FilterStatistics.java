@@ -14,6 +14,9 @@ import java.util.concurrent.ConcurrentMap;
 public final class FilterStatistics {
     private static final int MAX_VALUE_COUNT = 256;
 
+    /** Two values of a column, such as sales and refunds, are usually different panels and not one panel's scopes. */
+    private static final int MIN_VARYING_VALUE_COUNT = 3;
+
     private volatile ConcurrentMap<Integer, Set<List<ValueRange>>> current = new ConcurrentHashMap<>();
     private volatile Map<Integer, Set<List<ValueRange>>> previous = Map.of();
 
@@ -36,6 +39,15 @@ public final class FilterStatistics {
         List.of(previous, current)
                 .forEach(period -> period.forEach((column, values) -> counts.merge(column, values.size(), Math::max)));
         return counts;
+    }
+
+    /** Returns the columns whose equalities differ between panels, in descending order of their number. */
+    public List<Integer> listVaryingColumns() {
+        return countValues().entrySet().stream()
+                .filter(entry -> entry.getValue() >= MIN_VARYING_VALUE_COUNT)
+                .sorted(Map.Entry.<Integer, Integer>comparingByValue().reversed())
+                .map(Map.Entry::getKey)
+                .toList();
     }
 
     /** Forgets the filters that have not been recorded since the previous call. */

@@ -88,7 +88,7 @@ record RangeReader(StoreSource source, TableCut cut, TimeRanges times, List<Inte
                         ? Stream.concat(columns.stream(), Stream.of(HiddenColumn.BUCKET.getIndex()))
                                 .toList()
                         : columns);
-        SegmentLayout layout = SegmentLayout.forTable(cut.getDefinition(), columns, SegmentLayout.NONE);
+        SegmentLayout layout = SegmentLayout.forTable(cut.getDefinition(), columns, SegmentLayout.NONE, List.of());
         return source.getContext().scheduler().runInBackground(() -> {
             List<EncodedBatch> batches = new ArrayList<>();
             ArrayPool timePool = ArrayPool.createRecycling();

@@ -16,11 +16,12 @@ final class RowLookup {
 
     /** Returns the start and the end of each range of rows, in order. */
     int[] findRowRanges(Segment segment) {
-        RunDirectory directory = segment.directory();
-        Optional<ClusterKeys> keys = keysByColumn.computeIfAbsent(
-                segment.layout().clusterColumn(), column -> ClusterKeys.find(bounds, column));
-        return directory != null && keys.isPresent()
-                ? directory.findRowRanges(keys.get())
-                : new int[] {0, segment.rowCount()};
+        for (RunDirectory directory : segment.directories()) {
+            Optional<ClusterKeys> keys = keysByColumn.computeIfAbsent(directory.column(), column -> ClusterKeys.find(bounds, column));
+            if (keys.isPresent()) {
+                return directory.findRowRanges(keys.get());
+            }
+        }
+        return new int[] {0, segment.rowCount()};
     }
 }

@@ -1,60 +1,46 @@
 package com.sonmar.incremental.segment;
 
-import com.sonmar.common.batch.BinarySearch;
 import java.util.Arrays;
-import java.util.stream.IntStream;
-import java.util.stream.LongStream;
-
-/** Finds the rows of a cluster key in a segment. Neighboring short runs share an entry, which bounds its size. */
-final class RunDirectory {
-    private static final int MIN_ENTRY_ROW_COUNT = 32;
-
-    /** The first and the last key of each entry. */
-    private final long[] keys;
-
-    /** The first row of each entry, and then the row count. */
-    private final int[] starts;
-
-    RunDirectory(long[] sortedKeys) {
-        LongStream.Builder entryKeys = LongStream.builder();
-        IntStream.Builder entryStarts = IntStream.builder();
-        int start = 0;
-        while (start < sortedKeys.length) {
-            int lastRow = Math.min(start + MIN_ENTRY_ROW_COUNT, sortedKeys.length) - 1;
-            long lastKey = sortedKeys[lastRow];
-            int runStart = BinarySearch.findPartitionPoint(start, lastRow, row -> sortedKeys[row] < lastKey);
-            int runEnd = BinarySearch.findPartitionPoint(lastRow, sortedKeys.length, row -> sortedKeys[row] == lastKey);
-            int end = runStart > start && runEnd - runStart >= MIN_ENTRY_ROW_COUNT ? runStart : runEnd;
-            entryStarts.add(start);
-            entryKeys.add(sortedKeys[start]).add(sortedKeys[end - 1]);
-            start = end;
-        }
-        keys = entryKeys.build().toArray();
-        starts = entryStarts.add(sortedKeys.length).build().toArray();
-    }
-
+import com.sonmar.common.batch.BinarySearch;
+import com.google.common.primitives.Longs;
+/**
+ * Finds the rows of a segment that may have some keys of one column.
+ *
+ * @param keys the first and the last key of each entry; ascending
+ * @param rows the start and the end of each entry's rows, and then of the rows that may have any key
+ */
+record RunDirectory(int column, long[] keys, int[] rows) {
     /** Returns the start and the end of each range of rows that may have one of {@code lookup}, in order. */
     int[] findRowRanges(ClusterKeys lookup) {
-        int[] ranges = new int[2 * lookup.lows().length];
+        int entryCount = keys.length / 2;
+        long[] ranges = new long[lookup.lows().length + 1];
         int count = 0;
-        int end = 0;
+        int entry = 0;
         for (int index = 0; index < lookup.lows().length; index++) {
             long low = lookup.lows()[index];
-            long high = lookup.highs()[index];
-            int start = BinarySearch.findPartitionPoint(end, starts.length - 1, entry -> keys[2 * entry + 1] < low);
-            end = start;
-            while (end < starts.length - 1 && keys[2 * end] <= high) {
-                end++;
-            }
-            if (start < end) {
-                ranges[count++] = starts[start];
-                ranges[count++] = starts[end];
+            entry = BinarySearch.findPartitionPoint(entry, entryCount, candidate -> keys[2 * candidate + 1] < low);
+            for (; entry < entryCount && keys[2 * entry] <= lookup.highs()[index]; entry++) {
+                ranges = Longs.ensureCapacity(ranges, count + 2, count);
+                ranges[count++] = packRange(entry);
             }
         }
-        return Arrays.copyOf(ranges, count);
+        if (rows[2 * entryCount] < rows[2 * entryCount + 1]) {
+            ranges[count++] = packRange(entryCount);
+        }
+        Arrays.sort(ranges, 0, count);
+        int[] bounds = new int[2 * count];
+        for (int index = 0; index < count; index++) {
+            bounds[2 * index] = (int) (ranges[index] >>> Integer.SIZE);
+            bounds[2 * index + 1] = (int) ranges[index];
+        }
+        return bounds;
     }
 
     long getSizeInBytes() {
-        return (long) Long.BYTES * keys.length + (long) Integer.BYTES * starts.length;
+        return (long) Long.BYTES * keys.length + (long) Integer.BYTES * rows.length;
+    }
+
+    private long packRange(int entry) {
+        return (long) rows[2 * entry] << Integer.SIZE | rows[2 * entry + 1];
     }
 }

@@ -20,7 +20,6 @@ import org.jspecify.annotations.Nullable;
  * @param isRemoval whether the rows count negatively: they are versions that later changes superseded
  * @param maxTime inclusive
  * @param blockOffsets in {@code data}, by column and then by block
- * @param directory null without a cluster column
  */
 public record Segment(
         SegmentLayout layout,
@@ -31,7 +30,7 @@ public record Segment(
         ByteBuffer data,
         int[] blockOffsets,
         List<LongSummary> summaries,
-        @Nullable RunDirectory directory) {
+        List<RunDirectory> directories) {
     private static final int OVERHEAD_BYTES_PER_COLUMN = 64;
 
     static long countRows(List<Segment> segments) {
@@ -77,6 +76,6 @@ public record Segment(
     private long getSizeInBytes() {
         return data.capacity()
                 + (long) OVERHEAD_BYTES_PER_COLUMN * summaries.size()
-                + (directory == null ? 0 : directory.getSizeInBytes());
+                + directories.stream().mapToLong(RunDirectory::getSizeInBytes).sum();
     }
 }

@@ -1,5 +1,7 @@
 package com.sonmar.incremental.segment;
 
+import java.util.function.IntFunction;
+
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.ColumnConcatenator;
 import com.sonmar.common.batch.EncodedBatch;
@@ -26,6 +28,8 @@ public record SegmentWriter(SegmentLayout layout, SpillableMemory memory) {
     /** A smaller segment is merged within seconds, so it is cheaper on the heap. */
     private static final int MIN_OFF_HEAP_BYTES = 256 << 10;
 
+    private static final int MIN_SECONDARY_ORDER_ROW_COUNT = 2 * Batch.TARGET_ROW_COUNT;
+
     /** Returns no segment if there are no rows, and several if there are many. */
     public List<Segment> writeSegments(List<EncodedBatch> batches, boolean isRemoval) {
         return divideBatches(batches, MAX_ROW_COUNT).stream()
@@ -42,12 +46,8 @@ public record SegmentWriter(SegmentLayout layout, SpillableMemory memory) {
     Segment writeSegment(List<EncodedBatch> batches, boolean isRemoval) {
         int rowCount = Math.toIntExact(EncodedBatch.countRows(batches));
         ColumnConcatenator concatenator = new ColumnConcatenator();
-        int clusterIndex = layout.columns().indexOf(layout.clusterColumn());
-        LongVector keys = clusterIndex < 0
-                ? null
-                : LongVector.of(ClusterKeys.computeKeys(concatenator.readColumn(
-                        batches, clusterIndex, layout.types().get(clusterIndex))));
-        int[] order = keys == null ? IntStream.range(0, rowCount).toArray() : RadixSorter.sortRows(keys);
+        ClusteredOrder clustered = layout.clusterColumn() == SegmentLayout.NONE ? null : sortRows(batches, concatenator);
+        int[] order = clustered == null ? IntStream.range(0, rowCount).toArray() : clustered.getRows();
         int[][] blockRows = new int[Math.ceilDiv(rowCount, Batch.TARGET_ROW_COUNT)][];
         Arrays.setAll(
                 blockRows,
@@ -89,9 +89,21 @@ public record SegmentWriter(SegmentLayout layout, SpillableMemory memory) {
                 storeBytes(sink),
                 blockOffsets,
                 summaries,
-                keys == null
-                        ? null
-                        : new RunDirectory(keys.select(order, rowCount).values()));
+                clustered == null ? List.of() : clustered.getDirectories());
+    }
+
+    private ClusteredOrder sortRows(List<EncodedBatch> batches, ColumnConcatenator concatenator) {
+        IntFunction<long[]> keyReader = column -> {
+            int index = layout.columns().indexOf(column);
+            return ClusterKeys.computeKeys(concatenator.readColumn(batches, index, layout.types().get(index)));
+        };
+        ClusteredOrder order = new ClusteredOrder(layout.clusterColumn(), keyReader.apply(layout.clusterColumn()));
+        for (int column : layout.secondaryColumns()) {
+            if (order.getRows().length < MIN_SECONDARY_ORDER_ROW_COUNT || order.tryOrderRuns(column, keyReader.apply(column))) {
+                break;
+            }
+        }
+        return order;
     }
 
     private ByteBuffer storeBytes(ByteSink sink) {

@@ -28,6 +28,7 @@ final class StoreSource {
 
     private static final double MAX_SPECULATIVE_VALUE_BYTES = 4;
     private static final int MAX_SPECULATIVE_COLUMN_COUNT = 16;
+    private static final int MAX_SECONDARY_CANDIDATE_COUNT = 3;
 
     private final StoreContext context;
     private final List<Integer> shards;
@@ -90,8 +91,12 @@ final class StoreSource {
     }
 
     SegmentWriter createWriter(List<Integer> writtenColumns) {
-        return new SegmentWriter(
-                SegmentLayout.forTable(getTable(), writtenColumns, chooseClusterColumn()), context.memory());
+        int primary = chooseClusterColumn();
+        List<Integer> secondary = filters.listVaryingColumns().stream()
+                .filter(column -> column != primary && ClusterKeys.isSupported(getTable().getColumnType(column)))
+                .limit(MAX_SECONDARY_CANDIDATE_COUNT)
+                .toList();
+        return new SegmentWriter(SegmentLayout.forTable(getTable(), writtenColumns, primary, secondary), context.memory());
     }
 
     /** Returns the column whose filters differ most between views. It changes only for one that has twice as many. */

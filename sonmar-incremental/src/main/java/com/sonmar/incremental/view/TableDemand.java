@@ -22,8 +22,7 @@ final class TableDemand {
     private static final Duration BURST_PERIOD = Duration.ofSeconds(1);
     private static final Duration STATISTICS_PERIOD = Duration.ofMinutes(5);
 
-    /** Two values of a column, such as sales and refunds, are usually different panels and not one panel's scopes. */
-    private static final int MIN_VARYING_VALUE_COUNT = 3;
+    
 
     private final Cache<List<Long>, Queue<Long>> requestNanos = Caffeine.newBuilder()
             .executor(Runnable::run)
@@ -47,13 +46,8 @@ final class TableDemand {
         }
     }
 
-    /** Returns the columns whose equalities differ between panels, in descending order of their number. */
     List<Integer> listVaryingColumns(TableDefinition table) {
-        return getFilters(table).countValues().entrySet().stream()
-                .filter(entry -> entry.getValue() >= MIN_VARYING_VALUE_COUNT)
-                .sorted(Map.Entry.<Integer, Integer>comparingByValue().reversed())
-                .map(Map.Entry::getKey)
-                .toList();
+        return getFilters(table).listVaryingColumns();
     }
 
     /** Forgets old filters. One thread calls it. */
