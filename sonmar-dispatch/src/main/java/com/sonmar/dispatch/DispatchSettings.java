@@ -19,7 +19,7 @@ public final class DispatchSettings {
             2,
             1,
             16,
-            "The number of serving groups, each of which holds the rows that views read and a copy of every view. A worker's group is the number that ends its name, modulo this.");
+            "The number of serving groups, each of which holds the rows that views read and a copy of every view. See node.serving-group.");
     public static final Setting<Integer> MAX_GROUP_SIZE = Setting.ofInteger(
             "cache.worker-count",
             8,

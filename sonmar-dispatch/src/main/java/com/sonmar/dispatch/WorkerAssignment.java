@@ -15,8 +15,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /**
@@ -27,7 +25,6 @@ import java.util.stream.Collectors;
 public final class WorkerAssignment {
     private static final int MIN_ROWS_PER_SCANNER = 1_000_000;
     private static final int DAYS_PER_AFFINITY_KEY = 32;
-    private static final Pattern NAME_NUMBER = Pattern.compile("\\d{1,9}$");
 
     private final List<Member> workers;
     private final int groupCount;
@@ -159,8 +156,10 @@ public final class WorkerAssignment {
 
     /** It depends on no other worker, so that the loss of one leaves every other group as it is. */
     private int getGroupNumber(Member worker) {
-        Matcher number = NAME_NUMBER.matcher(worker.name());
         return Math.floorMod(
-                number.find() ? Integer.parseInt(number.group()) : worker.name().hashCode(), groupCount);
+                worker.servingGroup() != 0
+                        ? worker.servingGroup()
+                        : worker.name().hashCode(),
+                groupCount);
     }
 }

@@ -25,7 +25,7 @@ public record NodeLayout(String name, Role role, String zone, String host, int f
      */
     private static final String SCANNER_SESSION_TIMEOUT = "40s";
 
-    /** A scanner has no aggregate cache, and runs the scans of every worker's cache at once. */
+    /** A scanner has no views, and runs the scans of every table's cubes at once. */
     private static final String SCANNER_QUERY_HEAP_FRACTION = "0.55";
 
     static final String OBJECT_STORE_ENDPOINTS_KEY = "object-store.endpoints";
@@ -61,6 +61,9 @@ public record NodeLayout(String name, Role role, String zone, String host, int f
         if (!endpoints.isEmpty()) {
             values.put(OBJECT_STORE_ENDPOINTS_KEY, endpoints);
         }
+        if (role == Role.WORKER) {
+            values.put(NodeSettings.SERVING_GROUP.key(), Integer.toString(chooseServingGroup(clusterNodes)));
+        }
         if (role == Role.SCANNER) {
             values.put(MetadataSettings.SESSION_TIMEOUT.key(), SCANNER_SESSION_TIMEOUT);
             values.put("query.heap-fraction", SCANNER_QUERY_HEAP_FRACTION);
@@ -71,6 +74,14 @@ public record NodeLayout(String name, Role role, String zone, String host, int f
 
     public String formatAddress(int port) {
         return HostAndPort.fromParts(host, port).toString();
+    }
+
+    /** An even number of zones divides between two groups whole. Otherwise the workers alternate, which keeps the groups equal. */
+    private int chooseServingGroup(List<NodeLayout> clusterNodes) {
+        List<NodeLayout> workers =
+                clusterNodes.stream().filter(node -> node.role == Role.WORKER).toList();
+        List<String> zones = workers.stream().map(NodeLayout::zone).distinct().toList();
+        return 1 + (zones.size() % 2 == 0 ? zones.indexOf(zone) : workers.indexOf(this));
     }
 
     private static String joinAddresses(List<NodeLayout> nodes, Role role, Function<NodeLayout, String> formatAddress) {

@@ -71,7 +71,8 @@ public final class Node implements AutoCloseable {
                 new SecureRandom().nextLong(1, Long.MAX_VALUE),
                 settings.get(NodeSettings.ZONE),
                 rpcAddress,
-                http.getAddress());
+                http.getAddress(),
+                settings.get(NodeSettings.SERVING_GROUP));
 
         BooleanSupplier isPeerServing = () -> true;
         if (self.role() == Role.METADATA) {

@@ -22,6 +22,12 @@ public final class NodeSettings {
             Role::parseLabel);
     public static final Setting<String> ZONE =
             Setting.ofText("node.zone", "default", "Failure domain. A shard's replicas are in different zones.");
+    public static final Setting<Integer> SERVING_GROUP = Setting.ofInteger(
+            "node.serving-group",
+            0,
+            0,
+            Integer.MAX_VALUE,
+            "Workers whose numbers are equal modulo cache.replica-count form one serving group; 0 takes a hash of the node's name.");
     public static final Setting<String> HOST =
             Setting.ofText("node.host", "127.0.0.1", "Address that the node listens on and that other nodes use.");
     public static final Setting<Integer> RPC_PORT =
@@ -34,7 +40,7 @@ public final class NodeSettings {
             Setting.ofText("node.data-directory", "data", "Directory for the node's data; created if it is missing.");
 
     public static final List<Setting<?>> ALL =
-            List.of(NAME, ROLE, ZONE, HOST, RPC_PORT, HTTP_PORT, SQL_PORT, DATA_DIRECTORY);
+            List.of(NAME, ROLE, ZONE, SERVING_GROUP, HOST, RPC_PORT, HTTP_PORT, SQL_PORT, DATA_DIRECTORY);
 
     private NodeSettings() {}
 }

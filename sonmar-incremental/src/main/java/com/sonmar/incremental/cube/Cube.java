@@ -62,7 +62,11 @@ final class Cube {
         List<DataType> types = createTable().getStateTypes();
         writer = new SegmentWriter(
                 new SegmentLayout(
-                        IntStream.range(0, types.size()).boxed().toList(), types, SegmentLayout.NONE, clusterDimension, List.of()),
+                        IntStream.range(0, types.size()).boxed().toList(),
+                        types,
+                        SegmentLayout.NONE,
+                        clusterDimension,
+                        List.of()),
                 memory);
     }
 

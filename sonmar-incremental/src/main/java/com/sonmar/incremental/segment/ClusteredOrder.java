@@ -1,13 +1,14 @@
 package com.sonmar.incremental.segment;
 
-import java.util.Arrays;
 import com.sonmar.common.batch.BinarySearch;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.stream.LongStream;
 import com.sonmar.common.batch.LongVector;
-import org.jspecify.annotations.Nullable;
 import com.sonmar.common.batch.RadixSorter;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The order of a segment's rows: in runs of the first cluster column. If another column is constant within most runs, as a
  * store's region is, the runs are ordered by that one, so that its values are contiguous too.
@@ -60,7 +61,10 @@ final class ClusteredOrder {
     boolean tryOrderRuns(int secondaryColumn, long[] keys) {
         long[] keysByRun = new long[runKeys.length / 2];
         Arrays.setAll(keysByRun, run -> findCommonKey(run, keys));
-        int mixedCount = IntStream.range(0, keysByRun.length).filter(run -> keysByRun[run] == MIXED).map(run -> runRows[2 * run + 1] - runRows[2 * run]).sum();
+        int mixedCount = IntStream.range(0, keysByRun.length)
+                .filter(run -> keysByRun[run] == MIXED)
+                .map(run -> runRows[2 * run + 1] - runRows[2 * run])
+                .sum();
         if (mixedCount > rows.length / 2) {
             return false;
         }
@@ -82,7 +86,10 @@ final class ClusteredOrder {
             }
         }
         rows = reordered;
-        secondary = new RunDirectory(secondaryColumn, bounds.build().toArray(), ranges.add(end).build().toArray());
+        secondary = new RunDirectory(
+                secondaryColumn,
+                bounds.build().toArray(),
+                ranges.add(end).build().toArray());
         return true;
     }
 

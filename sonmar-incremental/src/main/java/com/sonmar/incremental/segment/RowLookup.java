@@ -17,7 +17,8 @@ final class RowLookup {
     /** Returns the start and the end of each range of rows, in order. */
     int[] findRowRanges(Segment segment) {
         for (RunDirectory directory : segment.directories()) {
-            Optional<ClusterKeys> keys = keysByColumn.computeIfAbsent(directory.column(), column -> ClusterKeys.find(bounds, column));
+            Optional<ClusterKeys> keys =
+                    keysByColumn.computeIfAbsent(directory.column(), column -> ClusterKeys.find(bounds, column));
             if (keys.isPresent()) {
                 return directory.findRowRanges(keys.get());
             }

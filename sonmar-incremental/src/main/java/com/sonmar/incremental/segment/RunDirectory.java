@@ -1,8 +1,9 @@
 package com.sonmar.incremental.segment;
 
-import java.util.Arrays;
-import com.sonmar.common.batch.BinarySearch;
 import com.google.common.primitives.Longs;
+import com.sonmar.common.batch.BinarySearch;
+import java.util.Arrays;
+
 /**
  * Finds the rows of a segment that may have some keys of one column.
  *

@@ -12,7 +12,6 @@ import com.sonmar.union.SignedRows;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Immutable rows, sorted by a cluster column and bit-packed in blocks of {@link Batch#TARGET_ROW_COUNT}.

@@ -15,7 +15,12 @@ import java.util.Objects;
  * @param clusterColumn one of {@code columns}, by which the rows are sorted, or {@link #NONE}
  * @param secondaryColumns those by which the cluster column's runs may be ordered, in order of preference
  */
-public record SegmentLayout(List<Integer> columns, List<DataType> types, int timeColumn, int clusterColumn, List<Integer> secondaryColumns) {
+public record SegmentLayout(
+        List<Integer> columns,
+        List<DataType> types,
+        int timeColumn,
+        int clusterColumn,
+        List<Integer> secondaryColumns) {
     public static final int NONE = Integer.MIN_VALUE;
     static final int SHARD = NONE + 1;
     static final int POSITION = NONE + 2;
@@ -25,13 +30,16 @@ public record SegmentLayout(List<Integer> columns, List<DataType> types, int tim
         clusterColumn = index >= 0 && ClusterKeys.isSupported(types.get(index)) ? clusterColumn : NONE;
     }
 
-    static SegmentLayout forTable(TableDefinition table, List<Integer> columns, int clusterColumn, List<Integer> secondaryColumns) {
+    static SegmentLayout forTable(
+            TableDefinition table, List<Integer> columns, int clusterColumn, List<Integer> secondaryColumns) {
         return new SegmentLayout(
                 columns,
                 columns.stream()
                         .map(column -> column <= POSITION ? DataType.BIGINT : table.getColumnType(column))
                         .toList(),
-                Objects.requireNonNullElse(table.timeColumn(), NONE), clusterColumn, secondaryColumns.stream().filter(columns::contains).toList());
+                Objects.requireNonNullElse(table.timeColumn(), NONE),
+                clusterColumn,
+                secondaryColumns.stream().filter(columns::contains).toList());
     }
 
     /** Returns the time of each of {@code rows}, which have this layout, in an array that may be longer. */

@@ -1,13 +1,10 @@
 package com.sonmar.incremental.segment;
 
-import java.util.function.IntFunction;
-
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.ColumnConcatenator;
 import com.sonmar.common.batch.EncodedBatch;
 import com.sonmar.common.batch.LongSummary;
 import com.sonmar.common.batch.LongVector;
-import com.sonmar.common.batch.RadixSorter;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.codec.ByteSink;
 import com.sonmar.common.codec.VectorCodec;
@@ -18,6 +15,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /** Sorts and encodes rows as segments, one column at a time. Thread-safe. */
@@ -46,7 +44,8 @@ public record SegmentWriter(SegmentLayout layout, SpillableMemory memory) {
     Segment writeSegment(List<EncodedBatch> batches, boolean isRemoval) {
         int rowCount = Math.toIntExact(EncodedBatch.countRows(batches));
         ColumnConcatenator concatenator = new ColumnConcatenator();
-        ClusteredOrder clustered = layout.clusterColumn() == SegmentLayout.NONE ? null : sortRows(batches, concatenator);
+        ClusteredOrder clustered =
+                layout.clusterColumn() == SegmentLayout.NONE ? null : sortRows(batches, concatenator);
         int[] order = clustered == null ? IntStream.range(0, rowCount).toArray() : clustered.getRows();
         int[][] blockRows = new int[Math.ceilDiv(rowCount, Batch.TARGET_ROW_COUNT)][];
         Arrays.setAll(
@@ -95,11 +94,13 @@ public record SegmentWriter(SegmentLayout layout, SpillableMemory memory) {
     private ClusteredOrder sortRows(List<EncodedBatch> batches, ColumnConcatenator concatenator) {
         IntFunction<long[]> keyReader = column -> {
             int index = layout.columns().indexOf(column);
-            return ClusterKeys.computeKeys(concatenator.readColumn(batches, index, layout.types().get(index)));
+            return ClusterKeys.computeKeys(
+                    concatenator.readColumn(batches, index, layout.types().get(index)));
         };
         ClusteredOrder order = new ClusteredOrder(layout.clusterColumn(), keyReader.apply(layout.clusterColumn()));
         for (int column : layout.secondaryColumns()) {
-            if (order.getRows().length < MIN_SECONDARY_ORDER_ROW_COUNT || order.tryOrderRuns(column, keyReader.apply(column))) {
+            if (order.getRows().length < MIN_SECONDARY_ORDER_ROW_COUNT
+                    || order.tryOrderRuns(column, keyReader.apply(column))) {
                 break;
             }
         }

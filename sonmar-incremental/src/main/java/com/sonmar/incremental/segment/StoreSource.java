@@ -93,10 +93,12 @@ final class StoreSource {
     SegmentWriter createWriter(List<Integer> writtenColumns) {
         int primary = chooseClusterColumn();
         List<Integer> secondary = filters.listVaryingColumns().stream()
-                .filter(column -> column != primary && ClusterKeys.isSupported(getTable().getColumnType(column)))
+                .filter(column ->
+                        column != primary && ClusterKeys.isSupported(getTable().getColumnType(column)))
                 .limit(MAX_SECONDARY_CANDIDATE_COUNT)
                 .toList();
-        return new SegmentWriter(SegmentLayout.forTable(getTable(), writtenColumns, primary, secondary), context.memory());
+        return new SegmentWriter(
+                SegmentLayout.forTable(getTable(), writtenColumns, primary, secondary), context.memory());
     }
 
     /** Returns the column whose filters differ most between views. It changes only for one that has twice as many. */

@@ -1,7 +1,5 @@
 package com.sonmar.incremental.time;
 
-import com.sonmar.execution.bounds.ScanBoundsBuilder;
-
 import com.google.common.math.LongMath;
 import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.common.schema.TableDefinition;
@@ -10,6 +8,7 @@ import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Interval;
 import com.sonmar.common.type.TypeKind;
 import com.sonmar.common.type.Value;
+import com.sonmar.execution.bounds.ScanBoundsBuilder;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

@@ -11,7 +11,6 @@ import com.sonmar.incremental.time.TimeColumn;
 import com.sonmar.incremental.time.TimeRanges;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Queue;
 
 /** What the recent aggregations of each table have asked for. Thread-safe. */
@@ -21,8 +20,6 @@ final class TableDemand {
 
     private static final Duration BURST_PERIOD = Duration.ofSeconds(1);
     private static final Duration STATISTICS_PERIOD = Duration.ofMinutes(5);
-
-    
 
     private final Cache<List<Long>, Queue<Long>> requestNanos = Caffeine.newBuilder()
             .executor(Runnable::run)

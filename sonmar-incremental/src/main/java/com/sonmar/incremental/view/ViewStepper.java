@@ -1,11 +1,8 @@
 package com.sonmar.incremental.view;
 
 import com.sonmar.common.batch.Batch;
-import com.sonmar.execution.fragment.FragmentOutput;
-import com.sonmar.execution.fragment.FragmentOutput.GroupLimit;
-import java.util.Optional;
-
 import com.sonmar.execution.aggregate.RetractableTable;
+import com.sonmar.execution.fragment.FragmentOutput;
 import com.sonmar.incremental.plan.TimeConditions;
 import com.sonmar.incremental.request.CacheOutcome;
 import com.sonmar.incremental.request.CachePeers;
@@ -15,6 +12,7 @@ import com.sonmar.incremental.request.ChangeWindow;
 import com.sonmar.incremental.request.Positions;
 import com.sonmar.incremental.time.TimeRanges;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Moves a view's state to other time conditions and another cut, forwards or backwards. Thread-safe. */
@@ -26,16 +24,31 @@ record ViewStepper(CachePeers peers, long maxStateBytes) {
      * Returns the fragment's output from the locked {@code view}, or nothing if a state has forgotten too much. That happens
      * to an extremum or a sketch whose time bucket has almost left the window, so the window's oldest rows are counted again first.
      */
-    Optional<Batch> computeOutput(IncrementalView view, FragmentOutput.@Nullable GroupLimit limit, boolean waitsForRows) {
+    Optional<Batch> computeOutput(
+            IncrementalView view, FragmentOutput.@Nullable GroupLimit limit, boolean waitsForRows) {
         IncrementalView.Version version = view.getVersion();
         Optional<Batch> output = view.getTable().computeOriginalStates(limit);
-        for (int index = 0; output.isEmpty() && index < REREAD_DIVISORS.size() && version.plan().groupsByTime(); index++) {
+        for (int index = 0;
+                output.isEmpty()
+                        && index < REREAD_DIVISORS.size()
+                        && version.plan().groupsByTime();
+                index++) {
             TimeRanges times = version.plan().conditions().times();
-            long length = times.intersect(WindowShift.between(version.plan(), version.plan()).past()).getLength() / REREAD_DIVISORS.get(index);
-            TimeRanges kept = times.isEmpty() ? times : TimeRanges.of(times.getStart(0) + length + 1, TimeRanges.MAX_TIME);
-            CacheResult oldest = requestDelta(version, List.of(new ChangeWindow(kept, version.cut().positions())), null, waitsForRows);
+            long length = times.intersect(WindowShift.between(version.plan(), version.plan())
+                                    .past())
+                            .getLength()
+                    / REREAD_DIVISORS.get(index);
+            TimeRanges kept =
+                    times.isEmpty() ? times : TimeRanges.of(times.getStart(0) + length + 1, TimeRanges.MAX_TIME);
+            CacheResult oldest = requestDelta(
+                    version, List.of(new ChangeWindow(kept, version.cut().positions())), null, waitsForRows);
             if (!oldest.hasOutput()
-                    || !applyDelta(view, view.getTable(), version, CacheResult.ofDelta(oldest.getOutcome(), 0, oldest.getRemoved(), oldest.getAdded())).hasOutput()
+                    || !applyDelta(
+                                    view,
+                                    view.getTable(),
+                                    version,
+                                    CacheResult.ofDelta(oldest.getOutcome(), 0, oldest.getRemoved(), oldest.getAdded()))
+                            .hasOutput()
                     || !applyDelta(view, view.getTable(), version, oldest).hasOutput()) {
                 break;
             }

@@ -178,8 +178,7 @@ public final class Views {
         if (!step.hasOutput()) {
             return step;
         }
-        Optional<Batch> states =
-                stepper.computeOutput(view, target.plan().getLimit(), waitsForRows);
+        Optional<Batch> states = stepper.computeOutput(view, target.plan().getLimit(), waitsForRows);
         if (states.isEmpty()) {
             view.discardState();
             return CacheResult.of(CacheOutcome.NOT_SUBTRACTABLE);

@@ -1,16 +1,20 @@
 package com.sonmar.incremental.segment;
 
-import java.util.Arrays;
-import java.util.stream.IntStream;
-import java.util.Random;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Arrays;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
 class ClusteredOrderTest {
     private static final int STORE = 0;
     private static final int REGION = 1;
 
     private final Random random = new Random(1);
-    private final long[] stores = random.doubles(50_000).mapToLong(fraction -> (long) Math.pow(1000, fraction)).toArray();
+    private final long[] stores = random.doubles(50_000)
+            .mapToLong(fraction -> (long) Math.pow(1000, fraction))
+            .toArray();
     private final long[] regions = Arrays.stream(stores).map(store -> store % 8).toArray();
     private final ClusteredOrder order = new ClusteredOrder(STORE, stores);
 
@@ -21,7 +25,8 @@ class ClusteredOrderTest {
 
         assertThat(order.tryOrderRuns(REGION, regions)).isTrue();
 
-        assertThat(Arrays.stream(order.getRows()).sorted().toArray()).isEqualTo(IntStream.range(0, stores.length).toArray());
+        assertThat(Arrays.stream(order.getRows()).sorted().toArray())
+                .isEqualTo(IntStream.range(0, stores.length).toArray());
         for (long key = 0; key < 1000; key += 1 + key / 10) {
             checkLookup(order.getDirectories().getFirst(), stores, key, key + key / 100, 128);
         }
@@ -32,7 +37,8 @@ class ClusteredOrderTest {
 
     @Test
     void independentColumnDoesNotOrderTheRuns() {
-        assertThat(order.tryOrderRuns(REGION, random.longs(stores.length, 0, 5).toArray())).isFalse();
+        assertThat(order.tryOrderRuns(REGION, random.longs(stores.length, 0, 5).toArray()))
+                .isFalse();
         assertThat(order.getDirectories()).hasSize(1);
     }
 
@@ -42,10 +48,12 @@ class ClusteredOrderTest {
                 .flatMap(range -> IntStream.range(ranges[2 * range], ranges[2 * range + 1]))
                 .mapToLong(row -> keys[order.getRows()[row]])
                 .toArray();
-        long expectedCount = Arrays.stream(keys).filter(key -> key >= low && key <= high).count();
+        long expectedCount =
+                Arrays.stream(keys).filter(key -> key >= low && key <= high).count();
 
         assertThat(ranges).isSorted();
-        assertThat(Arrays.stream(found).filter(key -> key >= low && key <= high).count()).isEqualTo(expectedCount);
+        assertThat(Arrays.stream(found).filter(key -> key >= low && key <= high).count())
+                .isEqualTo(expectedCount);
         assertThat(found.length - expectedCount).isLessThanOrEqualTo(maxExtraCount);
     }
 }

@@ -85,7 +85,8 @@ class RefreshRuleTest {
     /** The earliest times of the expiring bucket are all that its minimum has counted. */
     @Test
     void expiringBucketThatForgetsItsExtremumIsCountedAgainAlone() throws SQLException {
-        String panel = "SELECT date_trunc('hour', t), min(t), approx_count_distinct(id) FROM events WHERE t >= '%s' GROUP BY 1";
+        String panel =
+                "SELECT date_trunc('hour', t), min(t), approx_count_distinct(id) FROM events WHERE t >= '%s' GROUP BY 1";
         for (int index = 0; index < WARM_UP_COUNT; index++) {
             checker.checkRefresh(panel.formatted(START));
         }
