@@ -41,7 +41,7 @@ public final class CacheClient {
                             request.withEffort(CacheRequest.Effort.RESIDENT_ROWS),
                             attempt,
                             budget);
-                    if (result.getOutcome() != CacheOutcome.COLD) {
+                    if (index == 0 ? result.getOutcome() != CacheOutcome.COLD : result.hasOutput()) {
                         return result;
                     }
                 }
