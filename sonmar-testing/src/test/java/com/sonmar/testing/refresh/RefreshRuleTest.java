@@ -88,7 +88,7 @@ class RefreshRuleTest {
         String panel =
                 "SELECT date_trunc('hour', t), min(t), approx_count_distinct(id) FROM events WHERE t >= '%s' GROUP BY 1";
         for (int index = 0; index < WARM_UP_COUNT; index++) {
-            checker.checkRefresh(panel.formatted(START));
+            cluster.queryRows(panel.formatted(START));
         }
         for (int seconds = 20; seconds < 1000; seconds += 20) {
             String moved = panel.formatted(START.plusSeconds(seconds));
