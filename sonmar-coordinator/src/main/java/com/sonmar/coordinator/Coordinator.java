@@ -15,6 +15,7 @@ import com.sonmar.execution.memory.MemoryBudget;
 import com.sonmar.execution.memory.MemoryPool;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.functions.expression.EvaluationContext;
+import com.sonmar.functions.expression.Expression.Call;
 import com.sonmar.log.LogClient;
 import com.sonmar.metadata.Catalog;
 import com.sonmar.metadata.CatalogStore;
@@ -41,6 +42,7 @@ public final class Coordinator implements AutoCloseable {
     private final WorkerClient workers;
     private final TableFunctionResolver tableFunctions;
     private final ViewRouter views;
+    private final QueryStatistics statistics = new QueryStatistics();
     private final MemoryPool memory;
     private final UserLimits userLimits;
     private final TailEstimates tailRowCounts = new TailEstimates();
@@ -92,6 +94,10 @@ public final class Coordinator implements AutoCloseable {
         return cuts;
     }
 
+    public QueryStatistics getStatistics() {
+        return statistics;
+    }
+
     public QueryRunner getQueryRunner() {
         return this::runPlan;
     }
@@ -113,15 +119,16 @@ public final class Coordinator implements AutoCloseable {
 
         // The plan has run when its stream is returned, so a slow client holds nothing on the workers.
         try (QueryExchange exchange = new QueryExchange(workers, budget);
-                UserLimits.Usage usage = userLimits.new Usage(options.userName())) {
+                UserLimits.Usage usage = userLimits.new Usage(options.userName());
+                QueryStatistics.Call call = statistics.new Call(options)) {
             FragmentRunner runner = new CutFragmentRunner(
-                    cut, options, archive, workers, views, budget, exchange, usage, tailRowCounts);
+                    cut, options, archive, workers, views, budget, exchange, usage, call, tailRowCounts);
             JoinSideCache.Scope joinSideScope = options.cacheEnabled()
                     ? joinSides.createScope(cut::findTableVersion, options.timeZone())
                     : JoinSideCache.DISABLED;
-            return new PlanExecutor(runner, tableFunctions, context, budget, joinSideScope)
-                    .execute(plan)
-                    .onClose(budget::close);
+            BatchStream rows = new PlanExecutor(runner, tableFunctions, context, budget, joinSideScope).execute(plan);
+            call.recordSuccess();
+            return rows.onClose(budget::close);
         } catch (RuntimeException | Error e) {
             budget.close();
             throw e;

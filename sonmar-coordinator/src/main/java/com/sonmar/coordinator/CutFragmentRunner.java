@@ -36,7 +36,6 @@ import java.util.stream.IntStream;
  * Runs the fragments of one query. Every table's snapshot and tail come from the one cut that it is given.
  *
  * @param tailRowCounts recent estimates by table ID, shared by all queries
- *
  */
 record CutFragmentRunner(
         PinnedCut cut,
@@ -47,6 +46,7 @@ record CutFragmentRunner(
         MemoryBudget budget,
         QueryExchange exchange,
         UserLimits.Usage usage,
+        QueryStatistics.Call call,
         TailEstimates tailRowCounts)
         implements FragmentRunner {
 
@@ -66,14 +66,25 @@ record CutFragmentRunner(
     public TracedOutput runTraced(Fragment fragment) {
         TableEntry table = getPlannedTable(fragment.table());
         CacheResult cached = runOnCache(table, fragment);
-        return cached.hasOutput()
+        TracedOutput output = cached.hasOutput()
                 ? toOutput(cached)
                 : workers.scan(table, fragment, admitScan(table, fragment), WorkerProtocol.ScanPurpose.QUERY, budget)
                         .withCacheUse(cached.getOutcome().toCacheUse());
+        call.recordStage(output.cacheUse(), output.readCounts());
+        return output;
     }
 
     @Override
     public ShuffleResult runShuffle(WorkerTask task, Partitioning partitioning) {
+        ShuffleResult result = shuffleTask(task, partitioning);
+        switch (result) {
+            case ShuffleResult.Inline(TracedOutput output) -> call.recordStage(output.cacheUse(), output.readCounts());
+            case ShuffleResult.Retained retained -> call.recordStage(retained.cacheUse(), retained.readCounts());
+        }
+        return result;
+    }
+
+    private ShuffleResult shuffleTask(WorkerTask task, Partitioning partitioning) {
         return switch (task) {
             case ExchangeFragment fragment -> exchange.shuffleExchange(fragment, partitioning);
             case Fragment fragment -> {

@@ -7,5 +7,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param userName whose limits apply; null if none do
  * @param cacheEnabled whether caches of results and partial aggregates may be used
+ * @param statement null for a query that {@link QueryStatistics} does not count
  */
-public record QueryOptions(@Nullable String userName, String timeZone, boolean cacheEnabled) {}
+public record QueryOptions(
+        @Nullable String userName,
+        String timeZone,
+        boolean cacheEnabled,
+        QueryStatistics.@Nullable Statement statement) {
+    public QueryOptions(@Nullable String userName, String timeZone, boolean cacheEnabled) {
+        this(userName, timeZone, cacheEnabled, null);
+    }
+}

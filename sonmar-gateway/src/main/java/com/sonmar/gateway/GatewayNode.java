@@ -18,6 +18,7 @@ import com.sonmar.gateway.security.Authenticator;
 import com.sonmar.gateway.session.ClusterSessions;
 import com.sonmar.gateway.session.GatewaySession;
 import com.sonmar.gateway.session.QueryAdmission;
+import com.sonmar.gateway.session.QueryStatisticsTable;
 import com.sonmar.gateway.session.QueryTable;
 import com.sonmar.gateway.session.SessionServices;
 import com.sonmar.gateway.session.StatementMetrics;
@@ -110,6 +111,7 @@ public final class GatewayNode implements RoleService {
                         "sonmar.object_store_region", settings.get(ArchiveSettings.REGION)));
 
         systemTables.register(QueryTable.createTable(services));
+        systemTables.register(QueryStatisticsTable.createTable(coordinator.getStatistics(), authenticator));
         int maxMessageBytes = getBufferLimit(settings, GatewaySettings.MAX_MESSAGE_SIZE);
         sqlServer = PgwireServer.start(
                 context.getSqlAddress(),

@@ -7,6 +7,7 @@ import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Value;
 import com.sonmar.coordinator.PinnedCut;
 import com.sonmar.coordinator.QueryOptions;
+import com.sonmar.coordinator.QueryStatistics;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.execution.plan.Plans;
 import com.sonmar.gateway.schema.CatalogLookup;
@@ -180,7 +181,10 @@ final class PlannedStatement implements SessionStatement {
         SessionVariables variables = session.getVariables();
         variables.overwriteValue(SessionVariable.LAST_CUT, cut.getCut().toToken());
         QueryOptions options = new QueryOptions(
-                session.getUser().name(), session.getTimeZone(), variables.isOn(SessionVariable.CACHE));
+                session.getUser().name(),
+                session.getTimeZone(),
+                variables.isOn(SessionVariable.CACHE),
+                new QueryStatistics.Statement(shapeHash, sql));
         return new SessionCalls(session)
                 .runPlan(plan, runnable -> session.getServices().queryRunner().run(runnable, cut, options));
     }

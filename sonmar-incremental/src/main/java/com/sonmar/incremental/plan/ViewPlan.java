@@ -1,7 +1,5 @@
 package com.sonmar.incremental.plan;
 
-import com.sonmar.execution.fragment.FragmentOutput.GroupLimit;
-
 import com.google.common.hash.Hashing;
 import com.sonmar.common.batch.VectorHashes;
 import com.sonmar.common.codec.BatchCodec;

@@ -16,7 +16,7 @@ import java.util.Optional;
 record ViewStarter(ViewRegistry registry, ViewStepper stepper, Archive archive, TableDemand demand) {
     /** Less history than this costs little to keep as segments, which serve every shape. */
     private static final long MIN_CUBE_ROW_COUNT =
-            Math.min(8_000_000, Runtime.getRuntime().maxMemory() >> 11);
+            Math.min(2_000_000, Runtime.getRuntime().maxMemory() >> 11);
 
     /** The result has no batches. */
     CacheResult startView(IncrementalView view, IncrementalView.Version target, boolean waitsForRows) {

@@ -1,7 +1,5 @@
 package com.sonmar.incremental.view;
 
-import com.sonmar.execution.fragment.FragmentOutput.GroupLimit;
-
 import com.sonmar.common.batch.Batch;
 import com.sonmar.execution.aggregate.RetractableTable;
 import com.sonmar.execution.fragment.FragmentOutput;

@@ -72,6 +72,18 @@ class ExplainTest {
     }
 
     @Test
+    void queryStatisticsCountAShapeAndSayWhyItScans() throws SQLException {
+        for (int bucket = 10_000; bucket < 10_003; bucket++) {
+            cluster.queryRows("SELECT count(*) AS counted FROM events WHERE _bucket < " + bucket);
+        }
+
+        assertThat(
+                        cluster.queryRows(
+                                "SELECT calls, scanning_calls, rows_read, max_ms >= mean_ms, last_scan_reason LIKE '%hidden column%' FROM sonmar.query_statistics WHERE query LIKE 'SELECT count(*) AS counted%'"))
+                .containsExactly(List.of("3", "3", "9021", "t", "t"));
+    }
+
+    @Test
     void countsOnlyRowsThatAreRead() throws SQLException {
         cluster.execute(
                 "CREATE TABLE orders (id integer PRIMARY KEY, total integer) WITH (buckets = 1)",

@@ -1,0 +1,102 @@
+package com.sonmar.coordinator;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.sonmar.execution.fragment.CacheUse;
+import com.sonmar.execution.fragment.ReadCounts;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The totals of one gateway's queries, by user and statement shape. It keeps the most frequent shapes. Thread-safe. */
+public final class QueryStatistics {
+    private static final int MAX_SHAPE_COUNT = 5000;
+    private static final int MAX_SQL_LENGTH = 2000;
+
+    private final Cache<Key, Totals> totalsByShape = Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .maximumSize(MAX_SHAPE_COUNT)
+            .build();
+
+    public record Statement(long shapeHash, String sql) {}
+
+    private record Key(String userName, long shapeHash) {}
+
+    /**
+     * @param sql the shape's first statement
+     * @param scanCount the calls in which some stage was not answered from a cache
+     * @param lastScanReason null if no call has scanned
+     */
+    public record Totals(
+            String userName,
+            String sql,
+            long callCount,
+            long failureCount,
+            long scanCount,
+            long totalNanos,
+            long maxNanos,
+            long readRowCount,
+            @Nullable String lastScanReason) {
+        Totals add(Totals later) {
+            return new Totals(
+                    userName,
+                    sql,
+                    callCount + later.callCount,
+                    failureCount + later.failureCount,
+                    scanCount + later.scanCount,
+                    totalNanos + later.totalNanos,
+                    Math.max(maxNanos, later.maxNanos),
+                    readRowCount + later.readRowCount,
+                    later.lastScanReason != null ? later.lastScanReason : lastScanReason);
+        }
+    }
+
+    public List<Totals> listTotals() {
+        return List.copyOf(totalsByShape.asMap().values());
+    }
+
+    /** One query, which is counted when this is closed. Thread-safe. */
+    final class Call implements AutoCloseable {
+        private final QueryOptions options;
+        private final long startNanos = System.nanoTime();
+        private long readRowCount;
+        private long largestScanRowCount = -1;
+        private @Nullable String scanReason;
+        private boolean hasSucceeded;
+
+        Call(QueryOptions options) {
+            this.options = options;
+        }
+
+        synchronized void recordStage(CacheUse cacheUse, ReadCounts counts) {
+            long rowCount = counts.archiveRowCount() + counts.tailRowCount();
+            readRowCount += rowCount;
+            if (!cacheUse.isUsed() && rowCount > largestScanRowCount) {
+                largestScanRowCount = rowCount;
+                scanReason = cacheUse.explanation();
+            }
+        }
+
+        synchronized void recordSuccess() {
+            hasSucceeded = true;
+        }
+
+        @Override
+        public synchronized void close() {
+            if (options.statement() instanceof Statement(long shapeHash, String sql)
+                    && options.userName() instanceof String userName) {
+                long nanos = System.nanoTime() - startNanos;
+                Totals call = new Totals(
+                        userName,
+                        sql.substring(0, Math.min(sql.length(), MAX_SQL_LENGTH)),
+                        1,
+                        hasSucceeded ? 0 : 1,
+                        scanReason == null ? 0 : 1,
+                        nanos,
+                        nanos,
+                        readRowCount,
+                        scanReason);
+                totalsByShape.asMap().merge(new Key(userName, shapeHash), call, Totals::add);
+            }
+        }
+    }
+}

@@ -1,0 +1,37 @@
+package com.sonmar.gateway.session;
+
+import com.sonmar.common.type.DataType;
+import com.sonmar.coordinator.QueryStatistics;
+import com.sonmar.gateway.security.Authenticator;
+import com.sonmar.gateway.security.User;
+import com.sonmar.gateway.system.SystemTable;
+
+/** {@code sonmar.query_statistics}: this gateway's totals for each statement shape. Only a superuser sees those of other users. */
+public final class QueryStatisticsTable {
+    private static final double NANOS_PER_MILLI = 1e6;
+
+    private QueryStatisticsTable() {}
+
+    public static SystemTable<QueryStatistics.Totals> createTable(
+            QueryStatistics statistics, Authenticator authenticator) {
+        return new SystemTable<>("sonmar.query_statistics", context -> {
+                    User user = authenticator.getUser(context.getUserName());
+                    return statistics.listTotals().stream()
+                            .filter(totals ->
+                                    user.superuser() || totals.userName().equals(user.name()))
+                            .toList();
+                })
+                .addColumn("user_name", DataType.TEXT, QueryStatistics.Totals::userName)
+                .addColumn("query", DataType.TEXT, QueryStatistics.Totals::sql)
+                .addColumn("calls", DataType.BIGINT, QueryStatistics.Totals::callCount)
+                .addColumn("failed_calls", DataType.BIGINT, QueryStatistics.Totals::failureCount)
+                .addColumn("scanning_calls", DataType.BIGINT, QueryStatistics.Totals::scanCount)
+                .addColumn(
+                        "mean_ms",
+                        DataType.DOUBLE,
+                        totals -> totals.totalNanos() / NANOS_PER_MILLI / totals.callCount())
+                .addColumn("max_ms", DataType.DOUBLE, totals -> totals.maxNanos() / NANOS_PER_MILLI)
+                .addColumn("rows_read", DataType.BIGINT, QueryStatistics.Totals::readRowCount)
+                .addColumn("last_scan_reason", DataType.TEXT, QueryStatistics.Totals::lastScanReason);
+    }
+}
