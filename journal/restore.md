@@ -33,6 +33,7 @@ None of the rejected options was built.
   the barrier carries them, with the later removals of their IDs.
 - Restored positions may be reused where a disk was lost, so every restore changes the log's ID. The disks that took part get a
   marker file for the new ID, and any other disk is refused: it may hold different entries under the same epoch and position.
+  A process that was paused during the restore finds the new ID with its next ZooKeeper session, and cannot join until it restarts.
 
 ## Known limits
 

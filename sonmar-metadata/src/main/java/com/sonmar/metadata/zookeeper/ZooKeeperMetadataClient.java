@@ -51,6 +51,10 @@ public final class ZooKeeperMetadataClient implements MetadataClient, AutoClosea
                     "setting %s is %d, but the cluster was created with %d",
                     MetadataSettings.SHARD_COUNT.key(), shardCount, clusterInfo.shardCount());
         }
+        // The metadata nodes run during a restore, and keep no state of the log.
+        if (self.role() != Role.METADATA) {
+            session.setSessionCheck(this::checkLogId);
+        }
         catalogStore = new ZooKeeperCatalogStore(session);
         membership = new ZooKeeperMembership(session);
         clock = Suppliers.memoize(
@@ -164,6 +168,17 @@ public final class ZooKeeperMetadataClient implements MetadataClient, AutoClosea
 
     ZooKeeperSession getSession() {
         return session;
+    }
+
+    /** Keeps out a process that was paused or partitioned during a restore, which may have reused the positions in its state. */
+    private void checkLogId(ZooKeeper zooKeeper) throws KeeperException, InterruptedException {
+        String logId = Znodes.decode(zooKeeper.getData(Znodes.ROOT, false, null), ClusterInfo.class)
+                .logId();
+        if (!logId.equals(clusterInfo.logId())) {
+            throw SqlState.SYSTEM_ERROR.toException(
+                    "the metadata was replaced: its log ID is %s, expected %s; restart %s",
+                    logId, clusterInfo.logId(), self.name());
+        }
     }
 
     private static ClusterInfo readOrCreateRoot(ZooKeeper zooKeeper, int shardCount)

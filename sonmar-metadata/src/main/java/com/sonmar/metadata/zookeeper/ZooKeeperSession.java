@@ -39,6 +39,8 @@ final class ZooKeeperSession implements AutoCloseable {
     private final BackgroundTaskSet connectionTasks = new BackgroundTaskSet();
     private final Queue<BackgroundTaskSet> listenerGroups = new ConcurrentLinkedQueue<>();
     private volatile boolean closed;
+    private volatile Update sessionCheck = _ -> {};
+    private volatile @Nullable ZooKeeper checkedClient;
 
     @FunctionalInterface
     interface Operation<T extends @Nullable Object> {
@@ -127,7 +129,7 @@ final class ZooKeeperSession implements AutoCloseable {
         long startNanos = System.nanoTime();
         while (true) {
             try {
-                return operation.apply(getZooKeeper());
+                return operation.apply(getCheckedClient());
             } catch (InterruptedException e) {
                 throw Futures.toCancellation(e);
             } catch (KeeperException e) {
@@ -153,12 +155,26 @@ final class ZooKeeperSession implements AutoCloseable {
 
     <T> T runOnce(String description, Operation<T> operation) {
         try {
-            return operation.apply(getZooKeeper());
+            return operation.apply(getCheckedClient());
         } catch (InterruptedException e) {
             throw Futures.toCancellation(e);
         } catch (KeeperException e) {
             throw toFailure(description, e);
         }
+    }
+
+    /** Runs {@code check} before the first operation of each later session. While it throws, so does every operation. */
+    void setSessionCheck(Update check) {
+        sessionCheck = check;
+    }
+
+    private ZooKeeper getCheckedClient() throws KeeperException, InterruptedException {
+        ZooKeeper zooKeeper = getZooKeeper();
+        if (!zooKeeper.equals(checkedClient)) {
+            sessionCheck.apply(zooKeeper);
+            checkedClient = zooKeeper;
+        }
+        return zooKeeper;
     }
 
     /** Starts a task that runs now and after every reconnection, when watches and ephemeral nodes may be gone. */

@@ -1,8 +1,12 @@
 package com.sonmar.metadata.zookeeper;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.sonmar.metadata.CatalogBackup;
+import com.sonmar.metadata.CatalogEdit;
+import com.sonmar.metadata.ClusterInfo;
 import com.sonmar.metadata.EpochStore;
 import com.sonmar.metadata.Member;
 import com.sonmar.metadata.Membership;
@@ -17,6 +21,21 @@ import org.junit.jupiter.api.Test;
 
 /** Membership, leases and watches, which all depend on a session. */
 class SessionStateTest extends SingleServerTest {
+    @Test
+    void processThatMissedARestoreCannotUseTheNewMetadata() throws Exception {
+        ZooKeeperMetadataClient stale = ensemble.connect("stale");
+        ClusterInfo old = stale.getClusterInfo();
+        ClusterInfo restored = new ClusterInfo(old.clusterId(), old.shardCount(), "new-log", old.startPositions());
+        ensemble.connect("restore")
+                .restoreCatalog(
+                        new CatalogBackup(restored, List.of()).withEdit(5, CatalogEdit.NONE), List.of(), List.of());
+        expireSession(stale);
+
+        assertThatThrownBy(stale::registerMember).hasMessageContainingAll("log ID is new-log", "restart stale");
+        assertThat(ensemble.connect("restarted").getCatalogStore().readLatest().getVersion())
+                .isEqualTo(5);
+    }
+
     @Test
     void membershipFollowsRestartsAndSessionExpiry() throws Exception {
         Membership observer = ensemble.connect("observer").getMembership();
