@@ -111,7 +111,7 @@ public final class GatewayNode implements RoleService {
                         "sonmar.object_store_region", settings.get(ArchiveSettings.REGION)));
 
         systemTables.register(QueryTable.createTable(services));
-        systemTables.register(QueryStatisticsTable.createTable(coordinator.getStatistics(), authenticator));
+        systemTables.register(QueryStatisticsTable.createTable(coordinator.getStatistics(), services));
         int maxMessageBytes = getBufferLimit(settings, GatewaySettings.MAX_MESSAGE_SIZE);
         sqlServer = PgwireServer.start(
                 context.getSqlAddress(),

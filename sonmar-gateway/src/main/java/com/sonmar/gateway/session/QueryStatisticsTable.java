@@ -2,7 +2,6 @@ package com.sonmar.gateway.session;
 
 import com.sonmar.common.type.DataType;
 import com.sonmar.coordinator.QueryStatistics;
-import com.sonmar.gateway.security.Authenticator;
 import com.sonmar.gateway.security.User;
 import com.sonmar.gateway.system.SystemTable;
 
@@ -13,12 +12,12 @@ public final class QueryStatisticsTable {
     private QueryStatisticsTable() {}
 
     public static SystemTable<QueryStatistics.Totals> createTable(
-            QueryStatistics statistics, Authenticator authenticator) {
+            QueryStatistics statistics, SessionServices services) {
         return new SystemTable<>("sonmar.query_statistics", context -> {
-                    User user = authenticator.getUser(context.getUserName());
+                    User user = services.authenticator().getUser(context.getUserName());
+                    boolean isSuperuser = services.getPermissions(user).isSuperuser();
                     return statistics.listTotals().stream()
-                            .filter(totals ->
-                                    user.superuser() || totals.userName().equals(user.name()))
+                            .filter(totals -> isSuperuser || totals.userName().equals(user.name()))
                             .toList();
                 })
                 .addColumn("user_name", DataType.TEXT, QueryStatistics.Totals::userName)
