@@ -9,7 +9,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import org.apache.zookeeper.common.IOUtils;
-import org.apache.zookeeper.server.DatadirCleanupManager;
 import org.apache.zookeeper.server.NettyServerCnxnFactory;
 import org.apache.zookeeper.server.ServerCnxnFactory;
 import org.apache.zookeeper.server.ZKDatabase;
@@ -29,12 +28,11 @@ final class EmbeddedPeer implements AutoCloseable {
     private static final int SYNC_LIMIT_TICKS = 8;
     private static final int MAX_SESSION_MILLIS = 120_000;
     private static final int FAST_LEADER_ELECTION = 3;
-    private static final int RETAINED_SNAPSHOTS = 3;
-    private static final int PURGE_INTERVAL_HOURS = 1;
+    /** ZooKeeper starts a new log file, and writes a snapshot, at between half of this size and all of it. */
+    private static final int MAX_LOG_KIB = 16 << 10;
 
     private final QuorumPeer peer;
     private final FailStopStorage storage;
-    private final DatadirCleanupManager cleanup;
 
     EmbeddedPeer(Ensemble ensemble, int index, Path directory, Settings settings) throws IOException {
         boolean isSecured = SecuritySettings.isSecured(settings);
@@ -64,6 +62,7 @@ final class EmbeddedPeer implements AutoCloseable {
             peer.setCnxnFactory(ServerCnxnFactory.createFactory(ensemble.getClientAddress(index), 0));
         }
         storage = new FailStopStorage(files);
+        storage.removeOldFiles();
         peer.setTxnFactory(storage);
         peer.setZKDatabase(new ZKDatabase(storage));
         ServiceUtils.setSystemExitProcedure(this::handleFatalError);
@@ -73,8 +72,6 @@ final class EmbeddedPeer implements AutoCloseable {
         peer.setMultiAddressEnabled(false);
         peer.initialize();
         peer.start();
-        cleanup = new DatadirCleanupManager(files, files, RETAINED_SNAPSHOTS, PURGE_INTERVAL_HOURS);
-        cleanup.start();
     }
 
     /** Sets what ZooKeeper takes only as system properties. It reads some of them when its classes load. */
@@ -85,6 +82,7 @@ final class EmbeddedPeer implements AutoCloseable {
                         "zookeeper.admin.enableServer", "false",
                         "zookeeper.fastleader.maxNotificationInterval", "1000",
                         "zookeeper.preAllocSize", "4096",
+                        "zookeeper.snapSizeLimitInKb", Integer.toString(MAX_LOG_KIB),
                         "zookeeper.nio.numSelectorThreads", "1",
                         "zookeeper.nio.numWorkerThreads", "4",
                         "zookeeper.commitProcessor.numWorkerThreads", "2")
@@ -92,6 +90,9 @@ final class EmbeddedPeer implements AutoCloseable {
         // A leader that once caught up by snapshot has a gap in its log files, and would pass it on to a lagging
         // follower unnoticed. This makes it send a snapshot instead. See journal/fault-testing.md.
         System.setProperty("zookeeper.snapshotSizeFactor", "-1");
+        // The transaction that ends a session lists its ephemeral nodes, of which a stored session may have any number.
+        // A server writes it at any size, but reads at most this much above the limit of a request (ZOOKEEPER-4306).
+        System.setProperty("zookeeper.jute.maxbuffer.extrasize", Integer.toString(32 << 20));
     }
 
     /** Lets the next start create an empty database that votes. ZooKeeper deletes the marker. */
@@ -136,7 +137,6 @@ final class EmbeddedPeer implements AutoCloseable {
 
     @Override
     public void close() throws IOException, InterruptedException {
-        cleanup.shutdown();
         peer.shutdown();
         peer.join();
         try {

@@ -4,6 +4,7 @@ import java.io.File;
 import java.io.IOException;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.zookeeper.server.DataTree;
+import org.apache.zookeeper.server.PurgeTxnLog;
 import org.apache.zookeeper.server.Request;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,10 @@ import org.jspecify.annotations.Nullable;
  * database in its memory, and continues its log after the transactions that it could not write.
  */
 final class FailStopStorage extends FileTxnSnapLog {
+    private static final int RETAINED_SNAPSHOT_COUNT = 3;
+
+    private final File directory;
+    private final Object removalLock = new Object();
     private volatile @Nullable IOException failure;
 
     private interface Write {
@@ -21,6 +26,7 @@ final class FailStopStorage extends FileTxnSnapLog {
 
     FailStopStorage(File directory) throws IOException {
         super(directory, directory);
+        this.directory = directory;
     }
 
     @Nullable
@@ -52,9 +58,18 @@ final class FailStopStorage extends FileTxnSnapLog {
     public File save(DataTree tree, ConcurrentHashMap<Long, Integer> sessions, boolean isSynced) throws IOException {
         checkNoFailure();
         try {
-            return super.save(tree, sessions, isSynced);
+            File snapshot = super.save(tree, sessions, isSynced);
+            removeOldFiles();
+            return snapshot;
         } catch (IOException e) {
             throw recordFailure(e);
+        }
+    }
+
+    /** Keeps the newest valid snapshots and the logs that follow them. */
+    void removeOldFiles() throws IOException {
+        synchronized (removalLock) {
+            PurgeTxnLog.purge(directory, directory, RETAINED_SNAPSHOT_COUNT);
         }
     }
 

@@ -4,6 +4,9 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import java.io.File;
 import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -14,7 +17,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import java.util.zip.Adler32;
 import org.apache.zookeeper.server.DataTree;
@@ -97,10 +100,16 @@ record PeerDisk(Path directory) {
     private void verifyLogs() throws IOException {
         List<File> files = listFiles(FileTxnLog.LOG_FILE_PREFIX);
         for (File file : files) {
-            byte[] bytes = Files.readAllBytes(file.toPath());
-            int validLength = findValidLength(bytes);
-            boolean isIntact = validLength > 0
-                    && IntStream.range(validLength, bytes.length).allMatch(index -> bytes[index] == 0);
+            long validLength;
+            boolean isIntact;
+            try (FileChannel channel = FileChannel.open(file.toPath());
+                    Arena arena = Arena.ofConfined()) {
+                MemorySegment log = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
+                validLength = findValidLength(log);
+                isIntact = validLength > 0
+                        && LongStream.range(validLength, log.byteSize())
+                                .allMatch(offset -> log.get(ValueLayout.JAVA_BYTE, offset) == 0);
+            }
             if (!file.equals(files.getLast())) {
                 if (!isIntact) {
                     throw new IOException("%s is corrupt after byte %d".formatted(file, validLength));
@@ -117,21 +126,24 @@ record PeerDisk(Path directory) {
     }
 
     /** A frame is an Adler-32 checksum, a length, the transaction and {@link #FRAME_END}. */
-    private static int findValidLength(byte[] bytes) {
-        ByteBuffer buffer = ByteBuffer.wrap(bytes);
-        if (bytes.length < LOG_HEADER_BYTES || buffer.getInt(0) != FileTxnLog.TXNLOG_MAGIC) {
+    private static long findValidLength(MemorySegment log) {
+        if (log.byteSize() < LOG_HEADER_BYTES
+                || log.asSlice(0, LOG_HEADER_BYTES).asByteBuffer().getInt() != FileTxnLog.TXNLOG_MAGIC) {
             return 0;
         }
-        int frameStart = LOG_HEADER_BYTES;
-        while (bytes.length - frameStart > FRAME_HEADER_BYTES) {
-            int start = frameStart + FRAME_HEADER_BYTES;
-            int length = buffer.getInt(frameStart + Long.BYTES);
-            if (length <= 0 || length >= bytes.length - start || bytes[start + length] != FRAME_END) {
+        long frameStart = LOG_HEADER_BYTES;
+        while (log.byteSize() - frameStart > FRAME_HEADER_BYTES) {
+            ByteBuffer header = log.asSlice(frameStart, FRAME_HEADER_BYTES).asByteBuffer();
+            long start = frameStart + FRAME_HEADER_BYTES;
+            int length = header.getInt(Long.BYTES);
+            if (length <= 0
+                    || length >= log.byteSize() - start
+                    || log.get(ValueLayout.JAVA_BYTE, start + length) != FRAME_END) {
                 break;
             }
             Adler32 checksum = new Adler32();
-            checksum.update(bytes, start, length);
-            if (checksum.getValue() != buffer.getLong(frameStart)) {
+            checksum.update(log.asSlice(start, length).asByteBuffer());
+            if (checksum.getValue() != header.getLong(0)) {
                 break;
             }
             frameStart = start + length + 1;
@@ -147,14 +159,16 @@ record PeerDisk(Path directory) {
             }
             return -1;
         }
-        Set<Long> replayedZxids = new HashSet<>();
-        long lastZxid =
-                storage.restore(new DataTree(), new HashMap<>(), (header, _, _) -> replayedZxids.add(header.getZxid()));
+        List<File> snapshots = listFiles("snapshot");
+        Set<Long> unreplayedZxids = new HashSet<>();
+        snapshots.forEach(snapshot -> unreplayedZxids.add(Util.getZxidFromName(snapshot.getName(), "snapshot")));
+        long lastZxid = storage.restore(
+                new DataTree(), new HashMap<>(), (header, _, _) -> unreplayedZxids.remove(header.getZxid()));
         // ZooKeeper falls back to an older snapshot, although no log leads up to one that a leader sent.
-        for (File snapshot : listFiles("snapshot")) {
+        for (File snapshot : snapshots) {
             long zxid = Util.getZxidFromName(snapshot.getName(), "snapshot");
             if (zxid > storage.getLastSnapshotInfo().zxid
-                    && (SnapStream.isValidSnapshot(snapshot) || (zxid <= lastZxid && !replayedZxids.contains(zxid)))) {
+                    && (SnapStream.isValidSnapshot(snapshot) || (zxid <= lastZxid && unreplayedZxids.contains(zxid)))) {
                 throw new IOException(snapshot + " is corrupt");
             }
         }

@@ -14,6 +14,9 @@ import org.apache.zookeeper.data.Stat;
  * known. When a pin moves up or is removed, an ended-pin node records when it ended, by the {@link ClusterClock}.
  */
 final class PinNodes {
+    /** Keeps a transaction far below ZooKeeper's packet limit. The next call ends the remaining pins. */
+    private static final int MAX_OPERATION_COUNT = 1500;
+
     private PinNodes() {}
 
     record StoredPin(long catalogVersion, int znodeVersion) {}
@@ -54,6 +57,9 @@ final class PinNodes {
         List<Op> operations = new ArrayList<>();
         long oldestVersion = Long.MAX_VALUE;
         for (String owner : zooKeeper.getChildren(Znodes.PINS, false)) {
+            if (operations.size() >= MAX_OPERATION_COUNT) {
+                break;
+            }
             String leasePath = Znodes.getPath(Znodes.PIN_LEASES, owner);
             StoredPin pin = zooKeeper.exists(leasePath, false) == null
                     ? readPin(zooKeeper, owner).orElse(null)

@@ -23,6 +23,7 @@ final class Znodes {
     static final String MEMBERS = ROOT + "/members";
     static final String TASKS = ROOT + "/tasks";
     static final String TASK_LEASES = ROOT + "/task-leases";
+    static final String LEASE_SESSIONS = ROOT + "/lease-sessions";
     static final String REGISTERS = ROOT + "/registers";
     static final String EPOCHS = ROOT + "/epochs";
 

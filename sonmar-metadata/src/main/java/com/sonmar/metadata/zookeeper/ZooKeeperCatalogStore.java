@@ -119,10 +119,10 @@ final class ZooKeeperCatalogStore implements CatalogStore {
         if (!lease.isHeld()) {
             return new CommitOutcome.Refused(CommitOutcome.Reason.LEASE_LOST);
         }
-        Op leaseCheck = Op.check(Znodes.getPath(Znodes.TASK_LEASES, lease.getId()), Znodes.ANY_VERSION);
+        List<Op> leaseChecks = ZooKeeperTaskLeases.createChecks(lease.getId());
         try {
             return new CommitOutcome.Committed(
-                    new CatalogCommit(cache, createEdits, isContentChange, List.of(leaseCheck)).execute(session));
+                    new CatalogCommit(cache, createEdits, isContentChange, leaseChecks).execute(session));
         } catch (RefusedException e) {
             return new CommitOutcome.Refused(e.getReason());
         } catch (SonmarException e) {

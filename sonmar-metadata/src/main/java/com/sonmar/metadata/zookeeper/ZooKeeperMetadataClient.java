@@ -203,8 +203,11 @@ public final class ZooKeeperMetadataClient implements MetadataClient, AutoClosea
             emptyPaths.forEach(path -> operations.add(Znodes.createPersistent(path, Znodes.NO_DATA)));
             zooKeeper.multi(operations);
         }
+        List<String> addedPaths = new ArrayList<>(List.of(Znodes.LEASE_SESSIONS));
         for (Role role : Role.values()) {
-            String path = ZooKeeperMembership.getRolePath(role);
+            addedPaths.add(ZooKeeperMembership.getRolePath(role));
+        }
+        for (String path : addedPaths) {
             if (zooKeeper.exists(path, false) == null) {
                 zooKeeper.multi(List.of(Znodes.createPersistent(path, Znodes.NO_DATA)));
             }

@@ -13,21 +13,24 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.Op;
 import org.apache.zookeeper.ZooKeeper;
-import org.apache.zookeeper.data.Stat;
 
 /**
- * A lease is two ephemeral nodes. The one named after the task excludes other holders. Commits check the one named
+ * A lease is two persistent nodes. The one named after the task excludes other holders. Commits check the one named
  * after the lease ID, because a check of the first could not tell one holder's node from the next one's.
+ *
+ * <p>A lease ID ends with its session's ID, and the lease is held only while that session's one ephemeral node exists.
+ * So the transaction that ends a session, which lists its ephemeral nodes, does not grow with the number of leases.
  */
 final class ZooKeeperTaskLeases implements TaskLeases {
     private static final Pattern TASK_NAME = Pattern.compile("[A-Za-z0-9-]+");
 
     private final ZooKeeperSession session;
     private final Member self;
-    private final Map<String, String> closedTaskNamesByLeaseId = new ConcurrentHashMap<>();
+    private final Map<String, String> closedTaskNamesByClaimId = new ConcurrentHashMap<>();
     private final BackgroundTask releaseTask;
 
     private record Holder(String leaseId, Member member) {}
@@ -42,12 +45,12 @@ final class ZooKeeperTaskLeases implements TaskLeases {
     public Optional<TaskLease> tryAcquire(String taskName) {
         checkArgument(TASK_NAME.matcher(taskName).matches(), "invalid task name: %s", taskName);
         releaseClosedLeases();
-        String leaseId = UUID.randomUUID().toString();
+        String claimId = UUID.randomUUID().toString();
         try {
             return session.run(
-                    "acquire the lease of " + taskName, zooKeeper -> claimTask(zooKeeper, taskName, leaseId));
+                    "acquire the lease of " + taskName, zooKeeper -> claimTask(zooKeeper, taskName, claimId));
         } catch (RuntimeException e) {
-            scheduleRelease(taskName, leaseId);
+            scheduleRelease(taskName, claimId);
             throw e;
         }
     }
@@ -55,7 +58,7 @@ final class ZooKeeperTaskLeases implements TaskLeases {
     @Override
     public Optional<Member> findHolder(String taskName) {
         releaseClosedLeases();
-        return session.run("find the holder of " + taskName, zooKeeper -> readHolder(zooKeeper, taskName, new Stat()))
+        return session.run("find the holder of " + taskName, zooKeeper -> readLiveHolder(zooKeeper, taskName))
                 .map(Holder::member);
     }
 
@@ -64,36 +67,72 @@ final class ZooKeeperTaskLeases implements TaskLeases {
         releaseClosedLeases();
         return session.run("list the task leases", zooKeeper -> {
             ZooKeeperSession.synchronize(zooKeeper);
-            return Set.copyOf(zooKeeper.getChildren(Znodes.TASK_LEASES, false));
+            List<String> leaseIds = zooKeeper.getChildren(Znodes.TASK_LEASES, false);
+            Set<String> sessionNames = Set.copyOf(zooKeeper.getChildren(Znodes.LEASE_SESSIONS, false));
+            return leaseIds.stream()
+                    .filter(leaseId -> sessionNames.contains(parseSessionName(leaseId)))
+                    .collect(Collectors.toUnmodifiableSet());
         });
     }
 
-    private Optional<TaskLease> claimTask(ZooKeeper zooKeeper, String taskName, String leaseId)
+    /** Returns the operations that fail with {@code NoNodeException} unless the lease is held. */
+    static List<Op> createChecks(String leaseId) {
+        return List.of(
+                Op.check(Znodes.getPath(Znodes.TASK_LEASES, leaseId), Znodes.ANY_VERSION),
+                Op.check(getSessionPath(leaseId), Znodes.ANY_VERSION));
+    }
+
+    /** {@code claimId} is the same for all attempts of one acquisition, which may run in different sessions. */
+    private Optional<TaskLease> claimTask(ZooKeeper zooKeeper, String taskName, String claimId)
             throws KeeperException, InterruptedException {
-        Stat stat = new Stat();
-        Holder holder = readHolder(zooKeeper, taskName, stat).orElse(null);
+        Holder holder = readLiveHolder(zooKeeper, taskName).orElse(null);
+        // A new client has its session ID only after its first reply.
+        long sessionId = zooKeeper.getSessionId();
+        String leaseId = claimId + "-" + Long.toHexString(sessionId);
+        Lease lease = new Lease(taskName, claimId, leaseId, sessionId);
         List<Op> operations = new ArrayList<>();
         if (holder != null) {
             if (holder.leaseId().equals(leaseId)) {
-                return Optional.of(new Lease(taskName, leaseId, stat.getEphemeralOwner()));
+                return Optional.of(lease);
             }
-            if (!holder.member().name().equals(self.name()) || stat.getEphemeralOwner() == zooKeeper.getSessionId()) {
+            if (!holder.member().name().equals(self.name())
+                    || parseSessionName(holder.leaseId()).equals(parseSessionName(leaseId))) {
                 return Optional.empty();
             }
             // An earlier session of this node holds it. Fencing that one saves waiting for its timeout.
             operations.addAll(createRelease(taskName, holder.leaseId()));
         }
-        operations.add(Znodes.createEphemeral(
+        operations.addAll(ZooKeeperSession.claimEphemeral(zooKeeper, getSessionPath(leaseId), Znodes.NO_DATA));
+        operations.add(Znodes.createPersistent(
                 Znodes.getPath(Znodes.TASKS, taskName), Znodes.encode(new Holder(leaseId, self))));
-        operations.add(Znodes.createEphemeral(Znodes.getPath(Znodes.TASK_LEASES, leaseId), Znodes.NO_DATA));
+        operations.add(Znodes.createPersistent(Znodes.getPath(Znodes.TASK_LEASES, leaseId), Znodes.NO_DATA));
         zooKeeper.multi(operations);
-        return Optional.of(new Lease(taskName, leaseId, zooKeeper.getSessionId()));
+        return Optional.of(lease);
     }
 
-    private static Optional<Holder> readHolder(ZooKeeper zooKeeper, String taskName, Stat stat)
+    /** Removes the nodes of a lease whose session has ended. */
+    private static Optional<Holder> readLiveHolder(ZooKeeper zooKeeper, String taskName)
+            throws KeeperException, InterruptedException {
+        Holder holder = readHolder(zooKeeper, taskName).orElse(null);
+        if (holder != null && zooKeeper.exists(getSessionPath(holder.leaseId()), false) == null) {
+            zooKeeper.multi(createRelease(taskName, holder.leaseId()));
+            return Optional.empty();
+        }
+        return Optional.ofNullable(holder);
+    }
+
+    private static String getSessionPath(String leaseId) {
+        return Znodes.getPath(Znodes.LEASE_SESSIONS, parseSessionName(leaseId));
+    }
+
+    private static String parseSessionName(String leaseId) {
+        return leaseId.substring(leaseId.lastIndexOf('-') + 1);
+    }
+
+    private static Optional<Holder> readHolder(ZooKeeper zooKeeper, String taskName)
             throws KeeperException, InterruptedException {
         try {
-            byte[] data = zooKeeper.getData(Znodes.getPath(Znodes.TASKS, taskName), false, stat);
+            byte[] data = zooKeeper.getData(Znodes.getPath(Znodes.TASKS, taskName), false, null);
             return Optional.of(Znodes.decode(data, Holder.class));
         } catch (KeeperException.NoNodeException e) {
             return Optional.empty();
@@ -106,31 +145,34 @@ final class ZooKeeperTaskLeases implements TaskLeases {
                 Op.delete(Znodes.getPath(Znodes.TASKS, taskName), Znodes.ANY_VERSION));
     }
 
-    private void scheduleRelease(String taskName, String leaseId) {
-        closedTaskNamesByLeaseId.put(leaseId, taskName);
+    private void scheduleRelease(String taskName, String claimId) {
+        closedTaskNamesByClaimId.put(claimId, taskName);
         releaseTask.signal();
     }
 
     private void releaseClosedLeases() {
-        closedTaskNamesByLeaseId.forEach((leaseId, taskName) -> {
+        closedTaskNamesByClaimId.forEach((claimId, taskName) -> {
             session.runUpdate("release the lease of " + taskName, zooKeeper -> {
                 ZooKeeperSession.synchronize(zooKeeper);
-                if (zooKeeper.exists(Znodes.getPath(Znodes.TASK_LEASES, leaseId), false) != null) {
-                    zooKeeper.multi(createRelease(taskName, leaseId));
+                Holder holder = readHolder(zooKeeper, taskName).orElse(null);
+                if (holder != null && holder.leaseId().startsWith(claimId)) {
+                    zooKeeper.multi(createRelease(taskName, holder.leaseId()));
                 }
             });
-            closedTaskNamesByLeaseId.remove(leaseId);
+            closedTaskNamesByClaimId.remove(claimId);
         });
     }
 
     private final class Lease implements TaskLease {
         private final String taskName;
+        private final String claimId;
         private final String id;
         private final long sessionId;
         private volatile boolean closed;
 
-        Lease(String taskName, String id, long sessionId) {
+        Lease(String taskName, String claimId, String id, long sessionId) {
             this.taskName = taskName;
+            this.claimId = claimId;
             this.id = id;
             this.sessionId = sessionId;
         }
@@ -148,7 +190,7 @@ final class ZooKeeperTaskLeases implements TaskLeases {
         @Override
         public void close() {
             closed = true;
-            scheduleRelease(taskName, id);
+            scheduleRelease(taskName, claimId);
         }
     }
 }
