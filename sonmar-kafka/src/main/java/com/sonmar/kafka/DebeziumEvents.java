@@ -3,27 +3,37 @@ package com.sonmar.kafka;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.TableDefinition;
 import java.io.IOException;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Turns Debezium change events into the JSON rows of a keyed table. */
 final class DebeziumEvents {
+    private static final Comparator<JsonNode> EVENT_ORDER = Comparator.<JsonNode>comparingLong(
+                    event -> event.path("ts_ns").asLong())
+            .thenComparingLong(event -> event.at("/source/lsn").asLong());
+
     private final TableDefinition table;
     private final Map<String, Column> columnsByName = new HashMap<>();
     private final Set<Column> keyColumns;
     private final ConnectJsonReader keyReader = new ConnectJsonReader();
     private final ConnectJsonReader valueReader = new ConnectJsonReader();
-    private final Map<JsonNode, Map<String, JsonNode>> fieldSchemasByEventSchema = new IdentityHashMap<>();
+    private final Map<JsonNode, Map<String, JsonNode>> fieldSchemasByImageSchema = new IdentityHashMap<>();
 
     DebeziumEvents(TableDefinition table) {
         this.table = table;
@@ -32,11 +42,11 @@ final class DebeziumEvents {
         keyColumns = table.primaryKey().stream().map(table.columns()::get).collect(Collectors.toSet());
     }
 
-    /** Returns null for the tombstone that follows a delete. */
+    /** Returns null for a tombstone without a key, whose delete event no compaction can remove. */
     @Nullable
     JsonParser openRow(byte @Nullable [] key, byte @Nullable [] value) throws IOException {
         if (value == null) {
-            return null;
+            return key == null ? null : openTombstone(key);
         }
         ConnectJsonReader.Message event = valueReader.readMessage(value);
         String operation = event.payload().path("op").asText();
@@ -58,8 +68,53 @@ final class DebeziumEvents {
         if (isDelete || operation.equals("u")) {
             checkKey(key, event.payload());
         }
+        return convertImage(image, findImageSchema(event.schema()), isDelete);
+    }
+
+    /** Returns the values of the primary key as the record encodes them, or nothing if the record is malformed. */
+    Optional<List<JsonNode>> findPrimaryKey(byte @Nullable [] key, byte @Nullable [] value) {
+        JsonNode fields = readPayload(keyReader, key);
+        if (key == null) {
+            JsonNode event = readPayload(valueReader, value);
+            fields = event.path(event.hasNonNull("after") ? "after" : "before");
+        }
+        Map<Integer, JsonNode> valuesByColumnId = new TreeMap<>();
+        fields.forEachEntry((name, fieldValue) -> {
+            Column column = findColumn(name);
+            if (column != null && keyColumns.contains(column)) {
+                valuesByColumnId.put(column.id(), fieldValue);
+            }
+        });
+        return valuesByColumnId.size() == keyColumns.size()
+                ? Optional.of(List.copyOf(valuesByColumnId.values()))
+                : Optional.empty();
+    }
+
+    /** Orders two events of one key by when Debezium emitted them. Returns 0 if they do not tell. */
+    int compareEvents(byte[] left, byte[] right) {
+        return EVENT_ORDER.compare(readPayload(valueReader, left), readPayload(valueReader, right));
+    }
+
+    /** Returns a missing node for an invalid message, which {@link #openRow} reports. */
+    private static JsonNode readPayload(ConnectJsonReader reader, byte @Nullable [] message) {
+        try {
+            return message == null
+                    ? MissingNode.getInstance()
+                    : reader.readMessage(message).payload();
+        } catch (IOException | SonmarException e) {
+            return MissingNode.getInstance();
+        }
+    }
+
+    private JsonParser openTombstone(byte[] key) throws IOException {
+        ConnectJsonReader.Message message = keyReader.readMessage(key);
+        checkKeyFields(message.payload());
+        return convertImage(message.payload(), message.schema(), true);
+    }
+
+    private JsonParser convertImage(JsonNode image, JsonNode schema, boolean isDelete) {
         Map<String, JsonNode> fieldSchemas =
-                fieldSchemasByEventSchema.computeIfAbsent(event.schema(), DebeziumEvents::indexFieldSchemas);
+                fieldSchemasByImageSchema.computeIfAbsent(schema, DebeziumEvents::indexFieldSchemas);
         ObjectNode row = JsonNodeFactory.instance.objectNode();
         for (Map.Entry<String, JsonNode> field : image.properties()) {
             Column column = findColumn(field.getKey());
@@ -89,7 +144,10 @@ final class DebeziumEvents {
             }
             return;
         }
-        JsonNode fields = keyReader.readMessage(key).payload();
+        checkKeyFields(keyReader.readMessage(key).payload());
+    }
+
+    private void checkKeyFields(JsonNode fields) {
         if (fields.size() != keyColumns.size()
                 || !fields.propertyStream().allMatch(field -> keyColumns.contains(findColumn(field.getKey())))) {
             throw SqlState.FEATURE_NOT_SUPPORTED.toException(
@@ -103,14 +161,20 @@ final class DebeziumEvents {
         return column != null ? column : columnsByName.get(name.strip().toLowerCase(Locale.ROOT));
     }
 
-    private static Map<String, JsonNode> indexFieldSchemas(JsonNode eventSchema) {
-        Map<String, JsonNode> schemas = new HashMap<>();
+    private static JsonNode findImageSchema(JsonNode eventSchema) {
         for (JsonNode part : eventSchema.path("fields")) {
             if (part.path("field").asText().equals("after")) {
-                part.path("fields")
-                        .forEach(field -> schemas.put(field.path("field").asText(), field));
+                return part;
             }
         }
+        return MissingNode.getInstance();
+    }
+
+    private static Map<String, JsonNode> indexFieldSchemas(JsonNode imageSchema) {
+        Map<String, JsonNode> schemas = new HashMap<>();
+        imageSchema
+                .path("fields")
+                .forEach(field -> schemas.put(field.path("field").asText(), field));
         return schemas;
     }
 }

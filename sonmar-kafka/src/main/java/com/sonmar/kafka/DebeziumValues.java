@@ -17,14 +17,18 @@ import java.time.LocalDate;
 import java.time.temporal.ChronoUnit;
 import java.util.Base64;
 import java.util.HexFormat;
+import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Converts Debezium's encodings of values to those of JSON Lines. It rejects what only a missing schema could explain. */
 final class DebeziumValues {
-    private static final String PLACEHOLDER = "__debezium_unavailable_value";
-    private static final String BINARY_PLACEHOLDER =
-            Base64.getEncoder().encodeToString(PLACEHOLDER.getBytes(StandardCharsets.UTF_8));
+    /** As {@code decimal.handling.mode=string} spells them. */
+    private static final Map<String, String> SPECIAL_NUMBERS =
+            Map.of("NAN", "NaN", "POSITIVE_INFINITY", "Infinity", "NEGATIVE_INFINITY", "-Infinity");
+
+    private static final Set<TypeKind> DECIMAL_KINDS = Set.of(TypeKind.NUMERIC, TypeKind.REAL, TypeKind.DOUBLE);
     private static final Pattern BASE64 = Pattern.compile("[A-Za-z0-9+/]+=*");
 
     private DebeziumValues() {}
@@ -33,12 +37,16 @@ final class DebeziumValues {
         if (value.isNull()) {
             return value;
         }
-        String text = (value.isArray() ? value.path(0) : value).textValue();
-        if (PLACEHOLDER.equals(text) || BINARY_PLACEHOLDER.equals(text)) {
+        if (ToastPlaceholders.isPlaceholder(value)) {
             throw toError(
                     column,
                     value,
                     "the event omits this unchanged value; set REPLICA IDENTITY FULL on the source table");
+        }
+        if (value.isTextual()
+                && DECIMAL_KINDS.contains(column.type().kind())
+                && SPECIAL_NUMBERS.containsKey(value.asText())) {
+            return TextNode.valueOf(SPECIAL_NUMBERS.get(value.asText()));
         }
         try {
             return schema == null ? convertWithoutSchema(column, value) : convertWithSchema(column, value, schema);
@@ -84,7 +92,9 @@ final class DebeziumValues {
                         && BASE64.matcher(value.asText()).matches();
             default -> false;
         };
-        checkArgument(!isAmbiguous, "its unit or encoding is unknown; set value.converter.schemas.enable=true");
+        checkArgument(
+                !isAmbiguous,
+                "its unit or encoding is unknown; set schemas.enable=true for key.converter and value.converter");
         return kind == TypeKind.DATE && value.isNumber() ? formatDate(value) : parseDocument(column, value);
     }
 

@@ -2,6 +2,7 @@ package com.sonmar.kafka;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
+import com.google.common.collect.Lists;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.ingest.RecordDecoder;
@@ -13,16 +14,33 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 
 /** A batch's rows for the source's table and for its error table. */
-record DecodedBatch(
-        TaskProgress.PendingBatch description, List<InputRows> rows, List<InputRows> errorRows, int rejectedCount) {
+record DecodedBatch(BatchLayout layout, List<InputRows> rows, List<InputRows> errorRows, int rejectedCount) {
     private static final JsonFactory JSON = new JsonFactory();
+    /** A Debezium source has one task, so it decodes a batch in parallel slices. */
+    private static final int SLICE_COUNT = 4;
+
+    private static final int MIN_SLICE_RECORD_COUNT = 256;
 
     static DecodedBatch decodeRecords(
-            List<ConsumerRecord<byte[], byte[]>> records,
-            TaskProgress.PendingBatch description,
-            SourceOptions options) {
+            List<ConsumerRecord<byte[], byte[]>> records, BatchLayout layout, SourceOptions options) {
+        if (!options.isDebezium()) {
+            return decodeSlice(records, layout, null);
+        }
+        List<DecodedBatch> slices = Lists.partition(
+                        records, Math.max(MIN_SLICE_RECORD_COUNT, Math.ceilDiv(records.size(), SLICE_COUNT)))
+                .parallelStream()
+                .map(slice -> decodeSlice(slice, layout, new DebeziumEvents(layout.table())))
+                .toList();
+        return new DecodedBatch(
+                layout,
+                slices.stream().flatMap(slice -> slice.rows.stream()).toList(),
+                slices.stream().flatMap(slice -> slice.errorRows.stream()).toList(),
+                slices.stream().mapToInt(DecodedBatch::rejectedCount).sum());
+    }
+
+    private static DecodedBatch decodeSlice(
+            List<ConsumerRecord<byte[], byte[]>> records, BatchLayout layout, @Nullable DebeziumEvents events) {
         ErrorTable errors = new ErrorTable();
-        DebeziumEvents events = options.isDebezium() ? new DebeziumEvents(description.table()) : null;
         JsonDocumentReader.Documents documents = new JsonDocumentReader.Documents() {
             @Override
             public int getCount() {
@@ -47,9 +65,8 @@ record DecodedBatch(
                 errors.addRecord(records.get(index), reason);
             }
         };
-        List<InputRows> rows =
-                new RecordDecoder(description.table(), documents, description.ignoresUnknownFields()).decodeRows();
+        List<InputRows> rows = new RecordDecoder(layout.table(), documents, layout.ignoresUnknownFields()).decodeRows();
         int rejectedCount = errors.getRowCount();
-        return new DecodedBatch(description, rows, errors.buildRows(), rejectedCount);
+        return new DecodedBatch(layout, rows, errors.buildRows(), rejectedCount);
     }
 }

@@ -1,6 +1,6 @@
 package com.sonmar.kafka;
 
-import com.google.common.collect.Maps;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import com.sonmar.common.error.SqlState;
 import java.time.Duration;
@@ -19,7 +19,6 @@ import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the committed records of a task's partitions. It joins no consumer group, and never skips an offset that retention has deleted. */
@@ -31,6 +30,11 @@ final class PartitionReader implements AutoCloseable {
     /** Limits a task that has caught up to 20 metadata writes a second. */
     private static final Duration BATCH_INTERVAL = Duration.ofMillis(50);
 
+    /** A write has the offsets of all partitions, so a task with many of them writes less often. */
+    private static final Duration BATCH_INTERVAL_PER_PARTITION = Duration.ofMillis(1);
+
+    private static final int MAX_MERGE_BYTES = 16 << 20;
+    private static final int MAX_MERGE_RECORD_COUNT = 2000;
     private static final Duration TOPIC_CHECK_INTERVAL = Duration.ofSeconds(2);
 
     private final TaskId task;
@@ -39,26 +43,25 @@ final class PartitionReader implements AutoCloseable {
     private final KafkaConsumer<byte[], byte[]> consumer;
     private final Deque<ConsumerRecord<byte[], byte[]>> unbatchedRecords = new ArrayDeque<>();
     private final Map<Integer, OffsetAndMetadata> fetchPositions = new HashMap<>();
+    private final PartitionMerger merger;
     private long topicCheckNanos;
 
     PartitionReader(TaskId task, TopicInspector inspector, ClientSecrets secrets) {
         this.task = task;
         this.inspector = inspector;
         options = new SourceOptions(task.source().options());
-        Map<String, Object> properties = options.getClientProperties(secrets);
-        properties.putIfAbsent("fetch.max.bytes", 2 * MAX_BATCH_BYTES);
-        properties.putIfAbsent("max.partition.fetch.bytes", MAX_BATCH_BYTES);
-        properties.putIfAbsent("receive.buffer.bytes", -1);
-        properties.putAll(Map.of(
-                "enable.auto.commit",
-                false,
-                "auto.offset.reset",
-                "none",
-                "isolation.level",
-                "read_committed",
-                "allow.auto.create.topics",
-                false));
-        consumer = new KafkaConsumer<>(properties, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+        Map<String, Object> properties = new HashMap<>(
+                Map.of("fetch.max.bytes", 2 * MAX_BATCH_BYTES, "max.partition.fetch.bytes", MAX_BATCH_BYTES));
+        if (options.isDebezium()) {
+            // A merge buffers a fetch of each partition, and the partition that it needs waits for a fetch of idle
+            // ones.
+            int partitionCount = inspector.describeTopic().partitionCount();
+            properties.put("max.partition.fetch.bytes", Math.min(MAX_BATCH_BYTES, MAX_MERGE_BYTES / partitionCount));
+            properties.put("max.poll.records", Math.ceilDiv(MAX_MERGE_RECORD_COUNT, partitionCount));
+            properties.put("fetch.max.wait.ms", Math.toIntExact(BATCH_INTERVAL.toMillis()));
+        }
+        consumer = options.createConsumer(secrets, properties);
+        merger = new PartitionMerger(consumer, inspector);
     }
 
     /**
@@ -76,35 +79,13 @@ final class PartitionReader implements AutoCloseable {
         }
         // Asking for a position waits until the leader has validated its epoch.
         consumer.assignment().forEach(consumer::position);
-        consumer.resume(consumer.assignment());
-    }
-
-    /** Returns the records of an earlier batch, or fewer if compaction has removed some. */
-    List<ConsumerRecord<byte[], byte[]>> readRange(Map<Integer, Long> startOffsets, Map<Integer, Long> endOffsets) {
-        seekPositions(Maps.toMap(
-                endOffsets.keySet(), partition -> new OffsetAndMetadata(startOffsets.getOrDefault(partition, 0L))));
-        List<ConsumerRecord<byte[], byte[]>> records = new ArrayList<>();
-        while (true) {
-            consumer.pause(consumer.assignment().stream()
-                    .filter(partition ->
-                            consumer.position(partition) >= endOffsets.getOrDefault(partition.partition(), 0L))
-                    .toList());
-            if (consumer.paused().equals(consumer.assignment())) {
-                return records;
-            }
-            checkTopic();
-            for (var record : consumer.poll(BATCH_INTERVAL)) {
-                if (record.offset() < endOffsets.getOrDefault(record.partition(), 0L)) {
-                    records.add(record);
-                }
-            }
-        }
     }
 
     /** Returns the next records, possibly none. */
     List<ConsumerRecord<byte[], byte[]>> readBatch() {
         List<ConsumerRecord<byte[], byte[]>> records = new ArrayList<>();
-        long deadlineNanos = System.nanoTime() + BATCH_INTERVAL.toNanos();
+        long deadlineNanos = System.nanoTime()
+                + Math.max(BATCH_INTERVAL.toNanos(), BATCH_INTERVAL_PER_PARTITION.toNanos() * fetchPositions.size());
         long byteCount = 0;
         while (byteCount < MAX_BATCH_BYTES && records.size() < MAX_BATCH_RECORD_COUNT) {
             ConsumerRecord<byte[], byte[]> record = unbatchedRecords.poll();
@@ -118,7 +99,11 @@ final class PartitionReader implements AutoCloseable {
                 break;
             }
             ConsumerRecords<byte[], byte[]> fetched = consumer.poll(timeout);
-            fetched.forEach(unbatchedRecords::add);
+            if (options.isDebezium()) {
+                merger.mergeRecords(fetched, unbatchedRecords);
+            } else {
+                fetched.forEach(unbatchedRecords::add);
+            }
             fetched.nextOffsets().forEach((partition, position) -> fetchPositions.put(partition.partition(), position));
         }
         checkTopic();
@@ -128,7 +113,7 @@ final class PartitionReader implements AutoCloseable {
     /** Returns where the next batch starts, which is past any trailing transaction markers and aborted records. */
     Map<Integer, OffsetAndMetadata> getPositions() {
         Map<Integer, OffsetAndMetadata> positions = new HashMap<>();
-        for (var record : unbatchedRecords) {
+        for (var record : Iterables.concat(unbatchedRecords, merger.getHeldRecords())) {
             positions.computeIfAbsent(
                     record.partition(), _ -> new OffsetAndMetadata(record.offset(), record.leaderEpoch(), ""));
         }
@@ -139,7 +124,7 @@ final class PartitionReader implements AutoCloseable {
     /** Returns the number of offsets that no batch has covered, or null if a partition's end is not known yet. */
     @Nullable
     Long getLag() {
-        long lag = unbatchedRecords.size();
+        long lag = (long) unbatchedRecords.size() + Iterables.size(merger.getHeldRecords());
         for (TopicPartition partition : consumer.assignment()) {
             OptionalLong partitionLag = consumer.currentLag(partition);
             if (partitionLag.isEmpty()) {
@@ -156,7 +141,7 @@ final class PartitionReader implements AutoCloseable {
     }
 
     /** Also reports unreachable brokers, on which the consumer just returns no records. */
-    private void checkTopic() {
+    void checkTopic() {
         if (System.nanoTime() - topicCheckNanos > TOPIC_CHECK_INTERVAL.toNanos()) {
             assignPartitions();
         }

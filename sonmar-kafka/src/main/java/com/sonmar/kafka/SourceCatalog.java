@@ -36,10 +36,14 @@ public record SourceCatalog(CatalogStore store, RegisterStore registers, CutReso
         storedOptions.put("tasks", Integer.toString(taskCount));
         storedOptions.remove("start");
         String streamName = "kafka-" + UUID.randomUUID();
+        // A source that starts at the earliest offsets needs no tombstone from before its first read.
+        Long unreadSinceMillis =
+                options.startsAtLatest() || !options.getStartOffsets().isEmpty() ? System.currentTimeMillis() : null;
         IntStream.range(0, taskCount)
                 .forEach(index -> registers.createRegister(
                         TaskId.formatName(streamName, index),
-                        TaskProgress.startAt(Maps.filterKeys(offsets, partition -> partition % taskCount == index))));
+                        TaskProgress.startAt(Maps.filterKeys(offsets, partition -> partition % taskCount == index))
+                                .withUnreadSince(unreadSinceMillis)));
         // The cut's pin keeps the log from being trimmed past the error table's start positions.
         try (PinnedCut cut = cuts.resolveFreshCut()) {
             return store.editCatalog(latest -> {
@@ -89,7 +93,7 @@ public record SourceCatalog(CatalogStore store, RegisterStore registers, CutReso
         KafkaSource source = getSource(latest, name);
         Catalog changed = store.editCatalog(_ -> List.of(CatalogEdit.forRemoval(source.id())));
         try {
-            TaskId.listTasks(source).forEach(task -> registers.deleteRegister(task.getName()));
+            TaskId.listTasks(source).forEach(task -> new ProgressRegister(registers, task).deleteRegisters());
         } catch (SonmarException e) {
             throw new SonmarException(
                     SqlState.STATEMENT_COMPLETION_UNKNOWN,

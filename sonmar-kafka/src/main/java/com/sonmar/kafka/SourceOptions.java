@@ -10,6 +10,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.regex.Pattern;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.jspecify.annotations.Nullable;
 
 /** The options of a Kafka source. The constructor rejects invalid ones. */
@@ -56,7 +58,12 @@ record SourceOptions(Map<String, String> values) {
         return getValue("topic");
     }
 
+    /** A key of a Debezium topic may move between partitions, so one task reads them all. */
     int getTaskCount() {
+        return isDebezium() ? 1 : getConfiguredTaskCount();
+    }
+
+    int getConfiguredTaskCount() {
         return Integer.parseInt(getValue("tasks"));
     }
 
@@ -103,6 +110,18 @@ record SourceOptions(Map<String, String> values) {
                 "10000"));
         forEachClientOption((name, value) -> properties.put(name, secrets.resolveValue(value)));
         return properties;
+    }
+
+    /** The consumer reads committed records, joins no group, and fails at an offset that retention has deleted. */
+    KafkaConsumer<byte[], byte[]> createConsumer(ClientSecrets secrets, Map<String, Object> defaultProperties) {
+        Map<String, Object> properties = getClientProperties(secrets);
+        defaultProperties.forEach(properties::putIfAbsent);
+        properties.putIfAbsent("receive.buffer.bytes", -1);
+        properties.put("enable.auto.commit", false);
+        properties.put("auto.offset.reset", "none");
+        properties.put("isolation.level", "read_committed");
+        properties.put("allow.auto.create.topics", false);
+        return new KafkaConsumer<>(properties, new ByteArrayDeserializer(), new ByteArrayDeserializer());
     }
 
     private void forEachClientOption(BiConsumer<String, String> action) {

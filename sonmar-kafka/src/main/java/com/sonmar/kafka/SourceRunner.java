@@ -6,13 +6,13 @@ import com.sonmar.ingest.LogWriteService;
 import com.sonmar.metadata.Catalog;
 import com.sonmar.metadata.Member;
 import com.sonmar.metadata.MetadataClient;
-import com.sonmar.metadata.RegisterStore;
 import com.sonmar.metadata.Role;
 import com.sonmar.metadata.Subscription;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 /** Runs the tasks that are assigned to one gateway. */
 public final class SourceRunner implements AutoCloseable {
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(5);
+    private static final TaskProgress MISSING_PROGRESS = TaskProgress.startAt(Map.of())
+            .withError("the source has no offsets, because it was dropped or restored from a backup; create it again");
 
     private final MetadataClient metadata;
     private final RegisterStore taskRegisters;
@@ -67,13 +69,14 @@ public final class SourceRunner implements AutoCloseable {
     public List<TaskStatus> readStatuses(Catalog catalog) {
         List<Member> gateways = metadata.getMembership().getMembers(Role.GATEWAY);
         return streamTasks(catalog)
+                .filter(task -> !task.isObsolete() || readProgress(task).isPresent())
                 .map(task -> new TaskStatus(
                         task.source().name(),
                         catalog.getTable(task.source().tableId()).definition().name(),
                         new SourceOptions(task.source().options()).getTopic(),
                         task.index(),
                         task.selectGateway(gateways),
-                        readProgress(task)))
+                        readProgress(task).orElse(MISSING_PROGRESS)))
                 .toList();
     }
 
@@ -95,14 +98,8 @@ public final class SourceRunner implements AutoCloseable {
         MoreExecutors.shutdownAndAwaitTermination(threads, STOP_TIMEOUT);
     }
 
-    private TaskProgress readProgress(TaskId task) {
-        return metadata.getRegisterStore()
-                .readRegister(task.getName(), TaskProgress.class)
-                .map(RegisterStore.Versioned::value)
-                .orElseGet(
-                        () -> TaskProgress.startAt(Map.of())
-                                .withError(
-                                        "the source has no offsets, because it was dropped or restored from a backup; create it again"));
+    private Optional<TaskProgress> readProgress(TaskId task) {
+        return new ProgressRegister(metadata.getRegisterStore(), task).readProgress();
     }
 
     private synchronized void assignTasks() {

@@ -3,10 +3,10 @@ package com.sonmar.kafka;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SonmarException;
-import com.sonmar.common.error.SqlState;
 import com.sonmar.coordinator.CutResolver;
 import com.sonmar.coordinator.PinnedCut;
 import com.sonmar.ingest.LogWriteService;
@@ -14,6 +14,7 @@ import com.sonmar.log.IdempotentPart;
 import com.sonmar.metadata.Catalog;
 import com.sonmar.metadata.RegisterStore;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -23,6 +24,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,6 +42,7 @@ import org.slf4j.LoggerFactory;
 final class SourceTask implements Runnable {
     private static final Logger LOGGER = LoggerFactory.getLogger(SourceTask.class);
     private static final Duration RETRY_DELAY = Duration.ofSeconds(2);
+    private static final Duration IDLE_WRITE_INTERVAL = Duration.ofMinutes(1);
 
     private final TaskId id;
     private final SourceOptions options;
@@ -48,7 +51,11 @@ final class SourceTask implements Runnable {
     private final LogWriteService writer;
     private final ClientSecrets secrets;
     private final CountDownLatch stopSignal = new CountDownLatch(1);
-    private volatile RegisterStore.@Nullable Versioned<TaskProgress> stored;
+    private final ProgressRegister register;
+
+    /** The connections to Kafka, which last until the task stops or fails. */
+    private record Readers(
+            TopicInspector inspector, PartitionReader partitions, RangeReader ranges, CompactionGuard guard) {}
 
     SourceTask(TaskId id, RegisterStore registers, CutResolver cuts, LogWriteService writer, ClientSecrets secrets) {
         this.id = id;
@@ -56,6 +63,7 @@ final class SourceTask implements Runnable {
         this.cuts = cuts;
         this.writer = writer;
         this.secrets = secrets;
+        register = new ProgressRegister(registers, id);
         options = new SourceOptions(id.source().options());
     }
 
@@ -63,11 +71,8 @@ final class SourceTask implements Runnable {
     public void run() {
         do {
             try {
-                stored = null;
-                stored =
-                        registers.readRegister(id.getName(), TaskProgress.class).orElse(null);
-                if (stored != null) {
-                    copyRecords();
+                if (register.readProgress().isPresent()) {
+                    runAttempt();
                 }
             } catch (RuntimeException e) {
                 reportFailure(e);
@@ -81,98 +86,144 @@ final class SourceTask implements Runnable {
     }
 
     Optional<TaskProgress> findProgress() {
-        return Optional.ofNullable(stored).map(RegisterStore.Versioned::value);
+        return register.findProgress();
     }
 
-    private void copyRecords() {
+    private void runAttempt() {
         try (TopicInspector inspector = new TopicInspector(options, secrets);
-                PartitionReader reader = new PartitionReader(id, inspector, secrets);
-                ExecutorService appender = Executors.newSingleThreadExecutor(
-                        Thread.ofPlatform().name("kafka-append").daemon().factory())) {
+                PartitionReader partitions = new PartitionReader(id, inspector, secrets);
+                RangeReader ranges = new RangeReader(options, secrets, partitions::checkTopic)) {
             TaskProgress progress = findProgress().orElseThrow();
-            // Detects a truncated log before the pending batch is read again, possibly with other records.
-            reader.seekPositions(progress.getPositions());
-            TaskProgress.PendingBatch pending = progress.pendingBatch();
-            if (pending != null) {
-                LOGGER.info(
-                        "Task {} of Kafka source {} repeats batch {}",
-                        id.index(),
-                        id.source().name(),
-                        progress.sequence());
-                appendBatch(
-                        progress.sequence(),
-                        DecodedBatch.decodeRecords(
-                                reader.readRange(pending.startOffsets(), progress.offsets()), pending, options));
-                reader.seekPositions(progress.getPositions());
+            Readers readers = new Readers(
+                    inspector,
+                    partitions,
+                    ranges,
+                    new CompactionGuard(options, inspector, progress.unreadSinceMillis()));
+            repeatPendingBatch(id, register, readers);
+            TaskId.listTasks(id.source()).stream()
+                    .filter(TaskId::isObsolete)
+                    .forEach(task -> takeOverTask(task, readers));
+            copyRecords(readers);
+        }
+    }
+
+    private void repeatPendingBatch(TaskId task, ProgressRegister taskRegister, Readers readers) {
+        TaskProgress progress = taskRegister.findProgress().orElseThrow();
+        TaskProgress.PendingBatch pending = progress.pendingBatch();
+        if (pending == null) {
+            return;
+        }
+        // Detects a truncated log before the batch is read again, possibly with other records.
+        readers.partitions().seekPositions(progress.getPositions());
+        LOGGER.info(
+                "Task {} of Kafka source {} repeats batch {}",
+                task.index(),
+                task.source().name(),
+                progress.sequence());
+        BatchLayout layout = taskRegister.readLayout().orElseGet(() -> createLayout(readCatalog()));
+        List<ConsumerRecord<byte[], byte[]>> records = new ArrayList<>();
+        readers.ranges().readRange(pending.startOffsets(), progress.offsets(), records::add);
+        readers.guard().checkRange(pending.startOffsets(), progress.offsets(), records.size());
+        appendBatch(task, progress.sequence(), decodeBatch(records, pending.startOffsets(), layout, readers));
+    }
+
+    private void takeOverTask(TaskId task, Readers readers) {
+        ProgressRegister otherRegister = new ProgressRegister(registers, task);
+        otherRegister.readProgress().ifPresent(other -> {
+            TaskProgress progress = findProgress().orElseThrow();
+            if (!progress.offsets().containsKey(task.index())) {
+                repeatPendingBatch(task, otherRegister, readers);
+                register.storeProgress(progress.withPartitionsOf(other));
             }
+            otherRegister.deleteRegisters();
+        });
+    }
+
+    private void copyRecords(Readers readers) {
+        PartitionReader reader = readers.partitions();
+        CompactionGuard guard = readers.guard();
+        TaskProgress progress = findProgress().orElseThrow();
+        reader.seekPositions(progress.getPositions());
+        try (ExecutorService appender = Executors.newSingleThreadExecutor(
+                Thread.ofPlatform().name("kafka-append").daemon().factory())) {
             Future<?> append = CompletableFuture.completedFuture(true);
+            long timeUpdateNanos = System.nanoTime();
             while (stopSignal.getCount() > 0) {
                 List<ConsumerRecord<byte[], byte[]>> records = reader.readBatch();
-                DecodedBatch batch = records.isEmpty() ? null : decodeBatch(records, progress.offsets());
-                if (batch == null && !records.isEmpty()) {
+                BatchLayout layout = records.isEmpty() ? null : resolveLayout();
+                if (layout == null && !records.isEmpty()) {
                     break;
                 }
-                Futures.getResult(append);
+                Map<Integer, OffsetAndMetadata> positions = reader.getPositions();
                 Long lag = reader.getLag();
+                guard.checkRange(
+                        progress.offsets(), Maps.transformValues(positions, OffsetAndMetadata::offset), records.size());
+                guard.advanceTime(records, lag);
+                if (layout != null || System.nanoTime() - timeUpdateNanos > IDLE_WRITE_INTERVAL.toNanos()) {
+                    progress = progress.withUnreadSince(guard.getUnreadSinceMillis());
+                    timeUpdateNanos = System.nanoTime();
+                }
+                DecodedBatch batch = layout == null ? null : decodeBatch(records, progress.offsets(), layout, readers);
+                Futures.getResult(append);
                 if (batch != null) {
-                    TaskProgress next =
-                            progress.withBatch(batch.description(), batch.rejectedCount(), reader.getPositions(), lag);
+                    var pending = new TaskProgress.PendingBatch(progress.offsets(), records.size());
+                    TaskProgress next = progress.withBatch(pending, batch.rejectedCount(), positions, lag);
                     progress = next;
                     append = appender.submit(() -> {
-                        storeProgress(next);
-                        appendBatch(next.sequence(), batch);
+                        register.storeBatch(next, batch.layout());
+                        appendBatch(id, next.sequence(), batch);
                     });
                 } else if (lag != null) {
-                    progress = progress.withoutBatch(reader.getPositions(), lag);
-                    storeProgress(progress);
+                    progress = progress.withoutBatch(positions, lag);
+                    register.storeProgress(progress);
                 }
             }
             Futures.getResult(append);
-            storeProgress(progress.withoutBatch(progress.getPositions(), null));
+            register.storeProgress(
+                    progress.withoutBatch(progress.getPositions(), null).withUnreadSince(guard.getUnreadSinceMillis()));
         }
     }
 
-    /** Returns null if the source has been altered or dropped. The cut shows all DDL that was acknowledged before the records were produced. */
-    private @Nullable DecodedBatch decodeBatch(
-            List<ConsumerRecord<byte[], byte[]>> records, Map<Integer, Long> startOffsets) {
-        Catalog catalog;
+    /** Returns null if the source has been altered or dropped. The cut shows all DDL that was acknowledged before the fetched records were produced. */
+    private @Nullable BatchLayout resolveLayout() {
+        Catalog catalog = readCatalog();
+        return catalog.getKafkaSources().contains(id.source()) ? createLayout(catalog) : null;
+    }
+
+    private Catalog readCatalog() {
         try (PinnedCut cut = cuts.resolveFreshCut()) {
-            catalog = cut.getCatalog();
+            return cut.getCatalog();
         }
-        if (!catalog.getKafkaSources().contains(id.source())) {
-            return null;
-        }
+    }
+
+    private BatchLayout createLayout(Catalog catalog) {
+        return new BatchLayout(
+                catalog.getTable(id.source().tableId()).definition(),
+                catalog.getTable(id.source().errorTableId()).definition(),
+                options.ignoresUnknownFields());
+    }
+
+    private DecodedBatch decodeBatch(
+            List<ConsumerRecord<byte[], byte[]>> records,
+            Map<Integer, Long> startOffsets,
+            BatchLayout layout,
+            Readers readers) {
         return DecodedBatch.decodeRecords(
-                records,
-                new TaskProgress.PendingBatch(
-                        startOffsets,
-                        records.size(),
-                        catalog.getTable(id.source().tableId()).definition(),
-                        catalog.getTable(id.source().errorTableId()).definition(),
-                        options.ignoresUnknownFields()),
+                options.isDebezium()
+                        ? new LateChangeFilter(layout.table(), readers.inspector(), readers.ranges())
+                                .filterRecords(records, startOffsets)
+                        : records,
+                layout,
                 options);
     }
 
-    private void appendBatch(long sequence, DecodedBatch batch) {
+    private void appendBatch(TaskId task, long sequence, DecodedBatch batch) {
         writer.appendStreamBatch(
-                batch.description().errorTable(),
+                batch.layout().errorTable(),
                 batch.errorRows(),
-                IdempotentPart.ofStream(id.getName() + "-errors", sequence));
+                IdempotentPart.ofStream(task.getName() + "-errors", sequence));
         writer.appendStreamBatch(
-                batch.description().table(), batch.rows(), IdempotentPart.ofStream(id.getName(), sequence));
-    }
-
-    private void storeProgress(TaskProgress progress) {
-        RegisterStore.Versioned<TaskProgress> previous = requireNonNull(stored);
-        if (progress.equals(previous.value())) {
-            return;
-        }
-        if (!registers.compareAndSet(id.getName(), previous.version(), progress)) {
-            stored = null;
-            throw SqlState.SERIALIZATION_FAILURE.toException(
-                    "another gateway has advanced the task, or the source was dropped");
-        }
-        stored = new RegisterStore.Versioned<>(previous.version() + 1, progress);
+                batch.layout().table(), batch.rows(), IdempotentPart.ofStream(task.getName(), sequence));
     }
 
     private void reportFailure(RuntimeException failure) {
@@ -185,7 +236,7 @@ final class SourceTask implements Runnable {
                 id.source().name(),
                 message);
         try {
-            findProgress().ifPresent(progress -> storeProgress(progress.withError(message)));
+            findProgress().ifPresent(progress -> register.storeProgress(progress.withError(message)));
         } catch (SonmarException e) {
             LOGGER.debug("Cannot store the error of {}", id, e);
         }

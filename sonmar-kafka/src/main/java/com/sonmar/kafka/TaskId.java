@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** One of a source's tasks, which reads the partitions whose number is {@code index} modulo the task count. */
 record TaskId(KafkaSource source, int index) {
     static List<TaskId> listTasks(KafkaSource source) {
-        return IntStream.range(0, new SourceOptions(source.options()).getTaskCount())
+        return IntStream.range(0, new SourceOptions(source.options()).getConfiguredTaskCount())
                 .mapToObj(index -> new TaskId(source, index))
                 .toList();
     }
@@ -23,10 +23,15 @@ record TaskId(KafkaSource source, int index) {
         return formatName(source.streamName(), index);
     }
 
+    /** Returns whether this is an additional task of a stored Debezium source, whose partitions task 0 takes over. */
+    boolean isObsolete() {
+        return index >= new SourceOptions(source.options()).getTaskCount();
+    }
+
     /** Gateways may disagree while membership changes. That costs time only, because progress is a compare-and-set. */
     @Nullable
     String selectGateway(List<Member> gateways) {
-        return gateways.isEmpty() || new SourceOptions(source.options()).isPaused()
+        return gateways.isEmpty() || isObsolete() || new SourceOptions(source.options()).isPaused()
                 ? null
                 : gateways.get(Math.floorMod(source.id() + index, gateways.size()))
                         .name();

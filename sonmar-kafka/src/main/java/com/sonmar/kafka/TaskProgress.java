@@ -1,5 +1,8 @@
 package com.sonmar.kafka;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.base.Ascii;
 import com.google.common.collect.Maps;
 import com.sonmar.common.schema.TableDefinition;
 import java.util.Map;
@@ -11,13 +14,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * A task's stored state.
  *
+ * @param formatVersion 0 if the stored value lacks it
  * @param sequence the number of the last batch
  * @param offsets the exclusive end of the last batch, by partition
  * @param leaderEpochs the Kafka leader epoch at each of {@code offsets}, with which a broker detects a truncated log
  * @param pendingBatch null if the last batch is known to be in the log
  * @param lag the number of offsets after {@code offsets}; null until the brokers have reported it
+ * @param unreadSinceMillis the time from which Kafka must retain tombstones for the task; null if it needs none yet
+ * @param layoutName the register with the {@link BatchLayout} of the last batch
  */
 public record TaskProgress(
+        int formatVersion,
         long sequence,
         Map<Integer, Long> offsets,
         Map<Integer, Integer> leaderEpochs,
@@ -25,17 +32,34 @@ public record TaskProgress(
         long recordCount,
         long rejectedCount,
         @Nullable Long lag,
-        @Nullable String error) {
-    /** What another gateway needs to build the same rows again. */
+        @Nullable String error,
+        @Nullable Long unreadSinceMillis,
+        @Nullable String layoutName) {
+    private static final int FORMAT_VERSION = 1;
+    private static final int MAX_ERROR_LENGTH = 1000;
+
+    /** The range of the last batch. The last three components are its layout in format version 0, and otherwise unused. */
     public record PendingBatch(
             Map<Integer, Long> startOffsets,
             int recordCount,
-            TableDefinition table,
-            TableDefinition errorTable,
-            boolean ignoresUnknownFields) {}
+            @Nullable TableDefinition table,
+            @Nullable TableDefinition errorTable,
+            boolean ignoresUnknownFields) {
+        PendingBatch(Map<Integer, Long> startOffsets, int recordCount) {
+            this(startOffsets, recordCount, null, null, false);
+        }
+    }
+
+    public TaskProgress {
+        checkArgument(
+                formatVersion <= FORMAT_VERSION,
+                "formatVersion is %s; expected at most %s",
+                formatVersion,
+                FORMAT_VERSION);
+    }
 
     static TaskProgress startAt(Map<Integer, Long> offsets) {
-        return new TaskProgress(0, offsets, Map.of(), null, 0, 0, null, null);
+        return new TaskProgress(FORMAT_VERSION, 0, offsets, Map.of(), null, 0, 0, null, null, null, null);
     }
 
     /** Returns the lag including the pending batch, so that 0 means that queries see every record that was fetched. */
@@ -49,6 +73,7 @@ public record TaskProgress(
             Map<Integer, OffsetAndMetadata> endPositions,
             @Nullable Long newLag) {
         return new TaskProgress(
+                FORMAT_VERSION,
                 sequence + 1,
                 toOffsets(endPositions),
                 toLeaderEpochs(endPositions),
@@ -56,11 +81,14 @@ public record TaskProgress(
                 recordCount + batch.recordCount(),
                 rejectedCount + batchRejectedCount,
                 newLag,
-                null);
+                null,
+                unreadSinceMillis,
+                layoutName);
     }
 
     TaskProgress withoutBatch(Map<Integer, OffsetAndMetadata> positions, @Nullable Long newLag) {
         return new TaskProgress(
+                FORMAT_VERSION,
                 sequence,
                 toOffsets(positions),
                 toLeaderEpochs(positions),
@@ -68,12 +96,72 @@ public record TaskProgress(
                 recordCount,
                 rejectedCount,
                 newLag,
-                null);
+                null,
+                unreadSinceMillis,
+                layoutName);
     }
 
     TaskProgress withError(String message) {
         return new TaskProgress(
-                sequence, offsets, leaderEpochs, pendingBatch, recordCount, rejectedCount, null, message);
+                formatVersion,
+                sequence,
+                offsets,
+                leaderEpochs,
+                pendingBatch,
+                recordCount,
+                rejectedCount,
+                null,
+                Ascii.truncate(message, MAX_ERROR_LENGTH, "..."),
+                unreadSinceMillis,
+                layoutName);
+    }
+
+    TaskProgress withUnreadSince(@Nullable Long millis) {
+        return new TaskProgress(
+                formatVersion,
+                sequence,
+                offsets,
+                leaderEpochs,
+                pendingBatch,
+                recordCount,
+                rejectedCount,
+                lag,
+                error,
+                millis,
+                layoutName);
+    }
+
+    TaskProgress withLayoutName(@Nullable String name) {
+        return new TaskProgress(
+                formatVersion,
+                sequence,
+                offsets,
+                leaderEpochs,
+                pendingBatch,
+                recordCount,
+                rejectedCount,
+                lag,
+                error,
+                unreadSinceMillis,
+                name);
+    }
+
+    /** Adds the partitions and counts of {@code other}. The pending batches of both must be in the log. */
+    TaskProgress withPartitionsOf(TaskProgress other) {
+        Map<Integer, OffsetAndMetadata> positions = new TreeMap<>(getPositions());
+        positions.putAll(other.getPositions());
+        return new TaskProgress(
+                FORMAT_VERSION,
+                sequence,
+                toOffsets(positions),
+                toLeaderEpochs(positions),
+                null,
+                recordCount + other.recordCount,
+                rejectedCount + other.rejectedCount,
+                null,
+                null,
+                unreadSinceMillis,
+                layoutName);
     }
 
     Map<Integer, OffsetAndMetadata> getPositions() {

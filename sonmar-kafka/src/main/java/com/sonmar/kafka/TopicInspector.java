@@ -11,12 +11,15 @@ import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.config.TopicConfig;
 
 /** Reads a topic's metadata from the brokers. */
 final class TopicInspector implements AutoCloseable {
@@ -45,22 +48,38 @@ final class TopicInspector implements AutoCloseable {
 
     /** Resolves the option {@code start} for every partition. */
     Map<Integer, Long> readStartOffsets(Topic topic) {
-        Map<TopicPartition, OffsetSpec> request = new HashMap<>();
-        for (int partition = 0; partition < topic.partitionCount(); partition++) {
-            request.put(
-                    new TopicPartition(options.getTopic(), partition),
-                    options.startsAtLatest() ? OffsetSpec.latest() : OffsetSpec.earliest());
-        }
-        Map<Integer, Long> offsets = new HashMap<>();
-        waitForReply(admin.listOffsets(request, new ListOffsetsOptions(IsolationLevel.READ_COMMITTED))
-                        .all())
-                .forEach((partition, reply) -> offsets.put(partition.partition(), reply.offset()));
+        Map<Integer, Long> offsets = readOffsets(
+                topic.partitionCount(), options.startsAtLatest() ? OffsetSpec.latest() : OffsetSpec.earliest());
         options.getStartOffsets().forEach((partition, offset) -> {
             if (offsets.put(partition, offset) == null) {
                 throw SqlState.INVALID_PARAMETER_VALUE.toException("%s has no partition %d", options, partition);
             }
         });
         return offsets;
+    }
+
+    /** Resolves {@code specification} for the first {@code partitionCount} partitions. */
+    Map<Integer, Long> readOffsets(int partitionCount, OffsetSpec specification) {
+        Map<TopicPartition, OffsetSpec> request = new HashMap<>();
+        for (int partition = 0; partition < partitionCount; partition++) {
+            request.put(new TopicPartition(options.getTopic(), partition), specification);
+        }
+        Map<Integer, Long> offsets = new HashMap<>();
+        waitForReply(admin.listOffsets(request, new ListOffsetsOptions(IsolationLevel.READ_COMMITTED))
+                        .all())
+                .forEach((partition, reply) -> offsets.put(partition.partition(), reply.offset()));
+        return offsets;
+    }
+
+    /** Returns how long compaction keeps a tombstone, which is without limit if the topic is not compacted. */
+    long readTombstoneRetentionMillis() {
+        ConfigResource topic = new ConfigResource(ConfigResource.Type.TOPIC, options.getTopic());
+        Config config = Iterables.getOnlyElement(
+                waitForReply(admin.describeConfigs(List.of(topic)).all()).values());
+        return config.get(TopicConfig.CLEANUP_POLICY_CONFIG).value().contains(TopicConfig.CLEANUP_POLICY_COMPACT)
+                ? Long.parseLong(
+                        config.get(TopicConfig.DELETE_RETENTION_MS_CONFIG).value())
+                : Long.MAX_VALUE;
     }
 
     @Override

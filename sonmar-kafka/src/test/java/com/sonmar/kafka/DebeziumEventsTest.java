@@ -22,6 +22,7 @@ import java.sql.ResultSet;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
@@ -53,6 +54,13 @@ class DebeziumEventsTest {
             .put("note", DataType.TEXT)
             .build());
 
+    /** The settings that docs/kafka.md requires. */
+    private static final String REQUIRED_SETTINGS = """
+            converter.schemas.enable=true
+            converter.replace.null.with.default=false
+            decimal.handling.mode=string
+            """;
+
     private static PostgresOracle postgres;
 
     @BeforeAll
@@ -69,7 +77,7 @@ class DebeziumEventsTest {
     void eventsWithSchemasReproduceTheSourceTable() throws Exception {
         DecodedBatch batch = captureChanges(
                 "typed",
-                true,
+                "converter.schemas.enable=true",
                 9,
                 """
    INSERT INTO typed VALUES
@@ -98,7 +106,7 @@ class DebeziumEventsTest {
     void eventsThatCannotBeAppliedExactlyAreRejected() throws Exception {
         DecodedBatch batch = captureChanges(
                 "bare",
-                false,
+                "converter.schemas.enable=false",
                 8,
                 "INSERT INTO bare (id, day, zoned) VALUES (2, '2024-01-01', '2024-01-01')",
                 "INSERT INTO bare (id, total) VALUES (3, 1)",
@@ -120,9 +128,77 @@ class DebeziumEventsTest {
                         "truncated");
     }
 
+    @Test
+    void requiredSettingsKeepNullsAndSpecialNumbers() throws Exception {
+        DecodedBatch batch = captureChanges(
+                "required",
+                REQUIRED_SETTINGS,
+                7,
+                "ALTER TABLE required REPLICA IDENTITY FULL, ALTER note SET DEFAULT 'none', ALTER weight TYPE numeric,"
+                        + " ALTER details TYPE float8[] USING NULL",
+                "INSERT INTO required (id, total, weight, note) VALUES (2, 1234, 'NaN', NULL), (3, -0.5, '-Infinity', DEFAULT), (4, 0, 'Infinity', '')",
+                "INSERT INTO required (id, details) SELECT 5, array_agg(random()) FROM generate_series(1, 2000)",
+                "UPDATE required SET paid = true WHERE id = 5",
+                "INSERT INTO required (id, total) VALUES (6, 'NaN')");
+        List<List<Object>> rows = applyChanges(batch);
+        assertThat(rows.subList(1, 4))
+                .map(row -> row.get(11) + " " + row.get(12))
+                .containsExactly("NaN null", "-Infinity none", "Infinity ");
+        assertThat(rows.get(1).get(1)).isEqualTo(parseValue(DataType.ofNumeric(12, 2), "1234"));
+        assertThat(rows.get(4).subList(9, 11)).doesNotContainNull();
+        assertThat(getReasons(batch)).singleElement().asString().contains("\"total\"", "NaN");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"toast_json, true, json", "toast_map, true, map", "toast_bare, false, json"})
+    void noPlaceholderOverwritesAnUnchangedLargeValue(String table, boolean hasSchemas, String hstoreMode)
+            throws Exception {
+        Map<String, String> valuesByType = Map.of(
+                "text[]", "array_agg(md5(n::text))",
+                "bytea[]", "array_agg(md5(n::text)::bytea)",
+                "integer[]", "array_agg(hashint4(n))",
+                "bigint[]", "array_agg(hashint4(n))",
+                "date[]", "array_agg(date '2000-01-01' + hashint4(n) % 100000)",
+                "uuid[]", "array_agg(md5(n::text)::uuid)",
+                "hstore", "hstore(array_agg(md5(n::text)))",
+                "jsonb", "jsonb_agg(md5(n::text))");
+        List<String> statements = new ArrayList<>(List.of("CREATE EXTENSION IF NOT EXISTS hstore"));
+        Map<String, DataType> typesByName = new LinkedHashMap<>();
+        TABLE.columns().forEach(column -> typesByName.put(column.name(), column.type()));
+        valuesByType.forEach((type, value) -> {
+            int id = typesByName.size();
+            typesByName.put("large_" + id, DataType.JSONB);
+            statements.add(1, "ALTER TABLE %s ADD large_%d %s".formatted(table, id, type));
+            statements.add("INSERT INTO %s (id, large_%d) SELECT %2$d, %s FROM generate_series(1, 3000) n"
+                    .formatted(table, id, value));
+            statements.add("UPDATE %s SET paid = true WHERE id = %d".formatted(table, id));
+        });
+
+        var records = captureRecords(
+                table,
+                "converter.schemas.enable=" + hasSchemas + "\nhstore.handling.mode=" + hstoreMode,
+                1 + 2 * valuesByType.size(),
+                statements.toArray(String[]::new));
+        DecodedBatch batch = decodeRecords(defineTable(typesByName), records);
+
+        assertThat(getReasons(batch))
+                .hasSameSizeAs(valuesByType.keySet())
+                .allMatch(reason -> reason.contains("REPLICA IDENTITY FULL"));
+        assertThat(applyChanges(batch)).hasSize(1 + valuesByType.size());
+    }
+
+    @Test
+    void aTombstoneDeletesItsKeyWithoutTheDeleteEvent() throws Exception {
+        var records = captureRecords("deleted", REQUIRED_SETTINGS, 3, "DELETE FROM deleted");
+        DecodedBatch batch = decodeRecords(List.of(records.getFirst(), records.getLast()));
+        assertThat(getReasons(batch)).isEmpty();
+        assertThat(applyChanges(batch)).isEmpty();
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
   {"code": 1} | {"op": "d", "before": {"code": 1, "id": 0}}           | not the primary key
+  {"code": 1} |                                                      | not the primary key
               | {"op": "u", "before": {"id": 1}, "after": {"id": 2}} | changes the primary key
               | {"op": "c", "after": {"id": 1, "extra": 2}}          | "extra" does not exist
               | {"op": "d", "before": null}                          | no "before"
@@ -136,9 +212,14 @@ class DebeziumEventsTest {
         assertThat(getReasons(batch)).singleElement().asString().contains(expectedReason);
     }
 
-    /** Returns the snapshot of a table with the one row 1, followed by the changes of {@code statements}. */
-    private static DecodedBatch captureChanges(String table, boolean hasSchemas, int recordCount, String... statements)
+    private static DecodedBatch captureChanges(String table, String settings, int recordCount, String... statements)
             throws Exception {
+        return decodeRecords(captureRecords(table, settings, recordCount, statements));
+    }
+
+    /** Returns the snapshot of a table with the one row 1, followed by the changes of {@code statements}. */
+    private static List<ConsumerRecord<byte[], byte[]>> captureRecords(
+            String table, String settings, int recordCount, String... statements) throws Exception {
         Properties properties = new Properties();
         properties.load(new StringReader("""
    name=%1$s
@@ -150,14 +231,15 @@ class DebeziumEventsTest {
    database.dbname=postgres
    topic.prefix=%1$s
    slot.name=%1$s
+   slot.drop.on.stop=true
    plugin.name=pgoutput
    table.include.list=public.%1$s
    skipped.operations=none
-   converter.schemas.enable=%3$b
+   %3$s
    """.formatted(
                 table,
                 URI.create(postgres.getJdbcUrl().substring("jdbc:".length())).getPort(),
-                hasSchemas)));
+                settings)));
         List<ConsumerRecord<byte[], byte[]>> records = new CopyOnWriteArrayList<>();
         try (Connection connection = postgres.connect();
                 Statement statement = connection.createStatement();
@@ -177,7 +259,7 @@ class DebeziumEventsTest {
             await().atMost(Duration.ofMinutes(1))
                     .untilAsserted(() -> assertThat(records).hasSize(recordCount));
         }
-        return decodeRecords(records);
+        return records;
     }
 
     private static ConsumerRecord<byte[], byte[]> createRecord(String key, String value) {
@@ -190,10 +272,13 @@ class DebeziumEventsTest {
     }
 
     private static DecodedBatch decodeRecords(List<ConsumerRecord<byte[], byte[]>> records) {
+        return decodeRecords(TABLE, records);
+    }
+
+    private static DecodedBatch decodeRecords(TableDefinition table, List<ConsumerRecord<byte[], byte[]>> records) {
         return DecodedBatch.decodeRecords(
                 records,
-                new TaskProgress.PendingBatch(
-                        Map.of(), records.size(), TABLE, ErrorTable.defineTable(2, "errors"), false),
+                new BatchLayout(table, ErrorTable.defineTable(2, "errors"), false),
                 new SourceOptions(Map.of("brokers", "127.0.0.1:1", "topic", "changes", "format", "debezium")));
     }
 

@@ -26,12 +26,18 @@ import kafka.server.KafkaConfig;
 import kafka.server.KafkaRaftServer;
 import kafka.tools.StorageTool;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.apache.kafka.common.utils.Time;
 
@@ -70,6 +76,7 @@ final class KafkaBroker implements AutoCloseable {
    transaction.state.log.min.isr=1
    transaction.state.log.num.partitions=1
    broker.session.timeout.ms=120000
+   log.cleaner.backoff.ms=100
    log.cleaner.dedupe.buffer.size=2097152
    """.formatted(
                         getAddress(),
@@ -132,6 +139,38 @@ final class KafkaBroker implements AutoCloseable {
                 .all()
                 .get();
         waitForLeaders(name, partitionCount);
+    }
+
+    void addPartitions(String topic, int totalCount) throws Exception {
+        admin.createPartitions(Map.of(topic, NewPartitions.increaseTo(totalCount)))
+                .all()
+                .get();
+        waitForLeaders(topic, totalCount);
+    }
+
+    /** Closes segments of partition 0 with copies of {@code filler}, until compaction has removed all before {@code firstOffset}. */
+    void compactTopic(String topic, Duration deleteRetention, ProducerRecord<String, String> filler, long firstOffset)
+            throws Exception {
+        List<AlterConfigOp> changes = Stream.of(
+                        new ConfigEntry("cleanup.policy", "compact"),
+                        new ConfigEntry("segment.ms", "1"),
+                        new ConfigEntry("min.cleanable.dirty.ratio", "0"),
+                        new ConfigEntry("delete.retention.ms", Long.toString(deleteRetention.toMillis())))
+                .map(entry -> new AlterConfigOp(entry, AlterConfigOp.OpType.SET))
+                .toList();
+        admin.incrementalAlterConfigs(Map.of(new ConfigResource(ConfigResource.Type.TOPIC, topic), changes))
+                .all()
+                .get();
+        try (KafkaConsumer<String, String> consumer = new KafkaConsumer<>(
+                Map.of("bootstrap.servers", getAddress()), new StringDeserializer(), new StringDeserializer())) {
+            consumer.assign(List.of(new TopicPartition(topic, 0)));
+            await().atMost(Duration.ofMinutes(1)).until(() -> {
+                sendRecords(Stream.of(new ProducerRecord<>(topic, 0, filler.key(), filler.value())));
+                consumer.seekToBeginning(consumer.assignment());
+                var records = consumer.poll(Duration.ofSeconds(5)).iterator();
+                return records.hasNext() && records.next().offset() >= firstOffset;
+            });
+        }
     }
 
     /** Gives partition 0 of {@code topic} an empty log in a new leader epoch, as the election of an empty replica does. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
 import com.sonmar.testing.SqlClient;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -11,10 +12,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.DriverManager;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
-import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -67,10 +69,7 @@ class KafkaSourceTest extends KafkaFixture {
             producer.send(new ProducerRecord<>("ledger", "{\"id\": 3}"));
             producer.commitTransaction();
         }
-        broker.getAdmin()
-                .createPartitions(Map.of("ledger", NewPartitions.increaseTo(2)))
-                .all()
-                .get();
+        broker.addPartitions("ledger", 2);
         broker.sendValues("ledger", 1, "{\"id\": 4}");
         waitForRecords("ledger", 2);
         assertThat(queryText("SELECT id FROM ledger ORDER BY id")).isEqualTo("3; 4");
@@ -209,6 +208,21 @@ class KafkaSourceTest extends KafkaFixture {
         assertThat(readGatewayLogs() + readMetadataFiles())
                 .contains("${secret:login}")
                 .doesNotContain("broker-secret", KafkaBroker.KEY_STORE_PASSWORD);
+    }
+
+    @Test
+    void aBatchStoresNoCopyOfAnUnchangedTableDefinition() throws Exception {
+        createTableAndTopic("wide", "id bigint, counted_column text");
+        createSource("wide", "");
+        Set<Integer> copyCounts = new HashSet<>();
+        for (int batchCount = 1; batchCount <= 3; batchCount++) {
+            broker.sendValues("wide", 0, "{\"id\": 1}");
+            waitForRecords("wide", batchCount);
+            copyCounts.add(Splitter.on("counted_column")
+                    .splitToList(readMetadataFiles())
+                    .size());
+        }
+        assertThat(copyCounts).hasSize(1);
     }
 
     private static String readMetadataFiles() throws IOException {

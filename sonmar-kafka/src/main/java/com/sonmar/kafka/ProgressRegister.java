@@ -1,0 +1,105 @@
+package com.sonmar.kafka;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.hash.Hashing;
+import com.sonmar.common.codec.MessageCodec;
+import com.sonmar.common.error.SqlState;
+import com.sonmar.metadata.RegisterStore;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A task's progress, as this gateway last read or wrote it. The layout of its batches is far larger and rarely changes, so the
+ * progress only names it. Each layout is an immutable register, which is deleted once the progress names another.
+ */
+final class ProgressRegister {
+    private final RegisterStore registers;
+    private final String name;
+    private volatile RegisterStore.@Nullable Versioned<TaskProgress> stored;
+    private @Nullable BatchLayout storedLayout;
+
+    ProgressRegister(RegisterStore registers, TaskId task) {
+        this.registers = registers;
+        name = task.getName();
+    }
+
+    Optional<TaskProgress> readProgress() {
+        stored = null;
+        storedLayout = null;
+        stored = registers.readRegister(name, TaskProgress.class).orElse(null);
+        return findProgress();
+    }
+
+    Optional<TaskProgress> findProgress() {
+        return Optional.ofNullable(stored).map(RegisterStore.Versioned::value);
+    }
+
+    /** Returns the layout of the last batch. A backup that was taken while the layout changed may lack it. */
+    Optional<BatchLayout> readLayout() {
+        RegisterStore.Versioned<TaskProgress> current = requireNonNull(stored);
+        TaskProgress.PendingBatch batch = current.value().pendingBatch();
+        if (batch != null && batch.table() != null) {
+            return Optional.of(
+                    new BatchLayout(batch.table(), requireNonNull(batch.errorTable()), batch.ignoresUnknownFields()));
+        }
+        String layoutName = current.value().layoutName();
+        if (storedLayout == null && layoutName != null) {
+            storedLayout = registers
+                    .readRegister(layoutName, BatchLayout.class)
+                    .map(RegisterStore.Versioned::value)
+                    .orElse(null);
+            if (storedLayout == null) {
+                // Fails if another gateway has replaced the layout.
+                writeRegister(current.value());
+            }
+        }
+        return Optional.ofNullable(storedLayout);
+    }
+
+    /** Keeps the stored layout's name. */
+    void storeProgress(TaskProgress progress) {
+        TaskProgress named = progress.withLayoutName(getLayoutName());
+        if (!named.equals(requireNonNull(stored).value())) {
+            writeRegister(named);
+        }
+    }
+
+    /** Stores {@code progress}, whose pending batch has {@code layout}. */
+    void storeBatch(TaskProgress progress, BatchLayout layout) {
+        if (readLayout().equals(Optional.of(layout))) {
+            storeProgress(progress);
+            return;
+        }
+        // Attempts of one batch share a register, and no later batch has its name.
+        String layoutName = "%s-layout-%d-%s"
+                .formatted(name, progress.sequence(), Hashing.murmur3_128().hashBytes(MessageCodec.encode(layout)));
+        String previousName = getLayoutName();
+        registers.createRegister(layoutName, layout);
+        writeRegister(progress.withLayoutName(layoutName));
+        storedLayout = layout;
+        if (previousName != null) {
+            registers.deleteRegister(previousName);
+        }
+    }
+
+    void deleteRegisters() {
+        Optional<String> layoutName = readProgress().map(TaskProgress::layoutName);
+        registers.deleteRegister(name);
+        layoutName.ifPresent(registers::deleteRegister);
+    }
+
+    private @Nullable String getLayoutName() {
+        return requireNonNull(stored).value().layoutName();
+    }
+
+    private void writeRegister(TaskProgress progress) {
+        int version = requireNonNull(stored).version();
+        if (!registers.compareAndSet(name, version, progress)) {
+            stored = null;
+            throw SqlState.SERIALIZATION_FAILURE.toException(
+                    "another gateway has advanced the task, or the source was dropped");
+        }
+        stored = new RegisterStore.Versioned<>(version + 1, progress);
+    }
+}

@@ -1,0 +1,129 @@
+package com.sonmar.testing.feeds;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.Test;
+
+/** A Debezium source ends with each key's last change, whatever Kafka does to the topic's partitions. */
+class DebeziumSourceTest extends KafkaFixture {
+    private static final long START_MILLIS = System.currentTimeMillis() - 60_000;
+
+    @Test
+    void aTombstoneDeletesTheRowAfterCompactionRemovedTheDeleteEvent() throws Exception {
+        deleteRowWhilePaused("compacted");
+        broker.compactTopic("compacted", Duration.ofDays(1), createChange("compacted", 0, 9, 2, 0), 2);
+        setPaused("compacted", false);
+
+        waitUntilTrue("SELECT count(*) = 1 FROM compacted WHERE id = 2");
+        assertThat(queryText("SELECT id FROM compacted")).isEqualTo("2");
+    }
+
+    @Test
+    void theSourceStopsIfCompactionMayHaveRemovedAnUnreadTombstone() throws Exception {
+        deleteRowWhilePaused("expired");
+        broker.compactTopic("expired", Duration.ofMillis(1), createChange("expired", 0, 9, 2, 0), 3);
+        setPaused("expired", false);
+
+        waitUntilTrue(
+                "SELECT error IS NOT NULL OR record_count > 1 FROM sonmar.kafka_tasks WHERE source_name = 'expired'");
+        assertThat(queryText("SELECT error FROM sonmar.kafka_tasks WHERE source_name = 'expired'"))
+                .contains("delete.retention.ms");
+    }
+
+    /** Each round moves every key to another partition, and the backlog spans many batches. */
+    @Test
+    void aBacklogIsAppliedInOrderAfterKeysMovedBetweenPartitions() throws Exception {
+        int keyCount = 3000;
+        createPausedSource("grown", 2);
+        broker.addPartitions("grown", 4);
+        broker.sendRecords(IntStream.range(0, 4 * keyCount).mapToObj(index -> {
+            int round = index / keyCount;
+            int id = index % keyCount;
+            int partition = id % (round + 1);
+            return round == 3 && id % 5 == 0
+                    ? createRecord("grown", partition, index / 10, id, null)
+                    : createChange("grown", partition, index / 10, id, round);
+        }));
+        setPaused("grown", false);
+
+        waitForRecords("grown", 4L * keyCount);
+        assertThat(queryText("SELECT version, count(*) FROM grown GROUP BY 1")).isEqualTo("3 2400");
+    }
+
+    @Test
+    void aChangeThatReachesItsPartitionLateDoesNotReplaceALaterOne() throws Exception {
+        createPausedSource("late", 2);
+        broker.sendRecords(Stream.of(
+                createChange("late", 1, 20, 1, 2),
+                createRecord("late", 1, 20, 2, null),
+                createChange("late", 1, 20, 3, 2),
+                createChange("late", 1, 20, 4, 1)));
+        setPaused("late", false);
+        waitForRecords("late", 4);
+        setPaused("late", true);
+        broker.sendRecords(Stream.of(
+                createRecord("late", 0, 10, 1, null),
+                createChange("late", 0, 10, 2, 1),
+                createChange("late", 0, 10, 5, 1),
+                createChange("late", 0, 20, 3, 1),
+                createChange("late", 0, 20, 4, 2)));
+        setPaused("late", false);
+
+        waitForRecords("late", 9);
+        assertThat(queryText("SELECT * FROM late ORDER BY id")).isEqualTo("1 2; 3 2; 4 2; 5 1");
+    }
+
+    @Test
+    void oneTaskTakesOverTheOffsetsAndPendingBatchesOfStoredTasks() throws Exception {
+        broker.createTopic("stored", 2);
+        broker.sendRecords(IntStream.range(0, 6).mapToObj(id -> createChange("stored", id % 2, id, id, 0)));
+        cluster.execute("CREATE TABLE stored (id bigint PRIMARY KEY, version bigint)");
+        createSource("stored", ", paused = true");
+        StoredSources.writeTwoDebeziumTasks(queryText("SHOW sonmar.metadata_address"), "stored");
+        setPaused("stored", false);
+
+        waitForRecords("stored", 6);
+        assertThat(queryText("SELECT id FROM stored ORDER BY id")).isEqualTo("2; 3; 4; 5");
+        assertThat(queryText("SELECT offsets, record_count FROM sonmar.kafka_tasks WHERE source_name = 'stored'"))
+                .isEqualTo("0:3,1:3 6");
+    }
+
+    private static void deleteRowWhilePaused(String name) throws Exception {
+        createPausedSource(name, 1);
+        broker.sendRecords(Stream.of(createChange(name, 0, 0, 1, 0)));
+        setPaused(name, false);
+        waitForRecords(name, 1);
+        setPaused(name, true);
+        broker.sendRecords(Stream.of(
+                createRecord(name, 0, 1, 1, "{\"op\": \"d\", \"before\": {\"id\": 1}}"),
+                createRecord(name, 0, 1, 1, null)));
+    }
+
+    private static void createPausedSource(String name, int partitionCount) throws Exception {
+        broker.createTopic(name, partitionCount);
+        cluster.execute("CREATE TABLE " + name + " (id bigint PRIMARY KEY, version bigint)");
+        createSource(name, ", format = 'debezium', paused = true");
+    }
+
+    private static void setPaused(String name, boolean isPaused) throws SQLException {
+        cluster.execute("ALTER KAFKA SOURCE " + name + " SET (paused = " + isPaused + ")");
+    }
+
+    /** The padding gives the event the size of one with a schema. */
+    private static ProducerRecord<String, String> createChange(
+            String topic, int partition, int millis, int id, int version) {
+        String event =
+                "{\"op\": \"u\", \"after\": {\"id\": %d, \"version\": %d}, \"ts_ns\": %2$d}".formatted(id, version);
+        return createRecord(topic, partition, millis, id, event + " ".repeat(2000));
+    }
+
+    private static ProducerRecord<String, String> createRecord(
+            String topic, int partition, int millis, int id, String value) {
+        return new ProducerRecord<>(topic, partition, START_MILLIS + millis, "{\"id\": " + id + "}", value);
+    }
+}
