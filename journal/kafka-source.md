@@ -21,7 +21,7 @@ Only the last was built; the others failed on paper.
 - A batch is one entry per shard. With the ordinary 7 MiB chunks, a record that compaction removed would move a later row into a
   part that the shard already has, and that row would be lost.
 - A replica keeps two records for each stream. With one, an uncommitted batch beyond the sealed end would hide its predecessor.
-- The stored range includes the table's definition. Otherwise an `ADD COLUMN` between attempts could put a record in both tables.
+- The stored range names the table's definition. Otherwise an `ADD COLUMN` between attempts could put a record in both tables.
 - There is no lease. Tasks follow the membership list, and two owners merely lose compare-and-sets to each other.
 - Each batch takes a fresh cut. A cached catalog could miss a column that was added before the record was produced.
 - Without its schema, Debezium's `"1234"` may be a number or Base64, and a timestamp's unit is unknown. Guessing from the magnitude

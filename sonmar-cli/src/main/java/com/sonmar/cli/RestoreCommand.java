@@ -1,9 +1,8 @@
 package com.sonmar.cli;
 
 import com.sonmar.archive.ObjectStore;
-import com.sonmar.common.codec.MessageCodec;
 import com.sonmar.common.settings.Settings;
-import com.sonmar.kafka.TaskProgress;
+import com.sonmar.kafka.ProgressRegister;
 import com.sonmar.metadata.zookeeper.ZooKeeperMetadataClient;
 import com.sonmar.rpc.NettyTransport;
 import com.sonmar.tiering.ClusterRestore;
@@ -52,10 +51,7 @@ final class RestoreCommand implements Runnable {
                 restore.checkDisksComplete();
             }
             restore.restoreCluster(
-                    register -> MessageCodec.decode(register.value(), TaskProgress.class)
-                                    .pendingBatch()
-                            == null,
-                    command.commandLine().getOut()::println);
+                    ProgressRegister::isIdle, command.commandLine().getOut()::println);
         }
     }
 }

@@ -98,9 +98,13 @@ final class LateChangeFilter {
                 () -> Collections.max(recordsByPartition.values(), LateChangeFilter.this::compareRecords));
         private boolean isLatestApplied;
 
+        /** A delete event stands for its tombstone if they have one timestamp, because only events order within it. */
         void addRecord(ConsumerRecord<byte[], byte[]> record) {
-            recordsByPartition.merge(
-                    record.partition(), record, (left, right) -> left.offset() > right.offset() ? left : right);
+            recordsByPartition.merge(record.partition(), record, (left, right) -> {
+                var earlier = left.offset() < right.offset() ? left : right;
+                var later = left.offset() < right.offset() ? right : left;
+                return later.value() == null && later.timestamp() == earlier.timestamp() ? earlier : later;
+            });
         }
 
         /** Requires that all records have been added. */
@@ -108,10 +112,10 @@ final class LateChangeFilter {
             return latest.get();
         }
 
-        /** Takes the batch's records in order, and returns false for those that follow the latest change. */
+        /** Takes the batch's records in order, and returns false for those that follow the latest change in another partition. */
         boolean admitRecord(ConsumerRecord<byte[], byte[]> record) {
             if (isLatestApplied) {
-                return false;
+                return record.partition() == findLatest().partition();
             }
             isLatestApplied = record.equals(findLatest());
             return true;

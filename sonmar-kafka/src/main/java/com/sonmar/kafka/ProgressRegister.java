@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.hash.Hashing;
 import com.sonmar.common.codec.MessageCodec;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.metadata.RegisterCopy;
 import com.sonmar.metadata.RegisterStore;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +14,9 @@ import org.jspecify.annotations.Nullable;
  * A task's progress, as this gateway last read or wrote it. The layout of its batches is far larger and rarely changes, so the
  * progress only names it. Each layout is an immutable register, which is deleted once the progress names another.
  */
-final class ProgressRegister {
+public final class ProgressRegister {
+    private static final String LAYOUT_INFIX = "-layout-";
+
     private final RegisterStore registers;
     private final String name;
     private volatile RegisterStore.@Nullable Versioned<TaskProgress> stored;
@@ -22,6 +25,12 @@ final class ProgressRegister {
     ProgressRegister(RegisterStore registers, TaskId task) {
         this.registers = registers;
         name = task.getName();
+    }
+
+    /** Returns whether a copy of any register of a source has no pending batch. */
+    public static boolean isIdle(RegisterCopy register) {
+        return register.name().contains(LAYOUT_INFIX)
+                || MessageCodec.decode(register.value(), TaskProgress.class).pendingBatch() == null;
     }
 
     Optional<TaskProgress> readProgress() {
@@ -72,8 +81,8 @@ final class ProgressRegister {
             return;
         }
         // Attempts of one batch share a register, and no later batch has its name.
-        String layoutName = "%s-layout-%d-%s"
-                .formatted(name, progress.sequence(), Hashing.murmur3_128().hashBytes(MessageCodec.encode(layout)));
+        String layoutName = name + LAYOUT_INFIX + progress.sequence() + "-"
+                + Hashing.murmur3_128().hashBytes(MessageCodec.encode(layout));
         String previousName = getLayoutName();
         registers.createRegister(layoutName, layout);
         writeRegister(progress.withLayoutName(layoutName));

@@ -6,6 +6,7 @@ import com.sonmar.ingest.LogWriteService;
 import com.sonmar.metadata.Catalog;
 import com.sonmar.metadata.Member;
 import com.sonmar.metadata.MetadataClient;
+import com.sonmar.metadata.RegisterStore;
 import com.sonmar.metadata.Role;
 import com.sonmar.metadata.Subscription;
 import java.time.Duration;

@@ -79,6 +79,26 @@ class DebeziumSourceTest extends KafkaFixture {
     }
 
     @Test
+    void aRowIsDeletedAndCreatedInAnotherPartitionWithinOneMillisecond() throws Exception {
+        createPausedSource("tied", 2);
+        broker.sendRecords(IntStream.range(0, 20)
+                .boxed()
+                .flatMap(id -> Stream.of(
+                        createRecord(
+                                "tied",
+                                id % 2,
+                                0,
+                                id,
+                                "{\"op\": \"d\", \"before\": {\"id\": " + id + "}, \"ts_ns\": 1}"),
+                        createRecord("tied", id % 2, 0, id, null),
+                        createChange("tied", 1 - id % 2, 0, id, 2))));
+        setPaused("tied", false);
+
+        waitForRecords("tied", 60);
+        assertThat(queryText("SELECT count(*) FROM tied")).isEqualTo("20");
+    }
+
+    @Test
     void oneTaskTakesOverTheOffsetsAndPendingBatchesOfStoredTasks() throws Exception {
         broker.createTopic("stored", 2);
         broker.sendRecords(IntStream.range(0, 6).mapToObj(id -> createChange("stored", id % 2, id, id, 0)));
