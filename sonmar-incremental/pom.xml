@@ -11,6 +11,11 @@
   <artifactId>sonmar-incremental</artifactId>
   <description>Incremental views, the segments that they read, and cubes</description>
 
+  <properties>
+    <!-- The sizes of segments and partitions follow the heap. -->
+    <test.heap>512m</test.heap>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>com.sonmar</groupId>
@@ -32,6 +37,12 @@
     <dependency>
       <groupId>com.sonmar</groupId>
       <artifactId>sonmar-sql</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>com.sonmar</groupId>
+      <artifactId>sonmar-object-store</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>

@@ -14,12 +14,15 @@ public record LongSummary(long min, long max, boolean hasNulls) {
         }
         long min = Long.MAX_VALUE;
         long max = Long.MIN_VALUE;
+        // A selection keeps the null flags of its source, even if none of its own rows is null.
+        boolean hasNulls = false;
         for (int row = 0; row < size; row++) {
+            hasNulls |= nulls[row];
             if (!nulls[row]) {
                 min = Math.min(min, values[row]);
                 max = Math.max(max, values[row]);
             }
         }
-        return new LongSummary(min, max, true);
+        return new LongSummary(min, max, hasNulls);
     }
 }

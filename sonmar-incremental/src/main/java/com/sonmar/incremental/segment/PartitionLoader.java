@@ -2,6 +2,7 @@ package com.sonmar.incremental.segment;
 
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.concurrent.SingleFlight;
+import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.incremental.request.TableCut;
@@ -15,6 +16,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
@@ -55,7 +58,7 @@ final class PartitionLoader implements AutoCloseable {
     /** Starts to load {@code times} without waiting, unless they are resident or do not fit. */
     void prefetchTimes(TimeRanges times, List<Integer> columns, long nowMicros) {
         if (!findUnrequestedTimes(times, columns).isEmpty()) {
-            threads.submit(() -> startLoads(times, columns, nowMicros));
+            tryExecute(new FutureTask<>(() -> startLoads(times, columns, nowMicros)));
         }
     }
 
@@ -114,11 +117,29 @@ final class PartitionLoader implements AutoCloseable {
                     long rowCount = archived.estimateRowCount(unit);
                     Load load = new Load(unit, (long) (rowBytes * rowCount), new CompletableFuture<>());
                     loads.add(load);
-                    threads.execute(() -> runLoad(load, budget.getLoadPermits(rowCount)));
+                    if (!tryExecute(() -> runLoad(load, budget.getLoadPermits(rowCount)))) {
+                        load.completion.completeExceptionally(createClosedError());
+                    }
                 }
             }
         }
         return true;
+    }
+
+    /** Returns false if the loader is closed. Requests that found its store before that may still use it. */
+    private boolean tryExecute(Runnable task) {
+        try {
+            threads.execute(task);
+            return true;
+        } catch (RejectedExecutionException _) {
+            return false;
+        }
+    }
+
+    private SonmarException createClosedError() {
+        return SqlState.SYSTEM_ERROR.toException(
+                "the rows of table %s were dropped while they loaded",
+                source.getTable().name());
     }
 
     private void runLoad(Load load, Semaphore permits) {
@@ -134,12 +155,7 @@ final class PartitionLoader implements AutoCloseable {
             load.completion.complete(true);
         } catch (InterruptedException | RuntimeException | Error e) {
             LOGGER.warn("Cannot load rows of table {}: {}", source.getTable().name(), e.toString());
-            load.completion.completeExceptionally(
-                    threads.isShutdown()
-                            ? SqlState.SYSTEM_ERROR.toException(
-                                    "the rows of table %s were dropped while they loaded",
-                                    source.getTable().name())
-                            : e);
+            load.completion.completeExceptionally(threads.isShutdown() ? createClosedError() : e);
             // Until the load leaves the list, requests get its failure instead of starting another.
             LockSupport.parkNanos(Duration.ofSeconds(1).toNanos());
             loads.remove(load);

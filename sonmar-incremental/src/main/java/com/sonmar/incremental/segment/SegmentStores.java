@@ -40,7 +40,6 @@ public final class SegmentStores implements AutoCloseable {
     private static final Duration ACTIVE_PERIOD = Duration.ofSeconds(30);
     private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(12);
     private static final Duration STATISTICS_PERIOD = Duration.ofMinutes(5);
-    private static final Duration PRELOAD_INTERVAL = Duration.ofMinutes(1);
 
     private final StoreContext context;
     private final Supplier<Positions> committedPositions;
@@ -126,19 +125,13 @@ public final class SegmentStores implements AutoCloseable {
                 store.getChanges().trimSets((long) (CHANGES_FRACTION * budget.getLimitBytes()));
                 maintenance.foldChanges(committedPositions.get());
             }));
-            AtomicLong preloadNanos = new AtomicLong(System.nanoTime() - PRELOAD_INTERVAL.toNanos());
             loops.submit(() -> repeatStep(FOLD_INTERVAL, () -> {
                 Optional<TableCut> newest =
                         context.snapshots().findNewest(store.getSource().getCut());
                 if (newest.isEmpty() || System.nanoTime() - store.getLastUseNanos() > IDLE_TIMEOUT.toNanos()) {
                     loops.close();
-                } else if (maintenance.hasPassed(newest.get())
-                        && (!newest.get()
-                                        .entry()
-                                        .equals(store.getSource().getCut().entry())
-                                || System.nanoTime() - preloadNanos.get() > PRELOAD_INTERVAL.toNanos())) {
-                    maintenance.adoptSnapshot(newest.get());
-                    preloadNanos.set(System.nanoTime());
+                } else {
+                    maintenance.offerSnapshot(newest.get());
                 }
             }));
             loops.awaitCompletion();

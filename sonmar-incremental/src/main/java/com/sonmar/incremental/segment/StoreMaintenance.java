@@ -4,6 +4,7 @@ import com.sonmar.incremental.request.ChangeWindow;
 import com.sonmar.incremental.request.Positions;
 import com.sonmar.incremental.request.TableCut;
 import com.sonmar.union.SignedRows;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -11,10 +12,12 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps one segment store compact and current, so that a request reads few segments. */
 final class StoreMaintenance {
     private static final int MAX_RECLUSTERED_PARTITION_COUNT = 32;
+    private static final Duration PRELOAD_INTERVAL = Duration.ofMinutes(1);
 
     private final StoreSource source;
     private final ChangeLog changes;
@@ -24,6 +27,8 @@ final class StoreMaintenance {
     private Positions nextFoldPositions;
 
     private volatile Positions foldedPositions;
+    private @Nullable TableCut pendingSnapshot;
+    private long nextPreloadNanos = System.nanoTime();
 
     StoreMaintenance(SegmentStore store) {
         source = store.getSource();
@@ -51,8 +56,24 @@ final class StoreMaintenance {
         rewritePartitions();
     }
 
+    /**
+     * Adopts a snapshot once the partitions have passed it. Newer ones are ignored until then, since each of them may
+     * be replaced before it is passed. One thread calls it.
+     */
+    void offerSnapshot(TableCut newest) {
+        TableCut candidate = pendingSnapshot == null || hasPassed(newest) ? newest : pendingSnapshot;
+        if (!hasPassed(candidate)) {
+            pendingSnapshot = candidate;
+            return;
+        }
+        pendingSnapshot = newest;
+        if (!candidate.entry().equals(source.getCut().entry()) || System.nanoTime() - nextPreloadNanos >= 0) {
+            adoptSnapshot(candidate);
+        }
+    }
+
     /** Reads through the snapshot of {@code newest} from now on, once no change will wait for its files. */
-    void adoptSnapshot(TableCut newest) {
+    private void adoptSnapshot(TableCut newest) {
         StoreContext context = source.getContext();
         if (source.getTable().isKeyed()) {
             context.changes()
@@ -64,10 +85,11 @@ final class StoreMaintenance {
                             context.scheduler()::runInBackground);
         }
         source.setCut(newest);
+        nextPreloadNanos = System.nanoTime() + PRELOAD_INTERVAL.toNanos();
     }
 
     /** Returns whether the tails before the snapshot of {@code newest} are no longer needed. */
-    boolean hasPassed(TableCut newest) {
+    private boolean hasPassed(TableCut newest) {
         return source.getContext().snapshots().loadCoverage(newest.entry()).isAtOrBefore(foldedPositions);
     }
 

@@ -1,0 +1,326 @@
+package com.sonmar.incremental.segment;
+
+import static com.sonmar.incremental.TableFixture.NOW;
+import static com.sonmar.incremental.TableFixture.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
+
+import com.sonmar.common.batch.Batch;
+import com.sonmar.execution.aggregate.RetractableTable;
+import com.sonmar.execution.memory.MemoryBudget;
+import com.sonmar.incremental.TableFixture;
+import com.sonmar.incremental.plan.ViewPlan;
+import com.sonmar.incremental.request.CacheOutcome;
+import com.sonmar.incremental.request.CacheRequest;
+import com.sonmar.incremental.request.CacheResult;
+import com.sonmar.incremental.request.ChangeWindow;
+import com.sonmar.incremental.request.Positions;
+import com.sonmar.incremental.request.TableCut;
+import com.sonmar.incremental.time.TimeRanges;
+import com.sonmar.metadata.TableEntry;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Runs each step of a store's maintenance, and then compares its rows with scans at every cut so far. */
+class SegmentStoreTest {
+    private static final int CHANNEL_COLUMN = 3;
+    private static final long OFF_HEAP_BYTES = 4 << 20;
+    private static final long HOUR = 3600 * SECOND;
+    private static final String TOTALS = "SELECT count(*), count(t), sum(amount) FROM orders";
+
+    private final Random random = new Random(1);
+    private final List<Positions> cuts = new ArrayList<>();
+    private TableFixture tables;
+    private SegmentStore store;
+    private StoreMaintenance maintenance;
+
+    @BeforeEach
+    void createTables(@TempDir Path directory) throws IOException {
+        tables = new TableFixture(directory, OFF_HEAP_BYTES);
+        createStore();
+    }
+
+    @AfterEach
+    void closeTables() {
+        store.close();
+        tables.close();
+    }
+
+    @Test
+    void dividesAGrowingPartitionEvenIfManyRowsShareATime() {
+        checkQuery(TOTALS, tables.getPositions());
+        int rowCount = PartitionWriter.TARGET_ROW_COUNT;
+        for (int round = 0; round < 3; round++) {
+            upsertRows(round * rowCount, rowCount, id -> switch (id % 3) {
+                case 0 -> null;
+                case 1 -> NOW - HOUR / 2;
+                default -> NOW - random.nextLong(HOUR);
+            });
+            foldAllChanges();
+        }
+
+        assertThat(listPartitions()).hasSizeGreaterThan(2);
+        assertThat(Partition.uniteTimes(listPartitions())).isEqualTo(TimeRanges.ALL);
+        checkAllCuts(TOTALS);
+        checkAllCuts(TOTALS + " WHERE t >= now() - interval '30 minutes'");
+        checkAllCuts(TOTALS + " WHERE t > now() - interval '30 minutes'");
+    }
+
+    @Test
+    void joinsSmallAdjacentPartitions() {
+        upsertRecentRows(0, 2000);
+        for (int minutes = 10; minutes < 50; minutes += 10) {
+            checkAllCuts(TOTALS + " WHERE t > now() - interval '%d minutes'".formatted(minutes));
+        }
+        checkAllCuts(TOTALS);
+        assertThat(listPartitions()).hasSizeGreaterThan(4);
+
+        upsertRecentRows(1900, 200);
+        foldAllChanges();
+
+        assertThat(listPartitions()).hasSize(1);
+        checkAllCuts(TOTALS);
+        checkAllCuts(TOTALS + " WHERE t < now() - interval '15 minutes'");
+    }
+
+    @Test
+    void cancelsRemovalsOnceTheyAreMany() {
+        upsertRecentRows(0, 3000);
+        checkAllCuts(TOTALS);
+        foldAllChanges();
+
+        upsertRecentRows(0, 50);
+        foldAllChanges();
+        assertThat(listSegments()).anyMatch(Segment::isRemoval);
+        checkAllCuts(TOTALS);
+
+        upsertRecentRows(0, 2000);
+        foldAllChanges();
+        assertThat(Segment.countRows(listSegments())).isEqualTo(3000);
+        checkAllCuts(TOTALS);
+    }
+
+    @Test
+    void reclustersByTheTextColumnThatPanelsFilterOn() {
+        upsertRecentRows(0, 20_000);
+        checkAllCuts("SELECT count(channel), count(store) FROM orders");
+        List<String> filters = List.of("= 'web'", "= 'app'", "IN ('mail', 'web', 'absent')", "> 'phone'", "IS NULL");
+        filters.forEach(filter -> checkAllCuts(TOTALS + " WHERE channel " + filter));
+
+        foldAllChanges();
+
+        assertThat(listSegments())
+                .isNotEmpty()
+                .allMatch(segment -> segment.layout().clusterColumn() == CHANNEL_COLUMN);
+        upsertRecentRows(19_000, 2000);
+        filters.forEach(filter -> checkAllCuts(TOTALS + " WHERE channel " + filter));
+    }
+
+    @Test
+    void mergedChangeSetsServeTheCutsWithinThem() {
+        checkQuery(TOTALS, tables.getPositions());
+        for (int round = 0; round < 20; round++) {
+            upsertRecentRows(10 * round, 30);
+            store.getChanges().readUpTo(tables.getPositions());
+        }
+        int unmergedCount = planChangeReads(TimeRanges.ALL).orElseThrow().size();
+
+        store.getChanges().mergeSets();
+
+        assertThat(planChangeReads(TimeRanges.ALL).orElseThrow()).hasSizeLessThan(unmergedCount);
+        // This cut precedes the partitions in two shards, and follows them in the third.
+        foldAllChanges();
+        upsertRecentRows(0, 30);
+        cuts.add(new Positions(new long[] {
+            cuts.get(3).values()[0], cuts.get(9).values()[1], cuts.getLast().values()[2]
+        }));
+        checkAllCuts(TOTALS);
+    }
+
+    @Test
+    void readsTrimmedChangesAndNewColumnsFromTheTails() {
+        checkQuery(TOTALS, tables.getPositions());
+        for (int round = 0; round < 5; round++) {
+            upsertRecentRows(100 * round, 300);
+            foldAllChanges();
+        }
+        checkAllCuts("SELECT channel, count(*) FROM orders GROUP BY 1");
+        upsertRecentRows(0, 10);
+        foldAllChanges();
+        long untrimmedBytes = store.getChanges().getSizeInBytes();
+
+        store.getChanges().trimSets(0);
+
+        assertThat(store.getChanges().getSizeInBytes()).isLessThan(untrimmedBytes);
+        checkAllCuts(TOTALS);
+        checkAllCuts("SELECT store, sum(id) FROM orders GROUP BY 1");
+    }
+
+    @Test
+    void lateRowsOutlastTheOtherChanges() {
+        upsertRecentRows(0, 10);
+        store.getChanges().readUpTo(tables.getPositions());
+        String history = TOTALS + " WHERE t < now() - interval '1 day'";
+        checkAllCuts(history);
+        int rowCount = 3 * Batch.TARGET_ROW_COUNT;
+        for (int round = 1; round <= 3; round++) {
+            upsertRows(round * rowCount, rowCount, id -> NOW - random.nextLong(HOUR) - (id % 100 == 0 ? 48 * HOUR : 0));
+            store.getChanges().readUpTo(tables.getPositions());
+        }
+
+        store.getChanges().trimSets(store.getChanges().getSizeInBytes() * 2 / 5);
+
+        assertThat(planChangeReads(TimeRanges.ALL)).isEmpty();
+        assertThat(planChangeReads(TimeRanges.of(0, NOW - 24 * HOUR)).orElseThrow())
+                .hasSize(3)
+                .allMatch(read -> read.segment().rowCount() < rowCount / 50);
+        checkAllCuts(history);
+    }
+
+    @Test
+    void reloadsEvictedPartitions() {
+        upsertRecentRows(0, 250_000);
+        String panel = "SELECT store, count(channel), sum(amount), sum(id) FROM orders GROUP BY 1";
+        try (SegmentStores stores = new SegmentStores(tables.getContext(), tables::getPositions)) {
+            Function<CacheRequest.Delta, CacheResult> evaluator =
+                    delta -> stores.computeDelta(delta, new MemoryBudget(1 << 26));
+            checkQuery(panel, tables.getPositions(), evaluator);
+            long loadedBytes = stores.getSizeInBytes();
+
+            stores.evictPartitions();
+
+            assertThat(stores.getSizeInBytes()).isPositive().isLessThan(Math.min(loadedBytes, OFF_HEAP_BYTES));
+            upsertRecentRows(0, 1000);
+            cuts.forEach(positions -> checkQuery(panel, positions, evaluator));
+        }
+    }
+
+    /** An import or a schema change closes a store while requests still use it. */
+    @ParameterizedTest
+    @ValueSource(strings = {TOTALS, TOTALS + " WHERE t < now() - interval '10 minutes'"})
+    void closedStoreAnswersOrMissesWithoutHanging(String panel) {
+        upsertRecentRows(0, 100);
+        checkAllCuts(TOTALS + " WHERE t < now() - interval '20 minutes'");
+        CacheRequest.Delta delta = createDelta(tables.getCut("orders"), tables.planView(panel, NOW));
+
+        store.close();
+
+        assertTimeoutPreemptively(Duration.ofMinutes(1), () -> {
+            store.getLoader().prefetchTimes(TimeRanges.ALL, delta.fragment().columns(), NOW);
+            for (int attempt = 0; attempt < 2; attempt++) {
+                assertThat(CacheResult.catchFailure(() -> computeDelta(delta)).getOutcome())
+                        .isEqualTo(CacheOutcome.FAILED);
+            }
+        });
+    }
+
+    /** The partitions are always behind the newest snapshot if tiering commits more often than they are folded. */
+    @Test
+    void adoptsSnapshotsWhileTieringCommitsInEveryRound() {
+        TableEntry entry = tables.getCut("orders").entry();
+        for (int version = 2; version <= 10; version++) {
+            // A snapshot without files is exact, because only another table has changes.
+            tables.appendRows("events", List.of(TableFixture.drawRow(random, version, NOW)), _ -> false);
+            Positions positions = tables.getPositions();
+            maintenance.foldChanges(positions);
+            maintenance.offerSnapshot(new TableCut(
+                    new TableEntry(entry.definition(), positions.toList(), null, false), version, "", positions));
+        }
+
+        assertThat(store.getSource().getCut().catalogVersion()).isGreaterThan(6);
+    }
+
+    private void createStore() {
+        TableCut cut = tables.getCut("orders");
+        store = new SegmentStore(
+                new StoreSource(tables.getContext(), cut, cut.listShards()), new SegmentBudget(1 << 28, () -> 0));
+        maintenance = new StoreMaintenance(store);
+        store.recordUse(tables.planView(TOTALS, NOW).getFragment());
+    }
+
+    private void upsertRecentRows(int firstId, int rowCount) {
+        upsertRows(firstId, rowCount, id -> id % 50 == 0 ? null : NOW - random.nextLong(HOUR));
+    }
+
+    private void upsertRows(int firstId, int rowCount, IntFunction<Long> timeGenerator) {
+        IntStream.range(firstId, firstId + rowCount)
+                .mapToObj(id -> TableFixture.drawRow(random, id, timeGenerator.apply(id)))
+                .gather(Gatherers.windowFixed(10_000))
+                .forEach(rows -> tables.appendRows("orders", rows, _ -> false));
+        cuts.add(tables.getPositions());
+    }
+
+    /** A round folds the changes that the previous one read. */
+    private void foldAllChanges() {
+        maintenance.foldChanges(tables.getPositions());
+        maintenance.foldChanges(tables.getPositions());
+    }
+
+    private List<Partition> listPartitions() {
+        return store.getPartitions().getPartitions();
+    }
+
+    private List<Segment> listSegments() {
+        return listPartitions().stream()
+                .flatMap(partition -> partition.segments().stream())
+                .toList();
+    }
+
+    /** Returns the reads of the changes from the first cut to the last, unless some are gone. */
+    private Optional<List<SegmentRead>> planChangeReads(TimeRanges times) {
+        List<SegmentRead> reads = new ArrayList<>();
+        return store.getChanges().planReads(new ChangeWindow(times, cuts.getFirst()), cuts.getLast(), List.of(), reads)
+                ? Optional.of(reads)
+                : Optional.empty();
+    }
+
+    private void checkAllCuts(String sql) {
+        cuts.reversed().forEach(positions -> checkQuery(sql, positions));
+    }
+
+    private void checkQuery(String sql, Positions positions) {
+        checkQuery(sql, positions, this::computeDelta);
+    }
+
+    private void checkQuery(String sql, Positions positions, Function<CacheRequest.Delta, CacheResult> evaluator) {
+        tables.checkQuery(sql, NOW, positions, (cut, fragment) -> {
+            ViewPlan plan = ViewPlan.create(fragment).orElseThrow();
+            CacheResult delta = evaluator.apply(createDelta(cut, plan));
+            assertThat(delta.getOutcome()).isEqualTo(CacheOutcome.REFRESHED);
+            RetractableTable state = plan.createAggregation().createTable();
+            assertThat(state.applyDelta(delta.getAdded(), delta.getRemoved())).isTrue();
+            return List.of(state.computeOriginalStates(null).orElseThrow());
+        });
+    }
+
+    private CacheResult computeDelta(CacheRequest.Delta delta) {
+        return new DeltaEvaluator(store, delta, new MemoryBudget(1 << 26)).computeDelta();
+    }
+
+    private static CacheRequest.Delta createDelta(TableCut cut, ViewPlan plan) {
+        return new CacheRequest.Delta(
+                cut,
+                cut.listShards(),
+                plan.createStateFragment(),
+                List.of(),
+                plan.conditions().times(),
+                null,
+                TimeRanges.NONE,
+                true);
+    }
+}
