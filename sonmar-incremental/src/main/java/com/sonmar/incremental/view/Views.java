@@ -190,16 +190,23 @@ public final class Views {
     private CacheResult seedView(IncrementalView view, IncrementalView.Version version, List<Batch> seed) {
         RetractableTable table = IncrementalView.createTable(version.plan(), seed);
         Batch states = table.computeOriginalStates(version.plan().getLimit()).orElseThrow();
-        view.accessState(() -> !view.hasState()
+        CacheResult stored = view.accessState(() -> !view.hasState()
                         || view.getVersion()
                                 .cut()
                                 .positions()
                                 .isAtOrBefore(version.cut().positions())
                 ? stepper.applyDelta(view, table, version, CacheResult.of(CacheOutcome.SEEDED))
                 : CacheResult.of(CacheOutcome.SEEDED));
-        runInBackground(() -> stepper.requestDelta(
-                version, List.of(new ChangeWindow(TimeRanges.ALL, version.cut().positions())), null, false));
-        scheduleCheckpoint(view);
+        if (stored.hasOutput()) {
+            runInBackground(() -> stepper.requestDelta(
+                    version,
+                    List.of(new ChangeWindow(TimeRanges.ALL, version.cut().positions())),
+                    null,
+                    false));
+            scheduleCheckpoint(view);
+        } else {
+            rejectView(view, stored.getOutcome());
+        }
         return CacheResult.of(CacheOutcome.SEEDED, 0, List.of(states));
     }
 

@@ -1,0 +1,202 @@
+package com.sonmar.incremental;
+
+import static com.sonmar.incremental.TableFixture.NOW;
+import static com.sonmar.incremental.TableFixture.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.reflect.Reflection;
+import com.sonmar.common.batch.Batch;
+import com.sonmar.common.codec.BatchCodec;
+import com.sonmar.common.settings.Settings;
+import com.sonmar.execution.aggregate.RetractableTable;
+import com.sonmar.incremental.plan.ViewPlan;
+import com.sonmar.incremental.request.CacheOutcome;
+import com.sonmar.incremental.request.CachePeers;
+import com.sonmar.incremental.request.CacheRequest;
+import com.sonmar.incremental.request.CacheResult;
+import com.sonmar.incremental.request.Positions;
+import com.sonmar.incremental.request.TableCut;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Runs dashboard queries with and without the cache, at the same cuts, while rows arrive and time passes. */
+class FragmentCacheTest {
+    /** {@code @} stands for either table, {@code #} for a store, and {@code ?} for a literal near {@code now()}. */
+    private static final List<String> PANELS = List.of(
+            "SELECT channel, count(*), sum(amount) FROM @ WHERE t > now() - interval '70 seconds' GROUP BY 1",
+            "SELECT count(*), avg(amount) FROM @ WHERE t >= ? - interval '10 minutes' AND t < ? AND store = #",
+            "SELECT channel, count(amount) FROM @ WHERE t BETWEEN ? - interval '1 day' AND ? AND store IN (#, #) AND channel <> 'app' GROUP BY 1",
+            "SELECT date_trunc('minute', t), sum(amount) FROM @ WHERE t > now() - interval '1 hour' AND channel = 'web' GROUP BY 1",
+            "SELECT floor(extract(epoch FROM t) / 30) * 30, count(*) FROM @ WHERE t > ? - interval '5 minutes' AND t <= ? GROUP BY 1",
+            "SELECT store, sum(amount) s FROM @ WHERE t <= now() - interval '20 seconds' GROUP BY 1 ORDER BY s DESC LIMIT 3",
+            "SELECT channel, count(*) FROM @ GROUP BY 1",
+            "SELECT count(*) FILTER (WHERE t > now() - interval '1 minute'), count(*) FILTER (WHERE t IS NULL), count(*) FILTER (WHERE store = # AND amount > 50) FROM @",
+            "SELECT sum(CASE WHEN t >= now() - interval '30 seconds' THEN amount ELSE 0 END), count(CASE WHEN store = # THEN 1 END) FROM @ WHERE t > now() - interval '2 minutes'",
+            "SELECT s.channel, count(*), sum(e.amount) FROM @ e JOIN stores s ON s.id = e.store WHERE e.t > now() - interval '3 minutes' GROUP BY 1",
+            "SELECT s.channel, count(*) FROM @ e LEFT JOIN stores s ON s.id = e.store AND s.channel = e.channel WHERE e.t > ? - interval '45 seconds' GROUP BY 1",
+            "SELECT count(*) FROM @ WHERE store IN (SELECT id FROM stores WHERE channel = 'web') AND t > now() - interval '1 minute'",
+            "SELECT d, count(*) FROM generate_series(0, 3) d JOIN @ e ON e.t >= now() - d * interval '1 hour' - interval '90 seconds' AND e.t < now() - d * interval '1 hour' GROUP BY 1",
+            "SELECT d, sum(amount) FROM generate_series(0, 3) d JOIN @ e ON date_trunc('hour', e.t) = date_trunc('hour', now()) - d * interval '1 hour' WHERE store = # GROUP BY 1",
+            "WITH recent AS (SELECT channel FROM events WHERE t > now() - interval '15 seconds' UNION ALL SELECT channel FROM orders WHERE store = #) SELECT channel, count(*) FROM recent GROUP BY 1",
+            "SELECT channel, min(amount), max(t), bool_or(store = 3), max(amount) FILTER (WHERE store = #) FROM @ WHERE t > now() - interval '1 hour' GROUP BY 1",
+            "SELECT count(*) FROM @ WHERE extract(minute FROM t) = 59 AND store = # AND t > ? - interval '4 minutes'",
+            "SELECT count(DISTINCT store) FROM @ WHERE t > now() - interval '3 seconds'",
+            "SELECT t > now() - interval '5 seconds', count(*) FROM @ WHERE now() - t < interval '1 minute' OR store = # GROUP BY 1",
+            "SELECT approx_count_distinct(id), approx_percentile(amount, 0.9), stddev(amount) FROM @ WHERE t > ? - interval '40 seconds' AND store = #");
+
+    private final Random random = new Random(1);
+    private final List<CacheOutcome> outcomes = new CopyOnWriteArrayList<>();
+    private TableFixture tables;
+    private LocalWorker worker;
+
+    @BeforeEach
+    void createTables(@TempDir Path directory) throws IOException {
+        tables = new TableFixture(directory, 1 << 28);
+        worker = new LocalWorker(tables);
+        writeRandomRows(NOW, 3000);
+    }
+
+    @AfterEach
+    void closeTables() {
+        worker.close();
+        tables.close();
+    }
+
+    @Test
+    void cachedAnswersEqualScansAtFreshAndOldCuts() {
+        record Moment(long nowMicros, Positions positions) {}
+        List<Moment> moments = new ArrayList<>();
+        long nowMicros = NOW;
+        for (int step = 0; step < 25; step++) {
+            nowMicros += random.nextLong(random.nextInt(5) == 0 ? 20 * SECOND : SECOND);
+            writeRandomRows(nowMicros, 150);
+            moments.add(new Moment(nowMicros, tables.getPositions()));
+            for (String panel : PANELS) {
+                for (String table : List.of("events", "orders")) {
+                    Moment moment =
+                            random.nextInt(5) == 0 ? moments.get(random.nextInt(moments.size())) : moments.getLast();
+                    checkRefresh(
+                            fillLiterals(panel.replace("@", table), moment.nowMicros),
+                            moment.nowMicros,
+                            moment.positions);
+                }
+            }
+        }
+
+        assertThat(Collections.frequency(outcomes, CacheOutcome.REFRESHED)).isGreaterThan(outcomes.size() / 2);
+        assertThat(outcomes).doesNotContain(CacheOutcome.FAILED, CacheOutcome.EVALUATION_ERROR);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT count(*) FILTER (WHERE t >= %s) FROM events",
+                "SELECT t >= %s, count(*) FROM events GROUP BY 1",
+                "SELECT count(*) FROM events WHERE store = 1 OR t < %s"
+            })
+    void timeBoundMayChangeToAndFromNull(String panel) {
+        for (String bound : List.of("NULL", "NULL", "now()", "now()", "NULL", "now()")) {
+            checkRefresh(
+                    panel.formatted("(SELECT max(%s::timestamptz) FROM stores)".formatted(bound)),
+                    NOW,
+                    tables.getPositions());
+        }
+    }
+
+    @Test
+    void standbyRefreshesAViewFromItsCheckpoint() {
+        String panel = "SELECT channel, count(store), sum(amount) FROM orders GROUP BY 1";
+        ViewPlan plan = tables.planView(panel, NOW);
+        TableCut checkpointCut = tables.getCut("orders");
+        RetractableTable state = plan.createAggregation().createTable();
+        state.applyDelta(tables.scanTable(checkpointCut, plan.createStateFragment()), List.of());
+        worker.handleRequest(new CacheRequest.Checkpoint(
+                checkpointCut, plan.getFragment(), BatchCodec.encodeTransient(state.getStates())));
+        writeRandomRows(NOW, 20);
+
+        tables.checkQuery(panel, NOW, tables.getPositions(), (cut, fragment) -> {
+            CacheResult result = worker.handleRequest(
+                    new CacheRequest.Refresh(cut, fragment, CacheRequest.Effort.EXISTING_VIEW, null));
+            assertThat(result.getOutcome()).isEqualTo(CacheOutcome.REFRESHED);
+            return result.batches();
+        });
+    }
+
+    /** Otherwise each refresh would scan for another seed, and send it. */
+    @Test
+    void seedBeyondTheStateLimitRejectsTheView() {
+        ViewPlan plan = tables.planView("SELECT id, t, count(*), sum(amount) FROM events GROUP BY 1, 2", NOW);
+        TableCut cut = tables.getCut("events");
+        CachePeers peers = Reflection.newProxy(
+                CachePeers.class,
+                (_, method, _) ->
+                        method.getReturnType() == List.class ? List.of() : CacheResult.of(CacheOutcome.TOO_MANY_ROWS));
+        CacheRequest.Refresh refresh =
+                new CacheRequest.Refresh(cut, plan.getFragment(), CacheRequest.Effort.LOAD_ROWS, null);
+        try (FragmentCache cache = tables.createCache(peers, new Settings(Map.of("cache.heap-fraction", "0.0001")))) {
+            List<Batch> seed = tables.scanTable(cut, plan.createStateFragment());
+
+            assertThat(cache.handleRequest(new CacheRequest.Refresh(cut, plan.getFragment(), refresh.effort(), seed))
+                            .hasOutput())
+                    .isTrue();
+            assertThat(cache.handleRequest(refresh).getOutcome()).isEqualTo(CacheOutcome.STATE_TOO_LARGE);
+        }
+    }
+
+    private void checkRefresh(String sql, long nowMicros, Positions positions) {
+        tables.checkQuery(sql, nowMicros, positions, (cut, fragment) -> {
+            CacheResult result =
+                    worker.handleRequest(new CacheRequest.Refresh(cut, fragment, CacheRequest.Effort.LOAD_ROWS, null));
+            outcomes.add(result.getOutcome());
+            return result.hasOutput() ? result.batches() : tables.scanTable(cut, fragment);
+        });
+    }
+
+    private String fillLiterals(String panel, long nowMicros) {
+        return Pattern.compile("#")
+                .matcher(panel.replace("?", "timestamptz '" + Instant.ofEpochMilli(nowMicros / 1000) + "'"))
+                .replaceAll(_ -> Integer.toString(random.nextInt(2)));
+    }
+
+    private void writeRandomRows(long nowMicros, int rowCount) {
+        tables.appendRows("events", drawRows(nowMicros, rowCount, 1_000_000), _ -> false);
+        tables.appendRows("orders", drawRows(nowMicros, rowCount, 2000), _ -> random.nextInt(6) == 0);
+        if (rowCount > 1000 || random.nextInt(25) == 0) {
+            tables.appendRows("stores", drawRows(nowMicros, 6, 9), _ -> false);
+        }
+    }
+
+    private List<List<Object>> drawRows(long nowMicros, int rowCount, int idCount) {
+        return Stream.generate(() -> TableFixture.drawRow(random, random.nextInt(idCount), drawTime(nowMicros)))
+                .limit(rowCount)
+                .toList();
+    }
+
+    /** Most rows are on time; others are late, in the future, on a whole second or without a time. */
+    private Long drawTime(long nowMicros) {
+        return switch (random.nextInt(20)) {
+            case 0 -> null;
+            case 1, 2 -> nowMicros - random.nextLong(4 * 3600 * SECOND);
+            case 3, 4, 5 -> nowMicros - random.nextLong(200 * SECOND);
+            case 6 -> nowMicros + random.nextLong(30 * SECOND);
+            case 7 -> nowMicros - random.nextLong(3 * 86_400 * SECOND);
+            case 8, 9 -> (nowMicros / SECOND - random.nextInt(100)) * SECOND;
+            default -> nowMicros - random.nextLong(SECOND);
+        };
+    }
+}

@@ -1,0 +1,46 @@
+package com.sonmar.incremental;
+
+import com.sonmar.common.settings.Settings;
+import com.sonmar.incremental.request.CachePeers;
+import com.sonmar.incremental.request.CacheRequest;
+import com.sonmar.incremental.request.CacheResult;
+import com.sonmar.metadata.Member;
+import java.util.List;
+
+/** A cache that is a serving group by itself. */
+public final class LocalWorker implements CachePeers, AutoCloseable {
+    private final FragmentCache cache;
+
+    public LocalWorker(TableFixture tables) {
+        cache = tables.createCache(this, Settings.DEFAULTS);
+    }
+
+    CacheResult handleRequest(CacheRequest request) {
+        return cache.handleRequest(request);
+    }
+
+    @Override
+    public CacheResult computeDelta(CacheRequest.Delta request) {
+        return handleRequest(request);
+    }
+
+    @Override
+    public CacheResult readCube(CacheRequest.CubeRead request) {
+        return handleRequest(request);
+    }
+
+    @Override
+    public List<Member> listStandbys(int placementKey) {
+        return List.of();
+    }
+
+    @Override
+    public void sendCheckpoint(Member standby, CacheRequest.Checkpoint checkpoint) {
+        throw new AssertionError("a checkpoint was sent to %s, which is no standby".formatted(standby));
+    }
+
+    @Override
+    public void close() {
+        cache.close();
+    }
+}
