@@ -22,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 
 /** The states of one {@link CubeDefinition} in some time slices of an append-only table. Thread-safe. */
@@ -45,6 +46,16 @@ final class Cube {
         private volatile CompletableFuture<States> states = new CompletableFuture<>();
         private volatile long lastUseNanos = System.nanoTime();
         private volatile boolean isAwaited;
+        private final AtomicLong requestCount = new AtomicLong();
+
+        /** A slice whose requests have all been withdrawn is not scanned. */
+        void withdrawRequest() {
+            requestCount.decrementAndGet();
+        }
+
+        private boolean isPending() {
+            return !states.isDone() && requestCount.get() > 0;
+        }
 
         States awaitStates() {
             return Futures.getResult(states);
@@ -91,6 +102,7 @@ final class Cube {
         Entry entry = entries.computeIfAbsent(slice, _ -> new Entry());
         lastUseNanos = System.nanoTime();
         entry.lastUseNanos = lastUseNanos;
+        entry.requestCount.incrementAndGet();
         if (isAwaited) {
             entry.isAwaited = true;
         }
@@ -100,7 +112,7 @@ final class Cube {
     /** Returns the slices that have been requested and not computed. */
     List<Slice> listPendingSlices(boolean onlyAwaited) {
         return entries.entrySet().stream()
-                .filter(entry -> !entry.getValue().states.isDone() && (entry.getValue().isAwaited || !onlyAwaited))
+                .filter(entry -> entry.getValue().isPending() && (entry.getValue().isAwaited || !onlyAwaited))
                 .map(Map.Entry::getKey)
                 .toList();
     }
@@ -141,9 +153,9 @@ final class Cube {
         entries.values().removeIf(entry -> entry.states.completeExceptionally(failure) || isCausedByDefinition);
     }
 
-    /** Frees the computed slices that were last used before {@code minUseNanos}. Returns whether the whole cube is that idle. */
+    /** Frees the computed or withdrawn slices that were last used before {@code minUseNanos}. Returns whether the whole cube is that idle. */
     boolean evictSlices(long minUseNanos) {
-        entries.values().removeIf(entry -> entry.states.isDone() && entry.lastUseNanos - minUseNanos < 0);
+        entries.values().removeIf(entry -> !entry.isPending() && entry.lastUseNanos - minUseNanos < 0);
         return entries.isEmpty() && lastUseNanos - minUseNanos < 0;
     }
 

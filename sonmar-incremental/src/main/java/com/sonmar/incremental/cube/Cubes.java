@@ -1,5 +1,6 @@
 package com.sonmar.incremental.cube;
 
+import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.execution.memory.MemoryBudget;
 import com.sonmar.incremental.plan.CubePlan;
@@ -55,14 +56,17 @@ public final class Cubes {
         TimeRanges times = findCoveredTimes(view, request.cut());
         SequencedMap<Slice, Cube.Entry> entries = new LinkedHashMap<>();
         boolean isReadAhead = request.purpose() == CacheRequest.CubePurpose.READ_AHEAD;
+        List<Cube.Entry> requested = new ArrayList<>();
         Cube cube;
         synchronized (requestLock) {
             TableCubes table =
                     tables.computeIfAbsent(request.cut().createKey(), _ -> new TableCubes(context, request.cut()));
+            // A definition may have a literal that moves with the clock, so only a repeated one is read ahead.
             boolean isShared = table.getCubes().containsKey(plan.cube())
-                    || plan.dimensionBounds()
-                            .ranges()
-                            .containsKey(plan.cube().findFirstDimension(request.liftedColumns()));
+                    || (!isReadAhead
+                            && plan.dimensionBounds()
+                                    .ranges()
+                                    .containsKey(plan.cube().findFirstDimension(request.liftedColumns())));
             cube = table.getCubes()
                     .computeIfAbsent(
                             plan.cube(),
@@ -73,20 +77,25 @@ public final class Cubes {
             if (cube.isRejected()) {
                 return CacheResult.of(CacheOutcome.STATE_TOO_LARGE);
             }
-            if (!isShared && request.purpose() == CacheRequest.CubePurpose.FIRST_EXECUTION) {
+            if (!isShared && request.purpose() != CacheRequest.CubePurpose.REPEATED_EXECUTION) {
                 return CacheResult.of(CacheOutcome.FIRST_EXECUTION);
             }
             List<Slice> slices = Slice.coverTimes(times, plan.breakpoints(), cube::hasSlice);
             slices.forEach(slice -> entries.put(slice, cube.requestSlice(slice, !isReadAhead)));
-            List<Cube.Entry> requested = new ArrayList<>(entries.values());
+            requested.addAll(entries.values());
             listNextSlices(times, plan, cube).forEach(slice -> requested.add(cube.requestSlice(slice, false)));
             if (requested.stream().anyMatch(entry -> entry.findStates().isEmpty())) {
                 table.requestScans(request.cut());
             }
         }
-        return isReadAhead
-                ? CacheResult.of(CacheOutcome.FROM_CUBE)
-                : new CubeQuery(cube, plan, request.fragment(), memory).readSlices(entries);
+        try {
+            return isReadAhead
+                    ? CacheResult.of(CacheOutcome.FROM_CUBE)
+                    : new CubeQuery(cube, plan, request.fragment(), memory).readSlices(entries);
+        } catch (SonmarException e) {
+            requested.forEach(Cube.Entry::withdrawRequest);
+            throw e;
+        }
     }
 
     public void addLateRows() {
