@@ -1,0 +1,141 @@
+package com.sonmar.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.reflect.Reflection;
+import com.sonmar.common.error.SqlState;
+import com.sonmar.log.CutRound;
+import com.sonmar.log.InMemoryLogClient;
+import com.sonmar.metadata.Catalog;
+import com.sonmar.metadata.CatalogStore;
+import com.sonmar.metadata.Pin;
+import com.sonmar.metadata.PinRegistry;
+import com.sonmar.union.Cut;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Resolves cuts from an in-memory log and catalog. */
+class LogCutResolverTest {
+    private static final Duration RETENTION = Duration.ofHours(1);
+
+    private final InMemoryLogClient log = new InMemoryLogClient(2);
+
+    /** By version. */
+    private final List<Catalog> catalogs = new ArrayList<>(List.of(Catalog.EMPTY));
+
+    private final Set<Pin> openPins = new HashSet<>();
+    private Instant now = Instant.parse("2027-01-01T00:00:00Z");
+    private final LogCutResolver resolver =
+            new LogCutResolver(createCatalogStore(), createPinRegistry(), log, () -> now, RETENTION, Duration.ZERO);
+
+    @AfterEach
+    void checkThatNoPinLeaks() {
+        resolver.close();
+        assertThat(openPins).isEmpty();
+    }
+
+    @Test
+    void adoptsAndCompletesABarrierThatReachedOneShard() {
+        assertThat(takeFreshCut().catalogVersion()).isZero();
+        catalogs.add(new Catalog(1, 1, List.of()));
+        log.writeShardBarrier(0, 1);
+
+        Cut cut = takeFreshCut();
+
+        CutRound round = log.runCutRound().join();
+        assertThat(round.barrierVersions()).containsOnly(1L);
+        assertThat(cut.catalogVersion()).isEqualTo(1);
+        assertThat(cut.positions()).isEqualTo(round.positions());
+    }
+
+    @Test
+    void openCutKeepsItsVersionPinned() {
+        try (PinnedCut cut = resolver.resolveFreshCut()) {
+            resolver.adopt(new Catalog(2, 0, List.of()));
+            resolver.adopt(new Catalog(1, 0, List.of()));
+
+            assertThat(openPins)
+                    .extracting(Pin::getVersion)
+                    .containsExactlyInAnyOrder(cut.getCut().catalogVersion(), 2L);
+        }
+        assertThat(openPins).extracting(Pin::getVersion).containsExactly(2L);
+    }
+
+    @Test
+    void timestampsDoNotFollowTheClockBackwards() {
+        Cut first = takeFreshCut();
+        now = now.minusSeconds(10);
+
+        assertThat(takeFreshCut().timestampMicros()).isEqualTo(first.timestampMicros());
+    }
+
+    @Test
+    void oldCutHasItsOwnCatalogUntilItExpires() {
+        Cut oldCut = takeFreshCut();
+        catalogs.add(new Catalog(1, 1, List.of()));
+        resolver.publish(1);
+        now = now.plus(RETENTION);
+        try (PinnedCut rerun = resolver.resolveCut(oldCut)) {
+            assertThat(rerun.getCatalog().getVersion()).isZero();
+        }
+
+        now = now.plusMillis(1);
+
+        assertThatThrownBy(() -> resolver.resolveCut(oldCut))
+                .hasFieldOrPropertyWithValue("state", SqlState.SNAPSHOT_TOO_OLD);
+    }
+
+    @Test
+    void refusesPositionsThatTheLogLacks() {
+        Cut cut = takeFreshCut();
+        for (List<Long> positions : List.of(List.of(0L, 99L), List.of(0L))) {
+            assertThatThrownBy(() -> resolver.resolveCut(new Cut(0, positions, cut.timestampMicros())))
+                    .hasFieldOrPropertyWithValue("state", SqlState.INVALID_PARAMETER_VALUE);
+        }
+    }
+
+    private Cut takeFreshCut() {
+        try (PinnedCut cut = resolver.resolveFreshCut()) {
+            return cut.getCut();
+        }
+    }
+
+    private CatalogStore createCatalogStore() {
+        return Reflection.newProxy(CatalogStore.class, (_, method, arguments) -> switch (method.getName()) {
+            case "readLatest", "getCached" -> catalogs.getLast();
+            case "getVersion" -> catalogs.get(Math.toIntExact((Long) arguments[0]));
+            default -> throw new UnsupportedOperationException(method.getName());
+        });
+    }
+
+    private PinRegistry createPinRegistry() {
+        return Reflection.newProxy(PinRegistry.class, (_, method, arguments) -> switch (method.getName()) {
+            case "isConnected" -> true;
+            case "acquire" -> acquirePin((Long) arguments[0]);
+            default -> throw new UnsupportedOperationException(method.getName());
+        });
+    }
+
+    private Pin acquirePin(long version) {
+        Pin pin = new Pin() {
+            @Override
+            public long getVersion() {
+                return version;
+            }
+
+            @Override
+            public void close() {
+                openPins.remove(this);
+            }
+        };
+        openPins.add(pin);
+        return pin;
+    }
+}
