@@ -37,5 +37,35 @@ mutations, so each round found new kinds, about 25 in all. Most were valid oddit
 wrong rows: PostgreSQL attaches the `ORDER BY` of `(SELECT ... LIMIT 2) ORDER BY x` to the inner query, and so sorts before it limits.
 Another seed can still find a difference.
 
-Three documented differences are not compared: that `DISTINCT`, the last digit of an unrounded `regr_*` result as a numeric, and a
-refused value of more than 4 MiB.
+## Excusing a difference only on evidence
+
+The fuzz test dropped the rows of any query that had `LIMIT`, `lag`, `array_agg` or a like word: 80 of 477 seed queries. It never
+mutated the 44 with a recursion or a series, sorted every result, and excused each data error that only Sonmar raised.
+
+A narrower list of words was rejected, because `ORDER BY id LIMIT 2` and `ORDER BY channel LIMIT 2` differ only in the data. Now rows
+are always compared, in order if the query has `ORDER BY`. After a difference:
+
+1. PostgreSQL reruns the query on 48 shuffled copies of the tables, with 16 planner settings. One equal result is a match.
+2. Otherwise the columns on which all those results agree must match.
+3. Otherwise the query must have one of seven listed causes, such as the clock. That took 9 of 24,758 queries.
+
+A data error that only Sonmar raises is wrong, unless PostgreSQL raises it too once each row is doubled and no table is empty.
+`RandomQueryTest` and `SqlLogicTest` excuse none. `QueryComparisonTest` checks these rules with wrong results.
+
+About 700,000 mutations then found:
+
+| Fault | Kind |
+| --- | --- |
+| `substring('abcdef', '2', '3')` took positions; PostgreSQL takes a `SIMILAR` pattern. It is now refused. | Wrong value |
+| `row_to_json(s)` used the column aliases of `stores s (a)` | Wrong value |
+| `varchar UNION name` was `varchar` | Wrong type |
+| An unused uncorrelated scalar subquery raised 21000 | Wrong error |
+| A `RANGE` offset near the largest bigint overflowed on an integer key | Wrong error |
+| `'-1'::oid` and `extract(j FROM ...)` were rejected | Wrong error |
+
+Shuffling was expected to expose every unspecified order, but one window's sort fixes the order of the next window's peers. Each
+column of such a query is therefore also shuffled alone. The oracle was wrong once more: it overflows on
+`ROWS ... 9223372036854775807 FOLLOWING`.
+
+Still excused: a data error that only PostgreSQL raises, mostly for an invalid literal that no row reaches, and different SQLSTATEs
+when both systems fail. A run fails unless 97% of the answered queries match.

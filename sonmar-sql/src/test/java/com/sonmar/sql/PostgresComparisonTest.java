@@ -58,6 +58,10 @@ class PostgresComparisonTest {
                 .flatMap(List::stream);
     }
 
+    static boolean isOrdered(String sql) {
+        return FINAL_ORDER_BY.matcher(sql).find();
+    }
+
     static List<String> readWrites() {
         return TestDatabase.readStatements("writes.sql");
     }
@@ -120,7 +124,7 @@ class PostgresComparisonTest {
         QueryResult actual = database.runStatement(sql);
         QueryResult expected = QueryResult.run(connection, sql);
         assertThat(
-                        FINAL_ORDER_BY.matcher(sql).find()
+                        isOrdered(sql)
                                 ? actual.findDifference(expected)
                                 : actual.sortRows().findDifference(expected.sortRows()))
                 .as(sql)

@@ -9,10 +9,9 @@ import com.google.common.collect.ListMultimap;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.sql.parser.SqlParser;
-import com.sonmar.testsupport.PostgresOracle;
 import com.sonmar.testsupport.QueryResult;
+import com.sonmar.testsupport.Verdict;
 import com.sonmar.testsupport.VerdictCounter;
-import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,14 +29,6 @@ import org.junit.jupiter.api.Timeout;
 class SqlFuzzTest {
     private static final int STATEMENT_COUNT = Integer.getInteger("fuzz.count", 40_000);
     private static final Pattern TOKEN = Pattern.compile("'[^']*'|[\\w.]+|[-+*/<>=~!@#%^&|?:]+|\\S");
-    /** Constructs whose result can depend on the order of the rows, on the last digit of a floating-point sum, or on the server. */
-    private static final Pattern UNSPECIFIED_RESULT = Pattern.compile(
-            "(?i)\\b(limit|offset|fetch|rows|distinct on|array \\(|row_number|ntile|lag|lead|\\w+_value|\\w+_agg|random|now|user|\\w+_user|current_\\w+|local\\w+|version|pg_\\w+|jsonb.*group by|distinct.*jsonb|(?<!round \\( )(regr_|corr|covar_)\\w* \\([^)]*\\) :: numeric|explain|tablesample)(?!\\w)");
-
-    /** PostgreSQL 15 loses rows of these queries, because its DISTINCT overlooks that a grouping set makes a constant NULL. */
-    private static final Pattern DISTINCT_GROUPED_CONSTANT =
-            Pattern.compile("DISTINCT ('|-? ?\\d|true|false).*(ROLLUP|CUBE|GROUPING SETS)");
-
     private static final List<String> EDGE_TOKENS = List.of(
             "'",
             "\"",
@@ -92,32 +83,23 @@ class SqlFuzzTest {
     @Test
     @Timeout(value = 30, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
     void mutatedQueriesMatchPostgres() throws SQLException {
-        // A mutation can make a recursion or a series endless.
-        Supplier<String> mutator = createMutator(PostgresComparisonTest.readQueries()
-                .filter(sql -> !sql.contains("RECURSIVE") && !sql.contains("generate_series")));
+        Supplier<String> mutator = createMutator(PostgresComparisonTest.readQueries());
         VerdictCounter verdicts = new VerdictCounter();
-        try (PostgresOracle oracle = PostgresOracle.start();
-                Connection connection = oracle.connect()) {
-            TestDatabase.readStatements("schema.sql").forEach(sql -> QueryResult.run(connection, sql));
-            for (int index = 0; index < STATEMENT_COUNT; index++) {
-                String sql = mutator.get();
-                QueryResult expected = normalizeResult(sql, QueryResult.run(connection, sql));
-                assertThatNoException()
-                        .as(sql)
-                        .isThrownBy(() -> verdicts.compareResults(
-                                sql, normalizeResult(sql, database.runStatement(sql)), expected));
-            }
+        try (QueryComparison comparison = new QueryComparison()) {
+            Stream.generate(mutator)
+                    .limit(STATEMENT_COUNT)
+                    .filter(comparison::isBounded)
+                    .forEach(sql -> assertThatNoException().as(sql).isThrownBy(() -> {
+                        QueryResult expected = comparison.runOnPostgres(sql);
+                        QueryResult actual = QueryComparison.normalizeResult(sql, database.runStatement(sql));
+                        verdicts.recordVerdict(comparison.compareResults(sql, actual, expected), sql, actual, expected);
+                    }));
         }
         System.out.println("mutated queries: " + verdicts);
         assertThat(verdicts.getFailures()).isEmpty();
-        assertThat(verdicts.getEqualFraction()).isGreaterThan(0.05);
-    }
-
-    private static QueryResult normalizeResult(String sql, QueryResult result) {
-        return UNSPECIFIED_RESULT.matcher(sql).find()
-                        || DISTINCT_GROUPED_CONSTANT.matcher(sql).find()
-                ? new QueryResult(result.state(), result.message(), result.columns(), List.of())
-                : result.normalizeNumbers().sortRows();
+        assertThat(verdicts.getCount(Verdict.EQUAL_ROWS)).isGreaterThan(STATEMENT_COUNT / 10);
+        assertThat(verdicts.getCount(Verdict.EQUAL_ROWS) / (double) verdicts.getAcceptedCount())
+                .isGreaterThan(0.97);
     }
 
     /** Most replacements have followed the same token in some statement, so that many mutations pass the parser. */

@@ -191,3 +191,5 @@ SELECT name 'a' UNION SELECT repeat('b', 70) UNION SELECT channel FROM events
 SELECT s.name, s.upper, s.length FROM unnest(ARRAY['a', 'bc']) s
 SELECT s.absent FROM unnest(ARRAY['a', 'bc']) s
 SELECT count(d), count(*) FROM events, current_date d, localtimestamp
+SELECT name FROM stores UNION SELECT name 'more than ten characters'
+SELECT repeat(name, 20)::varchar FROM stores UNION SELECT name 'a'

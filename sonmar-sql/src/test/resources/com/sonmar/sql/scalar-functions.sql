@@ -91,3 +91,7 @@ SELECT * FROM jsonb_to_recordset('[{"a": 1, "b": {"c": 2}, "d": "2024-01-02", "n
 SELECT r.* FROM unnest(ARRAY['{"a": [1,2], "b": {"c":2}}', NULL]::json[]) j, json_to_record(j) AS r(a text, b json)
 SELECT * FROM jsonb_to_record('{"a": true}') AS (a boolean), json_to_recordset('[{"b": 1.5}]') s(b real)
 SELECT * FROM jsonb_to_recordset('[1]') r(a integer)
+SELECT '-1'::oid, '-2147483648'::oid, extract(j FROM opened), extract(jd FROM opened) FROM stores
+SELECT '-2147483649'::oid
+SELECT extract(timezone_h FROM event_time), extract(timezone_m FROM event_time) FROM events
+SELECT row_to_json(s), to_jsonb(s.*), to_json(t) FROM stores s (a), (TABLE holidays) t (b) WHERE a > 1

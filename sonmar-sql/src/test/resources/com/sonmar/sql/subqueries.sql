@@ -98,3 +98,4 @@ SELECT count(DISTINCT (SELECT random() FROM events WHERE event_id > -g LIMIT 1))
 SELECT count(DISTINCT (SELECT sum(random()) FROM generate_series(g, g + 2))) FROM generate_series(1, 9) g
 SELECT count(DISTINCT (SELECT random() + x)) FROM (SELECT g % 2 AS x FROM generate_series(1, 20) g) t;
 SELECT count(*), count(DISTINCT r) FROM (SELECT g % 2 AS x FROM generate_series(1, 20) g) t, LATERAL (SELECT random() AS r FROM generate_series(x, 2)) s;
+SELECT count(*) FROM (SELECT (SELECT name FROM stores), (SELECT max(amount) FROM stores) FROM events) t

@@ -26,3 +26,4 @@ SELECT '{}' @@ '$.a'
 SELECT (1, 2) IS DISTINCT FROM NULL
 SELECT * FROM CAST(1 AS text)
 SELECT numeric(4, -1) '1.25'
+SELECT substring('abcdef', '2', '3')

@@ -3,19 +3,25 @@ package com.sonmar.testsupport;
 import java.util.List;
 
 /** How the result of a generated query compares with PostgreSQL's. */
-enum Verdict {
+public enum Verdict {
     EQUAL_ROWS,
+    /** The rows differ only where PostgreSQL's own results vary with the order of its input. */
+    EQUAL_WHERE_SPECIFIED,
+    /** The rows differ for a reason that the test lists. */
+    KNOWN_DIFFERENCE,
     /** Both systems raise an error. */
     REJECTED,
     /** Only PostgreSQL rejects the query, for a reason other than a value. */
     ACCEPTED_BY_SONMAR_ONLY,
     UNSUPPORTED,
-    /** A value causes an error in one system only. SQL does not specify which expressions are evaluated on which rows. */
+    /** PostgreSQL rejects a value that only one system reaches. SQL does not specify which values are evaluated. */
     EVALUATION_ORDER,
     WRONG;
 
-    static Verdict compareResults(QueryResult actual, QueryResult expected) {
-        if (actual.state().startsWith("XX") || actual.state().startsWith("08")) {
+    public static Verdict compareResults(QueryResult actual, QueryResult expected) {
+        if (actual.state().startsWith("XX")
+                || actual.state().startsWith("08")
+                || expected.state().startsWith("080")) {
             return WRONG;
         }
         if (!expected.isSuccess()) {
@@ -23,9 +29,6 @@ enum Verdict {
         }
         if (actual.state().equals("0A000") || (actual.state().equals("53200") && hasLongValue(expected))) {
             return UNSUPPORTED;
-        }
-        if (actual.isDataError()) {
-            return EVALUATION_ORDER;
         }
         return actual.findDifference(expected).isEmpty() ? EQUAL_ROWS : WRONG;
     }

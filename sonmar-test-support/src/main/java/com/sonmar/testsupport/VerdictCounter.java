@@ -12,7 +12,10 @@ public final class VerdictCounter {
     private final Queue<String> failures = new ConcurrentLinkedQueue<>();
 
     public void compareResults(String sql, QueryResult actual, QueryResult expected) {
-        Verdict verdict = Verdict.compareResults(actual, expected);
+        recordVerdict(Verdict.compareResults(actual, expected), sql, actual, expected);
+    }
+
+    public void recordVerdict(Verdict verdict, String sql, QueryResult actual, QueryResult expected) {
         counts.merge(verdict, 1, Integer::sum);
         if (verdict != Verdict.EQUAL_ROWS && verdict != Verdict.REJECTED) {
             String line = String.join(
@@ -32,10 +35,18 @@ public final class VerdictCounter {
         return List.copyOf(failures);
     }
 
+    public int getCount(Verdict verdict) {
+        return counts.getOrDefault(verdict, 0);
+    }
+
+    /** Returns the number of queries that at least one system answered. */
+    public int getAcceptedCount() {
+        return counts.values().stream().mapToInt(Integer::intValue).sum() - getCount(Verdict.REJECTED);
+    }
+
     /** Returns the fraction of the queries for which both systems returned equal rows. */
     public double getEqualFraction() {
-        return counts.getOrDefault(Verdict.EQUAL_ROWS, 0)
-                / counts.values().stream().mapToDouble(Integer::doubleValue).sum();
+        return getCount(Verdict.EQUAL_ROWS) / (double) (getAcceptedCount() + getCount(Verdict.REJECTED));
     }
 
     @Override

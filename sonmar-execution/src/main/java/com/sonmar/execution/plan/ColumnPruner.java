@@ -83,13 +83,18 @@ public final class ColumnPruner {
     private static Pruned pruneInput(PlanNode node, BitSet required) {
         PlanNode input = Plans.getInputs(node).getFirst();
         // Removing an unused operator would change the row identities that random() hashes.
-        boolean keepsAll = Plans.isVolatile(node)
-                && Plans.containsNode(input, part -> part instanceof PlanNode.Window || part instanceof PlanNode.Apply);
+        boolean keepsAll = Plans.isVolatile(node) && Plans.containsNode(input, ColumnPruner::isRemovable);
         return pruneNode(
                 input,
                 keepsAll
                         ? createRange(0, input.getOutputTypes().size())
                         : addColumns(required, Plans.getExpressions(node)));
+    }
+
+    private static boolean isRemovable(PlanNode node) {
+        return node instanceof PlanNode.Window
+                || node instanceof PlanNode.Apply
+                || (node instanceof PlanNode.Join join && join.joinType() == JoinType.SINGLE);
     }
 
     private static Pruned pruneAggregate(PlanNode.Aggregate aggregate, BitSet required) {
@@ -107,6 +112,9 @@ public final class ColumnPruner {
 
     private static Pruned pruneJoin(PlanNode.Join join, BitSet required) {
         int leftCount = join.left().getOutputTypes().size();
+        if (join.joinType() == JoinType.SINGLE && required.length() <= leftCount) {
+            return pruneNode(join.left(), required);
+        }
         BitSet columns = addColumns(required, List.of(join.condition()));
         PlanNode pruned = new PlanNode.Join(
                 join.joinType(),

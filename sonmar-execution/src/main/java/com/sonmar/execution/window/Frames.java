@@ -90,7 +90,9 @@ final class Frames {
         SortKey order = window.order().getFirst();
         Expression key = Plans.getColumns(window.input()).get(order.column());
         String operator = (kind == BoundKind.FOLLOWING) == order.descending() ? "-" : "+";
-        Expression operand = key.type().kind() == TypeKind.BIGINT ? Expressions.cast(key, DataType.NUMERIC) : key;
+        boolean canOverflow = key.type().kind() == TypeKind.BIGINT
+                || (offset.object() instanceof Long distance && distance > Long.MAX_VALUE / 2);
+        Expression operand = canOverflow ? Expressions.cast(key, DataType.NUMERIC) : key;
         Expression limit = FunctionResolver.createCall(operator, List.of(operand, new Expression.Constant(offset)));
         Batch operands = new Projection(
                         Expressions.getChildren(FunctionResolver.createCall("<", List.of(key, limit))), context)

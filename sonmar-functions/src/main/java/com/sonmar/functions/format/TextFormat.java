@@ -142,7 +142,10 @@ public final class TextFormat {
                 Jsonb.parse(text);
                 yield ByteString.ofUtf8(text);
             }
-            case OID -> checkOid(NumberText.parseInteger(DataType.BIGINT, text));
+            case OID -> {
+                long value = NumberText.parseInteger(DataType.BIGINT, text);
+                yield value == (int) value ? Integer.toUnsignedLong((int) value) : checkOid(value);
+            }
             case REGCLASS, REGTYPE, REGNAMESPACE, REGROLE -> throw createAliasError(type);
             case ARRAY -> parseArray(requireNonNull(type.elementType()), text);
             case TEXT, VARCHAR, UNKNOWN, UUID -> throw new IllegalArgumentException(type + " is parsed from bytes");

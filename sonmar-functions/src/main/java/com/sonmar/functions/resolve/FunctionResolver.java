@@ -116,6 +116,12 @@ public final class FunctionResolver {
             // Between untyped literals, PostgreSQL chooses its text search.
             throw createUndefinedError(name, types);
         }
+        if (name.equals("substring")
+                && types.size() == 3
+                && types.subList(1, 3).stream().allMatch(DataType.UNKNOWN::equals)) {
+            // PostgreSQL reads two untyped arguments as a SIMILAR pattern and its escape character.
+            throw createUndefinedError(name, types);
+        }
         List<ScalarFunction> overloads = FunctionRegistry.getOverloads(name);
         List<ScalarFunction> candidates =
                 OverloadSelector.select(overloads, Transforms.mapList(types, DataType::kind), isOperator(name));

@@ -54,6 +54,7 @@ public final class TypeCoercion {
         }
         return types.stream()
                 .filter(type -> type.kind() != TypeKind.UNKNOWN)
+                .filter(type -> type.kind() != TypeKind.VARCHAR || type.scale() != 0)
                 .findFirst()
                 .filter(TypeOids.NAME::equals)
                 .orElse(common);

@@ -140,12 +140,13 @@ public final class Casts {
     }
 
     private static Kernel limitLength(DataType target, CastContext castContext) {
+        boolean truncates = castContext == CastContext.EXPLICIT || target.equals(TypeOids.NAME);
         return Kernels.mapBytes(
                 target,
                 (data, start, end, _, output) -> output.appendBytes(
                         data,
                         start,
-                        castContext == CastContext.EXPLICIT
+                        truncates
                                 ? Utf8.skipCharacters(data, start, end, target.precision())
                                 : Utf8.fitLength(target, data, start, end)));
     }

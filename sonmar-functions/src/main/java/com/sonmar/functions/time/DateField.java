@@ -28,10 +28,10 @@ public enum DateField {
     DOY,
     ISOYEAR,
     EPOCH,
-    JULIAN,
+    JULIAN("j jd"),
     TIMEZONE,
-    TIMEZONE_HOUR,
-    TIMEZONE_MINUTE;
+    TIMEZONE_HOUR("timezone_h"),
+    TIMEZONE_MINUTE("timezone_m");
 
     private static final Map<String, DateField> FIELDS_BY_SPELLING = new HashMap<>();
 

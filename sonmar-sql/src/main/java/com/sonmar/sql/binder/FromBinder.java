@@ -108,7 +108,7 @@ final class FromBinder {
                 .toList();
         List<Expression> primaryKey =
                 table.primaryKey().stream().map(columns::get).toList();
-        Table entry = new Table(alias == null ? table.name() : alias.name(), fields, primaryKey, null);
+        Table entry = new Table(alias == null ? table.name() : alias.name(), fields, names, primaryKey, null);
         return new Source(scan, new Scope(List.of(entry), fields));
     }
 
@@ -156,7 +156,12 @@ final class FromBinder {
         BoundQuery query = relations.findRelation(context, reference);
         Source source =
                 query == null ? bindScan(context.getTable(reference), alias) : toSource(query, reference.name(), alias);
-        return new Source(source.relation(), source.scope().withReference(reference));
+        List<String> rowNames = query == null
+                ? context.getTable(reference).columns().stream()
+                        .map(Column::name)
+                        .toList()
+                : query.names();
+        return new Source(source.relation(), source.scope().withReference(reference, rowNames));
     }
 
     /** The alias of a function with one column also names that column. */

@@ -1,5 +1,6 @@
 package com.sonmar.sql.binder;
 
+import com.google.common.collect.Streams;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Value;
 import com.sonmar.sql.syntax.ExpressionNode;
@@ -12,7 +13,6 @@ import com.sonmar.sql.syntax.SqlException;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Expresses the aggregates of {@code json}, and the conversion of a table's row to JSON, with other functions. */
@@ -60,10 +60,12 @@ final class JsonCalls {
         }
         return createCall(
                 "json row",
-                table.fields().stream()
-                        .filter(field -> !field.hidden())
-                        .flatMap(field -> Stream.of(
-                                createText(field.name()), new ColumnName(argument.offset(), tableName, field.name())))
+                Streams.zip(
+                                table.rowNames().stream(),
+                                table.fields().stream().filter(field -> !field.hidden()),
+                                (name, field) -> List.of(
+                                        createText(name), new ColumnName(argument.offset(), tableName, field.name())))
+                        .flatMap(List::stream)
                         .toArray(ExpressionNode[]::new));
     }
 

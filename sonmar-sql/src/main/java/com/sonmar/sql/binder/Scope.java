@@ -24,10 +24,16 @@ record Scope(List<Table> tables, List<Field> fields) {
     /** A {@code hidden} field is not a part of {@code *}. */
     record Field(String name, Expression value, boolean hidden) {}
 
-    /** {@code reference} is null unless the table is a relation of the catalog. */
+    /**
+     * One item of FROM.
+     *
+     * @param rowNames the names of the visible fields in the row as a value
+     * @param reference null unless the table is a relation of the catalog
+     */
     record Table(
             String name,
             List<Field> fields,
+            List<String> rowNames,
             List<Expression> primaryKey,
             @Nullable TableReference reference) {}
 
@@ -36,7 +42,7 @@ record Scope(List<Table> tables, List<Field> fields) {
         List<Field> fields = IntStream.range(0, names.size())
                 .mapToObj(index -> new Field(names.get(index), values.get(index), false))
                 .toList();
-        return new Scope(List.of(new Table(tableName, fields, List.of(), null)), fields);
+        return new Scope(List.of(new Table(tableName, fields, names, List.of(), null)), fields);
     }
 
     static List<Expression> shiftAll(List<Expression> expressions, int distance) {
@@ -50,16 +56,18 @@ record Scope(List<Table> tables, List<Field> fields) {
                         .map(table -> new Table(
                                 table.name(),
                                 shiftFields(table.fields(), distance),
+                                table.rowNames(),
                                 shiftAll(table.primaryKey(), distance),
                                 table.reference()))
                         .toList(),
                 shiftFields(fields, distance));
     }
 
-    /** Returns this scope of one table, which {@code reference} names. */
-    Scope withReference(TableReference reference) {
+    /** Returns this scope of one table, which {@code reference} names. Column aliases do not change its {@code rowNames}. */
+    Scope withReference(TableReference reference, List<String> rowNames) {
         Table table = tables.getFirst();
-        return new Scope(List.of(new Table(table.name(), table.fields(), table.primaryKey(), reference)), fields);
+        return new Scope(
+                List.of(new Table(table.name(), table.fields(), rowNames, table.primaryKey(), reference)), fields);
     }
 
     Scope concatenate(Scope right) {
