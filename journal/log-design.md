@@ -53,6 +53,7 @@ leader has nothing to load or undo. To make the state outlive trimming there wer
 | Checkpoint entries in the log before each trim (chosen) | Replication, recovery and repair already cover them. Each trim rewrites the live records before it, about 45 bytes each. |
 
 Records carry an age, not a timestamp, and expire on the monotonic clock, so clock skew cannot shorten retention.
+Idempotency keys later left the heap and the checkpoints: see [idempotency-storage.md](idempotency-storage.md).
 
 **Attempts name their epoch.** A delayed attempt is void once its epoch is sealed. That lets the client report a refusal as
 definite after a failover, instead of an unknown outcome.
@@ -126,8 +127,6 @@ Three processes with 256 MiB of heap each, at 10 MB/s. All 11,445 appends were a
 ## Limits
 
 - Trimming is per shard, so a table whose tiering stalls keeps the other tables' entries on the log disks.
-- Idempotency records may fill a third of the heap, at about 64 bytes for each part. Beyond that, appends with a new key are
-  refused until records expire.
 - Corruption is found by a read or a restart; nothing scrubs the disk. If the only copy of an unacknowledged entry turns out
   corrupt during a seal, the seal waits until that node is restarted.
 - Among conditional appends to one key, one always wins, but a steady stream of unconditional ones can starve them.

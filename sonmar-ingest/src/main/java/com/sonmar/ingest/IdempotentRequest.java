@@ -14,29 +14,41 @@ import com.sonmar.log.IdempotentPart;
 import com.sonmar.log.LogClient;
 import com.sonmar.log.RequestRegistration;
 import com.sonmar.union.Cut;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.UUID;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One attempt of a write with an idempotency key. The key is registered with a digest, and with the cut if the write
  * depends on one, before any part is appended. Later attempts build the same parts, which the shards deduplicate.
+ *
+ * <p>The registration also fixes positions that the shards had reached before it, and thus before every part.
  */
 final class IdempotentRequest {
     private static final int MAX_KEY_LENGTH = 1024;
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
     private static final long UNKNOWN_ROW_COUNT = -1;
 
     private final LogClient log;
     private final String clientKey;
     private final String scopedKey;
     private final WriteOutcome outcome;
+    private IntToLongFunction minPositionByShard = _ -> 0;
 
-    /** The context of a registration. {@code attemptId} tells the first attempt from a retry. */
+    /**
+     * The context of a registration. {@code attemptId} tells the first attempt from a retry.
+     *
+     * @param minPositions one for each shard that has a part, in shard order; null with a cut, and in format version 1
+     */
     record Attempt(
-            int formatVersion, String attemptId, @Nullable Cut cut) {}
+            int formatVersion,
+            String attemptId,
+            @Nullable Cut cut,
+            @Nullable List<Long> minPositions) {}
 
     IdempotentRequest(LogClient log, TableDefinition table, String clientKey, WriteOutcome outcome) {
         if (clientKey.isEmpty() || clientKey.length() > MAX_KEY_LENGTH) {
@@ -53,18 +65,27 @@ final class IdempotentRequest {
         return Hashing.murmur3_128().hashUnencodedChars(scopedKey).asLong();
     }
 
-    IdempotentPart getPartIdentity(int index) {
-        return new IdempotentPart(scopedKey, index);
+    IdempotentPart getPartIdentity(int index, int shard) {
+        return new IdempotentPart(scopedKey, index).withMinPosition(minPositionByShard.applyAsLong(shard));
     }
 
     /** Registers rows that do not depend on a cut. The digest covers the split too, so a match implies equal parts. */
-    void registerParts(List<Part> parts) {
+    void registerParts(List<Part> parts, List<Long> recentPositions) {
         Hasher digest = Hashing.sha256().newHasher();
         for (Part part : parts) {
             byte[] payload = part.getPayload();
             digest.putInt(part.shard()).putInt(payload.length).putBytes(payload);
         }
-        register(List.of(digest.hash().asBytes()), null);
+        int[] shards = parts.stream().mapToInt(Part::shard).sorted().distinct().toArray();
+        RequestRegistration first = register(
+                List.of(digest.hash().asBytes()),
+                null,
+                Arrays.stream(shards).mapToObj(recentPositions::get).toList());
+        List<Long> minPositions =
+                MessageCodec.decode(first.context(), Attempt.class).minPositions();
+        if (minPositions != null) {
+            minPositionByShard = shard -> minPositions.get(Arrays.binarySearch(shards, shard));
+        }
     }
 
     /**
@@ -75,11 +96,14 @@ final class IdempotentRequest {
         byte[] planDigest = computeDigest(options.timeZone(), MessageCodec.encode(command));
         String text = options.requestText();
         byte[] textDigest = text == null ? planDigest : computeDigest(options.timeZone(), text.getBytes(UTF_8));
-        RequestRegistration first = register(List.of(planDigest, textDigest), freshCut);
-        return Bytes.indexOf(first.digest(), planDigest) == 0
-                ? Optional.of(requireNonNull(
-                        MessageCodec.decode(first.context(), Attempt.class).cut()))
-                : Optional.empty();
+        RequestRegistration first = register(List.of(planDigest, textDigest), freshCut, null);
+        if (Bytes.indexOf(first.digest(), planDigest) != 0) {
+            return Optional.empty();
+        }
+        Cut firstCut = requireNonNull(
+                MessageCodec.decode(first.context(), Attempt.class).cut());
+        minPositionByShard = firstCut.positions()::get;
+        return Optional.of(firstCut);
     }
 
     /** Records the final row count, for retries that arrive after the registered cut has expired. */
@@ -111,8 +135,8 @@ final class IdempotentRequest {
     }
 
     /** Returns the key's first registration, which must have one of {@code digests}. */
-    private RequestRegistration register(List<byte[]> digests, @Nullable Cut cut) {
-        Attempt attempt = new Attempt(FORMAT_VERSION, UUID.randomUUID().toString(), cut);
+    private RequestRegistration register(List<byte[]> digests, @Nullable Cut cut, @Nullable List<Long> minPositions) {
+        Attempt attempt = new Attempt(FORMAT_VERSION, UUID.randomUUID().toString(), cut, minPositions);
         RequestRegistration first = Futures.getResult(log.registerRequest(
                 scopedKey,
                 new RequestRegistration(Bytes.concat(digests.toArray(byte[][]::new)), MessageCodec.encode(attempt))));
@@ -124,7 +148,7 @@ final class IdempotentRequest {
         if (!firstAttempt.equals(attempt)) {
             outcome.markPossiblyWritten();
         }
-        if (firstAttempt.formatVersion() != FORMAT_VERSION) {
+        if (firstAttempt.formatVersion() > FORMAT_VERSION) {
             throw SqlState.FEATURE_NOT_SUPPORTED.toException(
                     "idempotency key \"%s\" was registered in format version %d",
                     clientKey, firstAttempt.formatVersion());

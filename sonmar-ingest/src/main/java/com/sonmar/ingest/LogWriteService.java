@@ -23,6 +23,7 @@ public final class LogWriteService implements WriteService {
     public LogWriteService(LogClient log, CutResolver cuts, QueryRunner queries, Settings settings) {
         context = new WriteContext(
                 log,
+                new RecentPositions(log),
                 cuts,
                 queries,
                 new AppendCoalescer(log),

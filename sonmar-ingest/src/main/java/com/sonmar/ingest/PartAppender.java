@@ -62,7 +62,10 @@ final class PartAppender {
             return IntStream.range(0, parts.size())
                     .mapToObj(index -> new Append(
                             parts.get(index),
-                            request == null ? null : request.getPartIdentity(index),
+                            request == null
+                                    ? null
+                                    : request.getPartIdentity(
+                                            index, parts.get(index).shard()),
                             evaluatedAt,
                             null))
                     .toList();

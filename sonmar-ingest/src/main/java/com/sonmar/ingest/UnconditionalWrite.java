@@ -53,7 +53,7 @@ final class UnconditionalWrite implements BufferedWrite {
             sentParts = sentParts.stream()
                     .map(part -> part instanceof Part.Unencoded small ? small.encode() : part)
                     .toList();
-            request.registerParts(sentParts);
+            request.registerParts(sentParts, context.recentPositions().getPositions());
         }
         PartAppender.appendAll(context, table, PartAppender.Append.createAll(sentParts, request, null), outcome);
         return rowCounts;

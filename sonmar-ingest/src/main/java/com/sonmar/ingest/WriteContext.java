@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** What the transactions of one gateway share. */
 record WriteContext(
         LogClient log,
+        RecentPositions recentPositions,
         CutResolver cuts,
         QueryRunner queries,
         AppendCoalescer coalescer,

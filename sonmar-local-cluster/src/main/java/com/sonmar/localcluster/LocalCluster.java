@@ -128,7 +128,7 @@ public final class LocalCluster implements AutoCloseable {
         return getStatus(spec.getNode(name));
     }
 
-    /** Waits until every node is healthy and SQL works on every gateway. */
+    /** Waits until every node is healthy, except for a full disk, and SQL works on every gateway. */
     public void waitUntilReady() {
         waitUntilReady(List.of());
     }
@@ -281,7 +281,7 @@ public final class LocalCluster implements AutoCloseable {
 
     private void waitUntilReady(List<Launch> launches) {
         long deadline = computeDeadline(START_TIMEOUT);
-        spec.nodes().forEach(node -> requireCheck(node, Readiness::checkHealth, launches, deadline));
+        spec.nodes().forEach(node -> requireCheck(node, Readiness::checkServesReads, launches, deadline));
         spec.getNodes(Role.GATEWAY).forEach(node -> requireCheck(node, Readiness::checkSql, launches, deadline));
     }
 

@@ -1,14 +1,18 @@
 package com.sonmar.localcluster;
 
+import com.sonmar.node.Health;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
+import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.Optional;
-import java.util.function.IntPredicate;
+import java.util.Set;
+import java.util.function.Predicate;
 
 /** Checks whether a node serves. Each check returns what is wrong, or nothing. */
 final class Readiness {
@@ -17,11 +21,16 @@ final class Readiness {
     private Readiness() {}
 
     static Optional<String> checkHttp(NodeStatus node) {
-        return checkHealthStatus(node, _ -> true);
+        return checkHealthBody(node, _ -> true);
     }
 
     static Optional<String> checkHealth(NodeStatus node) {
-        return checkHealthStatus(node, status -> status == HttpURLConnection.HTTP_OK);
+        return checkHealthBody(node, Health.READY.getBody()::equals);
+    }
+
+    /** Accepts a full disk, which only a running cluster can trim. */
+    static Optional<String> checkServesReads(NodeStatus node) {
+        return checkHealthBody(node, Set.of(Health.READY.getBody(), Health.READ_ONLY.getBody())::contains);
     }
 
     static Optional<String> checkSql(NodeStatus gateway) {
@@ -35,7 +44,7 @@ final class Readiness {
         }
     }
 
-    private static Optional<String> checkHealthStatus(NodeStatus node, IntPredicate isExpected) {
+    private static Optional<String> checkHealthBody(NodeStatus node, Predicate<String> isExpected) {
         try {
             HttpURLConnection connection =
                     (HttpURLConnection) node.getHttpUri("/health").toURL().openConnection(Proxy.NO_PROXY);
@@ -43,7 +52,10 @@ final class Readiness {
             connection.setReadTimeout(TIMEOUT_SECONDS * 1000);
             try {
                 int status = connection.getResponseCode();
-                return isExpected.test(status) ? Optional.empty() : Optional.of("GET /health returned " + status);
+                InputStream content =
+                        status == HttpURLConnection.HTTP_OK ? connection.getInputStream() : connection.getErrorStream();
+                String body = content == null ? "" : new String(content.readAllBytes(), StandardCharsets.UTF_8);
+                return isExpected.test(body) ? Optional.empty() : Optional.of("GET /health returned " + status);
             } finally {
                 connection.disconnect();
             }

@@ -87,6 +87,11 @@ public final class LogNode implements RoleService {
     }
 
     @Override
+    public boolean isReadOnly() {
+        return !server.isWritable();
+    }
+
+    @Override
     public void startDrain() {
         server.startDrain();
     }

@@ -50,7 +50,7 @@ public final class LogServer {
     private final ShardReader reader;
     private final int shardCount;
     private final List<Long> startPositions;
-    private final Duration idempotencyRetention;
+
     /** The shards whose record is known. */
     private final Map<Integer, Shard> shards = new TreeMap<>();
 
@@ -71,7 +71,6 @@ public final class LogServer {
         this.environment = environment;
         shardCount = cluster.shardCount();
         startPositions = cluster.startPositions();
-        idempotencyRetention = settings.get(LogServerSettings.IDEMPOTENCY_RETENTION);
         EventLoop loop = environment.loop();
         long diskId = DiskIdentity.loadDiskId(environment.disk(), cluster.logId(), environment.random());
         Replica self = new Replica(member.name(), member.incarnation(), diskId, member.zone(), member.rpcAddress());
@@ -136,6 +135,11 @@ public final class LogServer {
      */
     public boolean isReady() {
         return isReady;
+    }
+
+    /** Returns false while this node's disk refuses appends. It is thread-safe. */
+    public boolean isWritable() {
+        return isWritable;
     }
 
     /** Makes the other nodes place this node's shards elsewhere. It is thread-safe. */
@@ -225,6 +229,7 @@ public final class LogServer {
         return new PeerProtocol.NodeStatus(
                 context.self(),
                 context.wal().isWritable(),
+                context.wal().getHeadroomBytes(),
                 context.wal().isSlow(),
                 isDraining,
                 liveIncarnations,
@@ -248,7 +253,7 @@ public final class LogServer {
             }
         }
         shards.values().forEach(Shard::runTick);
-        context.store().reclaimSegments();
+        context.store().updateDiskSpace();
         if (!isReady && shards.size() == shardCount && shards.values().stream().allMatch(Shard::isHealthy)) {
             LOGGER.info("log node {} is ready", context.self().name());
             isReady = true;
@@ -288,7 +293,7 @@ public final class LogServer {
     }
 
     private void expireWriteRecords() {
-        context.store().expireWriteRecords(idempotencyRetention);
+        context.store().expireWriteRecords(context.options().keys().retention());
         context.loop().schedule(EXPIRY_INTERVAL, this::expireWriteRecords);
     }
 }

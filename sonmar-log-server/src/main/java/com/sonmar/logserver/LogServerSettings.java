@@ -3,6 +3,7 @@ package com.sonmar.logserver;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.settings.Setting;
 import com.sonmar.common.settings.Settings;
+import com.sonmar.logserver.replication.KeyOptions;
 import com.sonmar.logserver.replication.ReplicationOptions;
 import com.sonmar.logserver.wal.WalOptions;
 import java.time.Duration;
@@ -23,7 +24,9 @@ public final class LogServerSettings {
     public static final Setting<Long> MAX_SPARE_SIZE = Setting.ofByteSize(
             "log.max-spare-size", "256MiB", "The trimmed write-ahead log files that a node keeps for reuse.");
     public static final Setting<Long> MIN_FREE_SIZE = Setting.ofByteSize(
-            "log.min-free-size", "128MiB", "The free disk space below which a log node refuses appends.");
+            "log.min-free-size",
+            "128MiB",
+            "The free disk space, besides two write-ahead log files, below which a log node refuses appends.");
     public static final List<Setting<?>> ALL = List.of(
             FAILURE_TIMEOUT,
             REBALANCE_DELAY,
@@ -36,6 +39,7 @@ public final class LogServerSettings {
     private static final long MIN_SEGMENT_BYTES = 1 << 10;
     private static final long MAX_SEGMENT_BYTES = 1 << 30;
     private static final long MAX_QUEUED_BYTES = 64 << 20;
+    private static final long MAX_RUN_HEAP_BYTES = 2 << 20;
     private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
 
     private LogServerSettings() {}
@@ -57,13 +61,16 @@ public final class LogServerSettings {
         return Math.min(settings.get(CACHE_SIZE), HEAP_BYTES / 8);
     }
 
-    /** Idempotency records may fill a third of the heap, and key hashes an eighth if a node leads every shard. */
+    /** Idempotency keys and entry indexes may fill half of the heap, and key hashes an eighth if a node leads every shard. */
     static ReplicationOptions getReplicationOptions(Settings settings, int shardCount) {
         long shardHeapBytes = HEAP_BYTES / shardCount;
         return new ReplicationOptions(
                 settings.get(FAILURE_TIMEOUT),
                 settings.get(REBALANCE_DELAY),
-                shardHeapBytes / 3,
+                new KeyOptions(
+                        settings.get(IDEMPOTENCY_RETENTION),
+                        Math.min(MAX_RUN_HEAP_BYTES, shardHeapBytes / 10),
+                        shardHeapBytes / 2),
                 shardHeapBytes / 8 / Long.BYTES);
     }
 }

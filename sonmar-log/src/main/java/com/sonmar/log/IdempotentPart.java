@@ -1,9 +1,17 @@
 package com.sonmar.log;
 
-/** One part of a request with an idempotency key. A shard commits each part once, and remembers it for an hour. */
-public record IdempotentPart(String idempotencyKey, long part, boolean isStreamed) {
+/**
+ * One part of a request with an idempotency key. A shard commits each part once, and remembers it for an hour.
+ *
+ * @param minPosition no attempt of the request can be before this position, so the leader does not search older keys
+ */
+public record IdempotentPart(String idempotencyKey, long part, boolean isStreamed, long minPosition) {
     public IdempotentPart(String idempotencyKey, long part) {
-        this(idempotencyKey, part, false);
+        this(idempotencyKey, part, false, 0);
+    }
+
+    public IdempotentPart withMinPosition(long position) {
+        return new IdempotentPart(idempotencyKey, part, isStreamed, position);
     }
 
     /**
@@ -11,6 +19,6 @@ public record IdempotentPart(String idempotencyKey, long part, boolean isStreame
      * stream's highest sequence without a time limit, and treats any sequence up to it as a duplicate.
      */
     public static IdempotentPart ofStream(String streamName, long sequence) {
-        return new IdempotentPart(streamName, sequence, true);
+        return new IdempotentPart(streamName, sequence, true, 0);
     }
 }

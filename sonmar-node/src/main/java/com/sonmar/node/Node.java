@@ -25,6 +25,7 @@ import java.security.SecureRandom;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -52,7 +53,7 @@ public final class Node implements AutoCloseable {
 
     private final Closer resources;
     private final NodeContext context;
-    private final BooleanSupplier readiness;
+    private final Supplier<Health> health;
 
     private Node(Settings settings, Function<NodeContext, ? extends RoleService> startRole, Closer resources)
             throws IOException {
@@ -94,11 +95,11 @@ public final class Node implements AutoCloseable {
         metadata.registerMember();
         DrainHandler drainHandler = new DrainHandler(context, service, metadata::unregisterMember);
         drainHandler.registerMethods();
-        readiness = combineChecks(isPeerServing, () -> !drainHandler.isDraining() && service.isReady());
-        http.finishStart(readiness);
+        health = createHealthCheck(isPeerServing, drainHandler, service);
+        http.finishStart(health);
         Gauge.builder("sonmar.node.ready", () -> isReady() ? 1 : 0).register(http.getMeterRegistry());
         new DiskSpaceMetrics(dataDirectory.toFile()).bindTo(http.getMeterRegistry());
-        NodeReport.registerHandlers(transport, readiness, http.getMeterRegistry());
+        NodeReport.registerHandlers(transport, this::isReady, http.getMeterRegistry());
         LOG.info("{} has started", self.name());
     }
 
@@ -133,7 +134,7 @@ public final class Node implements AutoCloseable {
     }
 
     public boolean isReady() {
-        return readiness.getAsBoolean();
+        return health.get() == Health.READY;
     }
 
     /** Stops the role and then the parts that it uses. */
@@ -142,8 +143,14 @@ public final class Node implements AutoCloseable {
         closeResources(resources);
     }
 
-    private static BooleanSupplier combineChecks(BooleanSupplier first, BooleanSupplier second) {
-        return () -> first.getAsBoolean() && second.getAsBoolean();
+    private static Supplier<Health> createHealthCheck(
+            BooleanSupplier isPeerServing, DrainHandler drainHandler, RoleService service) {
+        return () -> {
+            if (!isPeerServing.getAsBoolean() || drainHandler.isDraining() || !service.isReady()) {
+                return Health.NOT_READY;
+            }
+            return service.isReadOnly() ? Health.READ_ONLY : Health.READY;
+        };
     }
 
     private static void closeResources(Closer resources) {

@@ -27,7 +27,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -50,7 +50,7 @@ public final class NodeHttpServer implements AutoCloseable {
     private final HttpServer server;
     private final NodeAddress address;
     private final PrometheusMeterRegistry meterRegistry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
-    private volatile BooleanSupplier readiness = () -> false;
+    private volatile Supplier<Health> healthCheck = () -> Health.NOT_READY;
     private final AtomicReference<HttpHandler> roleHandler = new AtomicReference<>(STARTING_HANDLER);
 
     NodeHttpServer(NodeAddress bindAddress, Settings settings) {
@@ -87,10 +87,10 @@ public final class NodeHttpServer implements AutoCloseable {
         return meterRegistry;
     }
 
-    void finishStart(BooleanSupplier readiness) {
+    void finishStart(Supplier<Health> healthCheck) {
         roleHandler.compareAndSet(
                 STARTING_HANDLER, exchange -> sendText(exchange, HttpURLConnection.HTTP_NOT_FOUND, "not found\n"));
-        this.readiness = readiness;
+        this.healthCheck = healthCheck;
     }
 
     @Override
@@ -146,11 +146,11 @@ public final class NodeHttpServer implements AutoCloseable {
     }
 
     private void sendHealth(HttpExchange exchange) throws IOException {
-        if (readiness.getAsBoolean()) {
-            sendText(exchange, HttpURLConnection.HTTP_OK, "ready\n");
-        } else {
-            sendText(exchange, HttpURLConnection.HTTP_UNAVAILABLE, "not ready\n");
-        }
+        Health health = healthCheck.get();
+        sendText(
+                exchange,
+                health == Health.READY ? HttpURLConnection.HTTP_OK : HttpURLConnection.HTTP_UNAVAILABLE,
+                health.getBody());
     }
 
     private static void sendText(HttpExchange exchange, int status, String text) throws IOException {

@@ -5,8 +5,13 @@ package com.sonmar.node;
  * the node joins the membership after that.
  */
 public interface RoleService extends AutoCloseable {
-    /** Returns whether {@code GET /health} answers 200. It is called on a virtual thread. */
+    /** Returns whether the role serves requests, without which {@code GET /health} fails. It is called on a virtual thread. */
     boolean isReady();
+
+    /** Returns whether the node's disk is full or failing, so that it refuses writes. {@code GET /health} then fails too. */
+    default boolean isReadOnly() {
+        return false;
+    }
 
     /** Starts handing over the role's data and work, without blocking. The node has left the membership. */
     default void startDrain() {}

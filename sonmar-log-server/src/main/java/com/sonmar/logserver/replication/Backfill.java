@@ -3,8 +3,8 @@ package com.sonmar.logserver.replication;
 import com.sonmar.log.protocol.EntryCodec;
 import com.sonmar.log.protocol.Epoch;
 import com.sonmar.log.protocol.Replica;
-import com.sonmar.log.protocol.SealedEpoch;
 import com.sonmar.log.protocol.ShardRecord;
+import com.sonmar.logserver.storage.EntryStore;
 import com.sonmar.logserver.storage.EpochLog;
 import com.sonmar.rpc.NodeAddress;
 import java.time.Duration;
@@ -57,8 +57,8 @@ final class Backfill {
         }
         isFetching = true;
         NodeAddress address = sources.get(sourceIndex % sources.size()).address();
-        var request =
-                new PeerProtocol.Fetch(record.shard(), gap.log().getEpoch(), gap.fromPosition(), gap.endPosition());
+        var request = new PeerProtocol.Fetch(
+                gap.log().getKind(), record.shard(), gap.log().getEpoch(), gap.fromPosition(), gap.endPosition());
         context.loop()
                 .handleResult(
                         context.rpc().call(address, PeerProtocol.FETCH, request, FETCH_TIMEOUT),
@@ -84,7 +84,8 @@ final class Backfill {
 
     private @Nullable Gap findGap() {
         Epoch epoch = record.epoch();
-        EpochLog openLog = context.store().getLog(record.shard(), epoch.number());
+        EpochLog openLog =
+                context.store().getEpoch(record.shard(), epoch.number()).entries();
         long acceptedEnd = epoch.replicas().contains(context.self()) ? openLog.getHighestEnd() : 0;
         Gap gap = findGap(openLog, Math.max(acceptedEnd, openEpochTargetEnd));
         // A leader cannot take writes, nor trim, without the sealed epochs, so it may use the disk's reserve.
@@ -92,10 +93,11 @@ final class Backfill {
         if (!epoch.hasNode(context.self().name()) || !hasSpace) {
             return gap;
         }
-        Iterator<SealedEpoch> newestFirst = record.sealedEpochs().reversed().iterator();
-        while (gap == null && newestFirst.hasNext()) {
-            SealedEpoch past = newestFirst.next();
-            gap = findGap(context.store().getLog(record.shard(), past.number()), past.endPosition());
+        Iterator<EntryStore.SealedLog> sealedLogs =
+                context.store().listSealedLogs(record).iterator();
+        while (gap == null && sealedLogs.hasNext()) {
+            EntryStore.SealedLog sealedLog = sealedLogs.next();
+            gap = findGap(sealedLog.log(), sealedLog.endPosition());
         }
         return gap;
     }

@@ -4,11 +4,15 @@ import com.sonmar.log.protocol.SealedEpoch;
 import com.sonmar.log.protocol.ShardRecord;
 import com.sonmar.log.protocol.WriteId;
 import com.sonmar.logserver.storage.EntryStore;
+import com.sonmar.logserver.storage.KeyedRecordTable;
 import com.sonmar.logserver.storage.WriteHistory;
 import com.sonmar.logserver.storage.WriteRecord;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.BiFunction;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,14 +34,43 @@ record ChainHistory(EntryStore store, ShardRecord record) {
         return id instanceof WriteId.Sequenced sequenced && getOpenHistory().isAbandoned(sequenced);
     }
 
-    /** Returns the records of the entries before {@code endPosition}, some repeatedly. Any thread may consume them. */
-    Stream<WriteRecord> copyRecords(long endPosition) {
-        List<Stream<WriteRecord>> copies = new ArrayList<>();
-        for (SealedEpoch past : record.sealedEpochs()) {
-            copies.add(getHistory(past).copyRecords(Math.min(endPosition, past.endPosition())));
-        }
-        copies.add(getOpenHistory().copyRecords(endPosition));
-        return copies.stream().flatMap(copy -> copy);
+    /** Returns the records of producers and streams before {@code endPosition}, by position. */
+    List<WriteRecord> listSequenceRecords(long endPosition) {
+        return sortDistinctRecords(
+                mapEpochs(endPosition, WriteHistory::streamSequenceRecords).flatMap(records -> records));
+    }
+
+    /** Returns the records of the keys in memory before {@code endPosition}, by position. */
+    List<WriteRecord> listKeyedRecords(long endPosition) {
+        return sortDistinctRecords(mapEpochs(
+                        endPosition, (history, end) -> history.getKeyedRecords().streamRecords(end))
+                .flatMap(records -> records));
+    }
+
+    /** Streams the positions of the keys in memory before {@code endPosition}, in any order and some repeatedly. */
+    LongStream streamKeyedPositions(long endPosition) {
+        return mapEpochs(
+                        endPosition, (history, end) -> history.getKeyedRecords().streamPositions(end))
+                .flatMapToLong(positions -> positions);
+    }
+
+    /** Applies {@code function} to each epoch's history and the end up to which it counts. */
+    private <T> Stream<T> mapEpochs(long endPosition, BiFunction<WriteHistory, Long, T> function) {
+        return Stream.concat(
+                record.sealedEpochs().stream()
+                        .map(past -> function.apply(getHistory(past), Math.min(endPosition, past.endPosition()))),
+                Stream.of(function.apply(getOpenHistory(), endPosition)));
+    }
+
+    /** A checkpoint repeats the records of earlier epochs. */
+    private static List<WriteRecord> sortDistinctRecords(Stream<WriteRecord> records) {
+        List<WriteRecord> distinctRecords = new ArrayList<>();
+        records.sorted(Comparator.comparingLong(WriteRecord::position)).forEachOrdered(next -> {
+            if (distinctRecords.isEmpty() || distinctRecords.getLast().position() != next.position()) {
+                distinctRecords.add(next);
+            }
+        });
+        return distinctRecords;
     }
 
     /** Returns the highest barrier version before {@code endPosition}, a position in the open epoch. */
@@ -52,18 +85,16 @@ record ChainHistory(EntryStore store, ShardRecord record) {
     }
 
     long getKeyedRecordBytes() {
-        long byteCount = getOpenHistory().getKeyedRecordBytes();
-        for (SealedEpoch past : record.sealedEpochs()) {
-            byteCount += getHistory(past).getKeyedRecordBytes();
-        }
-        return byteCount;
+        return mapEpochs(Long.MAX_VALUE, (history, _) -> history.getKeyedRecords())
+                .mapToLong(KeyedRecordTable::getHeapBytes)
+                .sum();
     }
 
     private WriteHistory getOpenHistory() {
-        return store.getLog(record.shard(), record.epoch().number()).getHistory();
+        return store.getEpoch(record.shard(), record.epoch().number()).history();
     }
 
     private WriteHistory getHistory(SealedEpoch past) {
-        return store.getLog(record.shard(), past.number()).getHistory();
+        return store.getEpoch(record.shard(), past.number()).history();
     }
 }

@@ -74,7 +74,7 @@ final class FollowerLink {
     }
 
     private void sendRequest(long firstPosition, List<byte[]> entries) {
-        var request = new PeerProtocol.Replicate(shard, log.getEpoch(), firstPosition, entries);
+        var request = new PeerProtocol.Replicate(log.getKind(), shard, log.getEpoch(), firstPosition, entries);
         int requestGeneration = generation;
         nextPosition = firstPosition + entries.size();
         inFlightCount++;

@@ -6,48 +6,41 @@ import com.sonmar.log.protocol.ClientProtocol;
 import com.sonmar.log.protocol.EntryCodec;
 import com.sonmar.log.protocol.EntryHeader;
 import com.sonmar.log.protocol.Epoch;
+import com.sonmar.log.protocol.KeyRun;
 import com.sonmar.log.protocol.Replica;
 import com.sonmar.log.protocol.ShardRecord;
 import com.sonmar.log.protocol.WriteId;
-import com.sonmar.logserver.storage.EpochLog;
 import com.sonmar.logserver.storage.WriteRecord;
-import java.util.ArrayList;
+import com.sonmar.logserver.wal.LogKind;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Orders the entries of one epoch. An entry goes to the followers and to the local WAL at the same time, and is
- * committed once any two of the replicas have fsynced it, with or without the leader.
- */
+/** Orders the entries of one epoch: answers a duplicate with its original, and refuses or appends any other entry. */
 final class Leader {
     private static final long MAX_UNCOMMITTED_BYTES = 8 << 20;
     private static final byte[] NO_REGISTRATION = new byte[0];
 
     private final ReplicationContext context;
-    private final EpochLog log;
+    private final QuorumWriter writer;
     private final CommitTracker commits;
     private final ConflictWindow conflicts;
     private final KeyQueue keyQueue;
     private final TableEnds tableEnds;
-    private final List<FollowerLink> links = new ArrayList<>();
     private ShardRecord record;
     private boolean hasSealedHistory;
-    private boolean isFlushScheduled;
     private boolean isStopped;
 
     Leader(ReplicationContext context, ShardRecord record) {
         this.context = context;
         this.record = record;
         Epoch epoch = record.epoch();
-        log = context.store().getLog(record.shard(), epoch.number());
-        commits = new CommitTracker(context.loop(), epoch.startPosition());
+        writer = new QuorumWriter(context, record, LogKind.ENTRIES);
+        commits = writer.getCommits();
         conflicts = new ConflictWindow(epoch.startPosition(), context.options().maxConflictHashCount());
         keyQueue = new KeyQueue(context.loop());
         tableEnds = new TableEnds(epoch.startPosition());
-        for (Replica follower : epoch.getFollowers()) {
-            links.add(new FollowerLink(context, record.shard(), log, follower, this::advanceCommit));
-        }
     }
 
     /** Takes a newer, unclaimed record of the same epoch. */
@@ -68,7 +61,7 @@ final class Leader {
     }
 
     long getAppendedEnd() {
-        return log.getHighestEnd();
+        return writer.getAppendedEnd();
     }
 
     /** Returns whether the leader knows all earlier writes and barriers, without which it serves no request. */
@@ -79,16 +72,14 @@ final class Leader {
 
     void stop() {
         isStopped = true;
-        links.forEach(FollowerLink::stop);
-        commits.failWaiters(SqlState.STATEMENT_COMPLETION_UNKNOWN.toException(
-                "epoch %d of shard %d was sealed before the request completed", log.getEpoch(), record.shard()));
+        writer.stop();
     }
 
     ClientProtocol.LeaderConfirmation confirmCut(ClientProtocol.CutRequest request) {
         long committedEnd = commits.getCommittedEnd();
         return new ClientProtocol.LeaderConfirmation(
                 record.shard(),
-                log.getEpoch(),
+                record.epoch().number(),
                 committedEnd,
                 getHistory().getBarrierVersion(committedEnd),
                 tableEnds.findChangedSlots(request.previousPositions().get(record.shard())));
@@ -97,20 +88,34 @@ final class Leader {
     CompletableFuture<ClientProtocol.AppendReply> append(ClientProtocol.Append request) {
         EntryCodec.verifyChecksum(request.entry());
         EntryHeader header = EntryCodec.decodeHeader(request.entry());
-        return keyQueue.runInOrder(header.tableId(), request, () -> appendNow(request, header));
+        return keyQueue.runInOrder(header.tableId(), request, () -> appendNow(request, header, request.minPosition()));
     }
 
-    private CompletableFuture<ClientProtocol.AppendReply> appendNow(ClientProtocol.Append request, EntryHeader header) {
+    /** No earlier attempt of {@code request} is before {@code searchedEnd}. */
+    private CompletableFuture<ClientProtocol.AppendReply> appendNow(
+            ClientProtocol.Append request, EntryHeader header, long searchedEnd) {
         if (isStopped) {
             throw SqlState.CANNOT_CONNECT_NOW.toException(
-                    "epoch %d of shard %d was sealed while the append waited for a reserved key",
-                    log.getEpoch(), record.shard());
+                    "epoch %d of shard %d was sealed while the append waited for a reserved key or a key block",
+                    record.epoch().number(), record.shard());
         }
         ChainHistory history = getHistory();
         WriteId id = header.writeId();
         WriteRecord original = id == null ? null : history.findRecord(id);
-        if (original != null) {
-            return replyAfterCommit(original.position(), original.rowCount(), original.registration());
+        if (original != null && original.position() >= request.minPosition()) {
+            return replyToDuplicate(original);
+        }
+        boolean isRegistration = header.kind() == EntryHeader.Kind.REGISTRATION;
+        if (id instanceof WriteId.Keyed keyedId) {
+            KeyRunReader reader = new KeyRunReader(context, record);
+            List<KeyRun> runs = reader.listCandidateRuns(keyedId, isRegistration, searchedEnd);
+            if (!runs.isEmpty()) {
+                // During the search, another attempt may be appended and even move to a newer run.
+                long manifestEnd = record.keys().endPosition();
+                return reader.searchRuns(runs, keyedId, request.minPosition())
+                        .thenCompose(found -> found.map(this::replyToDuplicate)
+                                .orElseGet(() -> appendNow(request, header, manifestEnd)));
+            }
         }
         if (id != null && history.isAbandoned(id)) {
             throw SqlState.STATEMENT_COMPLETION_UNKNOWN.toException("the producer has abandoned %s", id);
@@ -133,14 +138,21 @@ final class Leader {
                 || context.wal().isQueueFull()) {
             throw SqlState.CANNOT_CONNECT_NOW.toException("the append queue of shard %d is full", record.shard());
         }
+        DiskBudget budget = context.peers().getDiskBudget();
+        int entryBytes = request.entry().length;
+        if (header.kind() != EntryHeader.Kind.BARRIER
+                && !hasWritableQuorum(replica -> budget.fitsInRemainingShare(replica, entryBytes))) {
+            throw SqlState.CANNOT_CONNECT_NOW.toException("the disks of shard %d are nearly full", record.shard());
+        }
         conflicts.addChange(position, header.tableId(), request.keyHashes());
         tableEnds.addEntry(position, header.tableId());
+        budget.startAppend(entryBytes);
         appendEntry(request.entry());
-        boolean isRegistration = header.kind() == EntryHeader.Kind.REGISTRATION;
         return replyAfterCommit(
-                position,
-                header.rowCount(),
-                isRegistration ? EntryCodec.copyPayload(request.entry()) : NO_REGISTRATION);
+                        position,
+                        header.rowCount(),
+                        isRegistration ? EntryCodec.copyPayload(request.entry()) : NO_REGISTRATION)
+                .whenComplete((_, _) -> budget.completeAppend(entryBytes));
     }
 
     private ClientProtocol.@Nullable AppendRefused findRefusal(
@@ -154,28 +166,48 @@ final class Leader {
                     RefusalReason.STALE_CATALOG,
                     "catalog version " + header.catalogVersion() + " is below barrier version " + barrierVersion);
         }
+        if (request.minPosition() > getAppendedEnd()) {
+            // A retry would not find the entry.
+            return createRefusal(
+                    RefusalReason.UNAVAILABLE,
+                    "the idempotency key was registered at position " + request.minPosition()
+                            + ", which a restore has lost");
+        }
         Long sincePosition = request.unchangedSincePosition();
         if (sincePosition != null && conflicts.hasConflict(header.tableId(), request.keyHashes(), sincePosition)) {
             return createRefusal(RefusalReason.CONFLICT, "a key may have changed since position " + sincePosition);
         }
-        // Two followers commit without this node's disk, until one of them takes over.
-        long writableCount = record.epoch().getFollowers().stream()
-                        .filter(context.peers()::mayBeWritable)
-                        .count()
-                + (context.wal().isWritable() ? 1 : 0);
-        if (writableCount < 2) {
+        DiskBudget budget = context.peers().getDiskBudget();
+        if (!hasWritableQuorum(replica -> budget.fitsInShare(replica, request.entry().length))) {
             return createRefusal(RefusalReason.DISK_FULL, "the log's disks are full or failing");
         }
-        long maxBytes = context.options().maxKeyedRecordBytes();
-        if (header.writeId() instanceof WriteId.Keyed && history.getKeyedRecordBytes() >= maxBytes) {
+        if (header.writeId() instanceof WriteId.Keyed && getIdempotencyUsage() >= 1) {
             return createRefusal(
-                    RefusalReason.UNAVAILABLE, "idempotency keys fill their limit of " + maxBytes + " bytes of heap");
+                    RefusalReason.UNAVAILABLE,
+                    "idempotency keys and untrimmed entries fill their limit of "
+                            + context.options().keys().maxHeapBytes() + " bytes of heap");
         }
         return null;
     }
 
+    /** Two followers commit without this node's disk, until one of them takes over. */
+    private boolean hasWritableQuorum(Predicate<Replica> hasSpace) {
+        int writableCount = context.wal().isWritable() && hasSpace.test(context.self()) ? 1 : 0;
+        for (Replica follower : record.epoch().getFollowers()) {
+            if (context.peers().mayBeWritable(follower) && hasSpace.test(follower)) {
+                writableCount++;
+            }
+        }
+        return writableCount >= 2;
+    }
+
     double getIdempotencyUsage() {
-        return (double) getHistory().getKeyedRecordBytes() / context.options().maxKeyedRecordBytes();
+        return (double) context.store().getHeapBytes(record.shard())
+                / context.options().keys().maxHeapBytes();
+    }
+
+    private CompletableFuture<ClientProtocol.AppendReply> replyToDuplicate(WriteRecord original) {
+        return replyAfterCommit(original.position(), original.rowCount(), original.registration());
     }
 
     private ClientProtocol.AppendRefused createRefusal(RefusalReason reason, String message) {
@@ -189,29 +221,10 @@ final class Leader {
     }
 
     void appendEntry(byte[] entry) {
-        log.appendEntry(entry);
-        commits.addEntry(entry.length);
-        context.meters().counter("sonmar.log.appended.bytes").increment(entry.length);
-        if (!isFlushScheduled) {
-            isFlushScheduled = true;
-            context.loop().execute(() -> {
-                isFlushScheduled = false;
-                links.forEach(FollowerLink::sendEntries);
-                context.wal().runAfterSync(this::advanceCommit);
-            });
-        }
+        writer.appendEntry(entry);
     }
 
     void advanceCommit() {
-        if (isStopped) {
-            return;
-        }
-        long highestEnd = log.getDurableEnd();
-        long secondHighestEnd = 0;
-        for (FollowerLink link : links) {
-            secondHighestEnd = Math.max(secondHighestEnd, Math.min(highestEnd, link.getDurableEnd()));
-            highestEnd = Math.max(highestEnd, link.getDurableEnd());
-        }
-        commits.advanceTo(secondHighestEnd);
+        writer.advanceCommit();
     }
 }

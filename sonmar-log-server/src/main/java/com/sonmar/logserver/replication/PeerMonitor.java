@@ -35,6 +35,7 @@ public final class PeerMonitor {
     private final ReplicationOptions options;
     private final int shardCount;
     private final Map<NodeAddress, Peer> peers = new LinkedHashMap<>();
+    private final DiskBudget diskBudget = new DiskBudget();
     private Map<String, LiveNode> liveNodes = new TreeMap<>();
     private List<Placement.Node> view = List.of();
     private List<List<Replica>> placement = List.of();
@@ -54,6 +55,7 @@ public final class PeerMonitor {
         tick++;
         peers.keySet().retainAll(addresses);
         updateLiveNodes(ownStatus);
+        diskBudget.addReport(ownStatus, liveNodes.size(), diskBudget.getCompletedBytes());
         for (NodeAddress address : addresses) {
             if (!address.equals(self.address())) {
                 sendHeartbeat(address, peers.computeIfAbsent(address, _ -> new Peer()));
@@ -63,6 +65,7 @@ public final class PeerMonitor {
 
     private void sendHeartbeat(NodeAddress address, Peer peer) {
         long requestTick = tick;
+        long completedBytes = diskBudget.getCompletedBytes();
         Duration timeout = options.failureTimeout().multipliedBy(3);
         loop.handleResult(
                 rpc.call(address, PeerProtocol.HEARTBEAT, new PeerProtocol.Heartbeat(), timeout),
@@ -72,6 +75,7 @@ public final class PeerMonitor {
                         peer.statusRequestTick = requestTick;
                         peer.lastReplyTick = tick;
                         peer.undeliveredCount = 0;
+                        diskBudget.addReport(status, liveNodes.size(), completedBytes);
                     }
                 },
                 failure -> {
@@ -113,6 +117,10 @@ public final class PeerMonitor {
 
     public List<PeerProtocol.NodeStatus> getLiveStatuses() {
         return liveNodes.values().stream().map(LiveNode::status).toList();
+    }
+
+    DiskBudget getDiskBudget() {
+        return diskBudget;
     }
 
     List<Replica> getLiveReplicas() {

@@ -2,6 +2,7 @@ package com.sonmar.logserver.replication;
 
 import com.sonmar.log.protocol.Replica;
 import com.sonmar.log.protocol.ShardRecord;
+import com.sonmar.logserver.wal.LogKind;
 import com.sonmar.rpc.RpcMethod;
 import java.util.List;
 
@@ -27,11 +28,13 @@ public final class PeerProtocol {
     /**
      * A node's reply to a heartbeat.
      *
+     * @param headroomBytes how much more all leaders together may send it
      * @param liveIncarnations the nodes that answer its own heartbeats
      */
     public record NodeStatus(
             Replica replica,
             boolean isWritable,
+            long headroomBytes,
             boolean isSlow,
             boolean isDraining,
             List<Long> liveIncarnations,
@@ -45,7 +48,7 @@ public final class PeerProtocol {
     public record ShardStatus(int recordVersion, long completeEpoch) {}
 
     /** With no entries, it only asks for the follower's ends. */
-    public record Replicate(int shard, long epoch, long firstPosition, List<byte[]> entries) {}
+    public record Replicate(LogKind kind, int shard, long epoch, long firstPosition, List<byte[]> entries) {}
 
     /** An {@code acceptedEnd} before the request's end means that its entries would have left a gap. */
     public record ReplicateReply(long acceptedEnd, long durableEnd) {}
@@ -57,11 +60,11 @@ public final class PeerProtocol {
      * A fenced node's copy of the claimed epoch.
      *
      * @param acceptedEnd an original incarnation has not acknowledged and never will acknowledge anything beyond it
-     * @param missingEntryCount the entries of earlier epochs that it lacks
+     * @param missingEntryCount the key blocks and the entries of earlier epochs that it lacks
      */
     public record FenceReply(Replica replica, long acceptedEnd, long durableEnd, long missingEntryCount) {}
 
-    public record Fetch(int shard, long epoch, long fromPosition, long endPosition) {}
+    public record Fetch(LogKind kind, int shard, long epoch, long fromPosition, long endPosition) {}
 
     /** No entries means only that this node lacks the first one. */
     public record FetchReply(List<byte[]> entries) {}

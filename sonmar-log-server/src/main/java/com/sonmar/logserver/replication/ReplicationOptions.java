@@ -7,11 +7,10 @@ import java.time.Duration;
  *
  * @param failureTimeout a node that answers no heartbeat for this long is considered down
  * @param rebalanceDelay how long the set of live nodes must be unchanged before shards move for balance
- * @param maxKeyedRecordBytes the heap that one shard's idempotency records may fill
  * @param maxConflictHashCount the key hashes that one leader remembers for conditional appends
  */
 public record ReplicationOptions(
-        Duration failureTimeout, Duration rebalanceDelay, long maxKeyedRecordBytes, long maxConflictHashCount) {
+        Duration failureTimeout, Duration rebalanceDelay, KeyOptions keys, long maxConflictHashCount) {
     /** The interval of heartbeats and of every periodic check. */
     public static final Duration TICK_INTERVAL = Duration.ofMillis(100);
 

@@ -10,6 +10,7 @@ import com.sonmar.log.protocol.EntryCodec;
 import com.sonmar.log.protocol.Replica;
 import com.sonmar.log.protocol.ShardRecord;
 import com.sonmar.logserver.storage.EpochLog;
+import com.sonmar.logserver.wal.LogKind;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -35,6 +36,7 @@ public final class Shard {
     private ResealPolicy policy;
     private Backfill backfill;
     private @Nullable Leader leader;
+    private @Nullable KeyRunWriter keyRunWriter;
     private @Nullable Trimmer trimmer;
     private @Nullable Recovery recovery;
     private boolean isProposing;
@@ -83,7 +85,8 @@ public final class Shard {
         } else if (record.epoch().getLeader().equals(context.self())) {
             LOGGER.info("leading shard {} in {}", record.shard(), record.epoch());
             leader = new Leader(context, record);
-            trimmer = new Trimmer(context, leader);
+            keyRunWriter = new KeyRunWriter(context, leader);
+            trimmer = new Trimmer(context, leader, keyRunWriter);
         }
         backfill.stop();
         backfill = new Backfill(context, record);
@@ -95,10 +98,14 @@ public final class Shard {
         if (leader != null) {
             leader.stop();
         }
+        if (keyRunWriter != null) {
+            keyRunWriter.stop();
+        }
         if (recovery != null) {
             recovery.stop();
         }
         leader = null;
+        keyRunWriter = null;
         trimmer = null;
         recovery = null;
     }
@@ -108,6 +115,9 @@ public final class Shard {
         if (leader != null) {
             // The leader's own durable end also advances when a corrupt entry is replaced.
             leader.advanceCommit();
+        }
+        if (keyRunWriter != null) {
+            keyRunWriter.runTick();
         }
         Optional<ResealPolicy.Reason> reason = policy.runTick(record);
         if (isProposing) {
@@ -201,13 +211,13 @@ public final class Shard {
             throw createRoleError("has a full WAL queue");
         }
         request.entries().forEach(EntryCodec::verifyChecksum);
-        EpochLog log = getOpenLog();
+        EpochLog log = getOpenLog(request.kind());
         if (request.firstPosition() <= log.getHighestEnd()) {
             log.storeEntries(request.firstPosition(), request.entries());
         }
         CompletableFuture<PeerProtocol.ReplicateReply> reply = new CompletableFuture<>();
         context.wal().runAfterSync(() -> {
-            if (log == getOpenLog()) {
+            if (log == getOpenLog(request.kind())) {
                 reply.complete(new PeerProtocol.ReplicateReply(log.getHighestEnd(), log.getDurableEnd()));
             } else {
                 reply.completeExceptionally(createRoleError("has left epoch " + request.epoch()));
@@ -221,7 +231,7 @@ public final class Shard {
         checkEpoch(request.record().epoch().number());
         checkState(record.claimant() != null, "fence of shard %s has no claim", record.shard());
         backfill.copyOpenEpoch(request.targetEnd());
-        EpochLog log = getOpenLog();
+        EpochLog log = getOpenLog(LogKind.ENTRIES);
         // After a crash, entries beyond a gap may be a torn tail that no node can complete.
         boolean isOriginal = record.epoch().replicas().contains(context.self());
         return new PeerProtocol.FenceReply(
@@ -235,8 +245,8 @@ public final class Shard {
         return record.claimant() == null && record.epoch().getFollowers().contains(context.self());
     }
 
-    private EpochLog getOpenLog() {
-        return context.store().getLog(record.shard(), record.epoch().number());
+    private EpochLog getOpenLog(LogKind kind) {
+        return context.store().getEpoch(record.shard(), record.epoch().number()).getLog(kind);
     }
 
     private void checkEpoch(long epoch) {

@@ -10,6 +10,7 @@ import com.sonmar.log.protocol.ShardRecord;
 import com.sonmar.logserver.storage.EntryStore;
 import com.sonmar.logserver.storage.EpochLog;
 import com.sonmar.logserver.wal.EntryKey;
+import com.sonmar.logserver.wal.LogKind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -57,13 +58,13 @@ public final class ShardReader {
 
     /** Returns whatever this node has, committed or not, for a node that knows the end up to which it counts. */
     public CompletableFuture<PeerProtocol.FetchReply> fetch(PeerProtocol.Fetch request) {
-        EntryKey firstKey = new EntryKey(request.shard(), request.epoch(), request.fromPosition());
+        EntryKey firstKey = new EntryKey(request.kind(), request.shard(), request.epoch(), request.fromPosition());
         return readEntries(firstKey, request.endPosition(), MAX_FETCH_BYTES, null)
                 .thenApply(PeerProtocol.FetchReply::new);
     }
 
     private CompletableFuture<ClientProtocol.ReadReply> readRange(ReadRequest request, long epoch, long endPosition) {
-        EntryKey firstKey = new EntryKey(request.shard(), epoch, request.fromPosition());
+        EntryKey firstKey = new EntryKey(LogKind.ENTRIES, request.shard(), epoch, request.fromPosition());
         return readEntries(firstKey, endPosition, Math.clamp(request.maxBytes(), 1, MAX_READ_BYTES), request.tableId())
                 .thenApply(entries -> {
                     if (entries.isEmpty()) {
@@ -91,7 +92,7 @@ public final class ShardReader {
 
     private CompletableFuture<List<byte[]>> readEntries(
             EntryKey firstKey, long endPosition, int maxBytes, @Nullable Long tableId) {
-        EpochLog log = store.findLog(firstKey.shard(), firstKey.epoch());
+        EpochLog log = store.findLog(firstKey);
         if (log == null) {
             return CompletableFuture.completedFuture(List.of());
         }

@@ -9,28 +9,28 @@ import com.sonmar.logserver.storage.CheckpointCodec;
 import com.sonmar.logserver.storage.WriteRecord;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 
 /**
- * Trims a leader's shard in two steps: commit checkpoint entries that repeat the write records and the barrier version
- * of what is trimmed, then record the trim position. The untrimmed entries thus always determine a leader's state.
+ * Trims a leader's shard in three steps: move the idempotency keys of what is trimmed to a key run, commit checkpoint
+ * entries that repeat its sequence numbers and barrier version, and record the trim position. The space for the run was
+ * reserved with each key and a checkpoint is small, so a full disk can be trimmed.
  */
 final class Trimmer {
     private final ReplicationContext context;
     private final Leader leader;
+    private final KeyRunWriter keyRunWriter;
     private final TreeSet<Long> checkpointPositions = new TreeSet<>();
     /** This leader's last checkpoint allows a trim up to here. */
     private long coveredPosition;
 
     private boolean isWritingCheckpoint;
 
-    Trimmer(ReplicationContext context, Leader leader) {
+    Trimmer(ReplicationContext context, Leader leader, KeyRunWriter keyRunWriter) {
         this.context = context;
         this.leader = leader;
+        this.keyRunWriter = keyRunWriter;
     }
 
     CompletableFuture<ClientProtocol.TrimReply> trim(long position) {
@@ -49,6 +49,11 @@ final class Trimmer {
         if (isWritingCheckpoint) {
             throw SqlState.CANNOT_CONNECT_NOW.toException("shard %d is writing a checkpoint", record.shard());
         }
+        if (leader.getHistory().streamKeyedPositions(position).findAny().isPresent()) {
+            keyRunWriter.startRun();
+            throw SqlState.CANNOT_CONNECT_NOW.toException(
+                    "shard %d is writing the idempotency keys before position %d", record.shard(), position);
+        }
         CompletableFuture<ClientProtocol.TrimReply> reply = new CompletableFuture<>();
         if (position <= coveredPosition) {
             proposeTrim(position, reply);
@@ -58,26 +63,14 @@ final class Trimmer {
         return reply;
     }
 
-    /** An hour of idempotency keys can be millions of records, so they are sorted and encoded off the event loop. */
     private void writeCheckpoint(long position, CompletableFuture<ClientProtocol.TrimReply> reply) {
         isWritingCheckpoint = true;
-        Stream<WriteRecord> records = leader.getHistory().copyRecords(position);
-        long nowNanos = context.loop().getNanos();
-        context.loop()
-                .handleResult(
-                        CompletableFuture.supplyAsync(
-                                () -> CheckpointCodec.encodePayloads(removeDuplicates(records), nowNanos),
-                                context.backgroundExecutor()),
-                        payloads -> appendPayloads(payloads.iterator(), position, reply),
-                        failure -> {
-                            throw failure;
-                        });
-    }
-
-    private static List<WriteRecord> removeDuplicates(Stream<WriteRecord> records) {
-        Map<Long, WriteRecord> recordsByPosition = new TreeMap<>();
-        records.forEach(record -> recordsByPosition.put(record.position(), record));
-        return List.copyOf(recordsByPosition.values());
+        List<WriteRecord> records = leader.getHistory().listSequenceRecords(position);
+        appendPayloads(
+                CheckpointCodec.encodePayloads(records, context.loop().getNanos())
+                        .iterator(),
+                position,
+                reply);
     }
 
     /** Commits one payload at a time, so that clients' appends pass between them. */

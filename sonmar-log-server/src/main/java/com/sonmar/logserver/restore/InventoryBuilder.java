@@ -6,26 +6,35 @@ import com.google.common.collect.TreeRangeSet;
 import com.sonmar.common.codec.ChecksummedCodec;
 import com.sonmar.log.protocol.EntryCodec;
 import com.sonmar.log.protocol.EntryHeader;
+import com.sonmar.log.protocol.KeyRun;
 import com.sonmar.log.protocol.Replica;
 import com.sonmar.log.protocol.ShardRecord;
 import com.sonmar.log.restore.LoggedRegisterStore;
 import com.sonmar.log.restore.RestoreProtocol;
 import com.sonmar.log.restore.RestoreProtocol.EntryRange;
+import com.sonmar.log.restore.RestoreProtocol.StoredRun;
+import com.sonmar.logserver.storage.KeyBlock;
 import com.sonmar.logserver.wal.EntryKey;
 import com.sonmar.logserver.wal.EntryLocation;
+import com.sonmar.logserver.wal.LogKind;
 import com.sonmar.logserver.wal.WriteAheadLog;
 import com.sonmar.metadata.CommitCopy;
 import com.sonmar.metadata.RegisterCopy;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /** Collects what a restore needs to know of a disk's entries, which may come in any order. */
 final class InventoryBuilder implements WriteAheadLog.ReplayVisitor {
     private record EpochKey(int shard, long epoch) {}
 
+    private record RunKey(int shard, KeyRun run) {}
+
     private final RestoreProtocol.Scan request;
+    private final Map<RunKey, BitSet> blocksByRun = new HashMap<>();
     private final Map<EpochKey, RangeSet<Long>> positions = new HashMap<>();
     private final Map<Long, CommitCopy> commits = new HashMap<>();
     private final Map<String, RegisterCopy> registers = new HashMap<>();
@@ -37,6 +46,13 @@ final class InventoryBuilder implements WriteAheadLog.ReplayVisitor {
     /** A copy of metadata is valid even in an uncommitted entry, because the metadata nodes committed it first. */
     @Override
     public void visitEntry(EntryKey key, byte[] entry, EntryLocation location) {
+        if (key.kind() == LogKind.KEY_BLOCKS) {
+            KeyRun run = KeyBlock.decodeEntry(entry).run();
+            blocksByRun
+                    .computeIfAbsent(new RunKey(key.shard(), run), _ -> new BitSet())
+                    .set((int) (key.position() - run.firstBlockIndex()));
+            return;
+        }
         positions
                 .computeIfAbsent(new EpochKey(key.shard(), key.epoch()), _ -> TreeRangeSet.create())
                 .add(Range.closedOpen(key.position(), key.position() + 1));
@@ -58,8 +74,18 @@ final class InventoryBuilder implements WriteAheadLog.ReplayVisitor {
         positions.forEach((key, stored) -> stored.asRanges()
                 .forEach(range -> ranges.add(
                         new EntryRange(key.shard(), key.epoch(), range.lowerEndpoint(), range.upperEndpoint()))));
+        List<StoredRun> runs = new ArrayList<>();
+        blocksByRun.forEach(
+                (key, blocks) -> runs.add(new StoredRun(key.shard(), key.run(), listMissingBlocks(key.run(), blocks))));
         return new RestoreProtocol.Inventory(
-                node, records, ranges, List.copyOf(commits.values()), List.copyOf(registers.values()));
+                node, records, ranges, runs, List.copyOf(commits.values()), List.copyOf(registers.values()));
+    }
+
+    private static List<Long> listMissingBlocks(KeyRun run, BitSet storedBlocks) {
+        return IntStream.range(0, run.blockCount())
+                .filter(partition -> !storedBlocks.get(partition))
+                .mapToObj(partition -> run.firstBlockIndex() + partition)
+                .toList();
     }
 
     private static <T extends Record> T decodePayload(EntryKey key, byte[] entry, Class<T> type) {

@@ -80,6 +80,11 @@ public final class RestorableLogNode implements RoleService {
     }
 
     @Override
+    public boolean isReadOnly() {
+        return node instanceof LogNode started && started.isReadOnly();
+    }
+
+    @Override
     public void startDrain() {
         if (node instanceof LogNode started) {
             started.startDrain();

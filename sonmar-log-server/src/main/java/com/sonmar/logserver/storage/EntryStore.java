@@ -2,9 +2,12 @@ package com.sonmar.logserver.storage;
 
 import static java.util.Objects.requireNonNull;
 
-import com.sonmar.log.protocol.SealedEpoch;
+import com.google.common.collect.Sets;
 import com.sonmar.log.protocol.ShardRecord;
 import com.sonmar.log.runtime.EventLoop;
+import com.sonmar.logserver.wal.EntryKey;
+import com.sonmar.logserver.wal.EntryLocation;
+import com.sonmar.logserver.wal.LogKind;
 import com.sonmar.logserver.wal.WriteAheadLog;
 import java.io.IOException;
 import java.time.Duration;
@@ -12,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -21,75 +25,134 @@ public final class EntryStore {
     private final EventLoop loop;
     private final WriteAheadLog wal;
     private final EntryCache cache;
-    private final List<NavigableMap<Long, EpochLog>> logsByShard;
+    private final List<NavigableMap<Long, StoredEpoch>> epochsByShard;
     private boolean hasDiscardedEntries;
+
+    /** A log whose entries before {@code endPosition} are committed and listed in the shard's record. */
+    public record SealedLog(EpochLog log, long endPosition) {}
 
     /** Replays {@code wal}, blocking. */
     public EntryStore(EventLoop loop, WriteAheadLog wal, int shardCount, long cacheBytes) throws IOException {
         this.loop = loop;
         this.wal = wal;
         cache = new EntryCache(cacheBytes);
-        logsByShard = Stream.<NavigableMap<Long, EpochLog>>generate(TreeMap::new)
+        epochsByShard = Stream.<NavigableMap<Long, StoredEpoch>>generate(TreeMap::new)
                 .limit(shardCount)
                 .toList();
-        wal.replay((key, entry, location) ->
-                getLog(key.shard(), key.epoch()).restoreEntry(key.position(), entry, location));
+        wal.replay(this::restoreEntry);
     }
 
-    /** Returns the log of an epoch that the record last given to {@link #applyRecord} lists. */
-    public EpochLog getLog(int shard, long epoch) {
-        return logsByShard.get(shard).computeIfAbsent(epoch, _ -> new EpochLog(shard, epoch, loop, wal, cache));
+    private void restoreEntry(EntryKey key, byte[] entry, EntryLocation location) {
+        StoredEpoch epoch = getEpoch(key.shard(), key.epoch());
+        if (key.kind() == LogKind.ENTRIES && epoch.entries().getHighestEnd() == 0) {
+            // The shard's record is not known yet, but a run starts where its manifest once ended.
+            epochsByShard
+                    .get(key.shard())
+                    .tailMap(key.epoch())
+                    .values()
+                    .forEach(later -> epoch.history()
+                            .getKeyedRecords()
+                            .discardBefore(later.keyRuns().getLastStartPosition()));
+        }
+        epoch.getLog(key.kind()).restoreEntry(key.position(), entry, location);
     }
 
-    public @Nullable EpochLog findLog(int shard, long epoch) {
-        return logsByShard.get(shard).get(epoch);
+    /** Returns an epoch that the record last given to {@link #applyRecord} lists. */
+    public StoredEpoch getEpoch(int shard, long epoch) {
+        return epochsByShard
+                .get(shard)
+                .computeIfAbsent(epoch, _ -> StoredEpoch.createEmpty(shard, epoch, loop, wal, cache));
+    }
+
+    public @Nullable EpochLog findLog(EntryKey key) {
+        StoredEpoch epoch = epochsByShard.get(key.shard()).get(key.epoch());
+        return epoch == null ? null : epoch.getLog(key.kind());
     }
 
     public boolean hasEntries(int shard) {
-        return !logsByShard.get(shard).isEmpty();
+        return !epochsByShard.get(shard).isEmpty();
     }
 
-    /** Discards what is trimmed, and all sealed entries if {@code record} does not list this node as a holder. */
+    /** Discards what is trimmed or expired, and all past epochs if {@code record} does not list this node as a holder. */
     public void applyRecord(ShardRecord record, String nodeName) {
         boolean isHolder =
                 record.getHolders().stream().anyMatch(holder -> holder.name().equals(nodeName));
-        Map<Long, Long> startPositions = new HashMap<>();
+        long openEpoch = record.epoch().number();
+        Map<Long, Long> startPositions =
+                new HashMap<>(Map.of(openEpoch, record.epoch().startPosition()));
         record.sealedEpochs().forEach(past -> startPositions.put(past.number(), past.startPosition()));
-        NavigableMap<Long, EpochLog> logs = logsByShard.get(record.shard());
-        List<Long> obsoleteEpochs = logs.headMap(record.epoch().number()).keySet().stream()
-                .filter(epoch -> !isHolder || !startPositions.containsKey(epoch))
+        Map<Long, Long> startBlockIndexes = new HashMap<>(Map.of(openEpoch, 0L));
+        record.keys().ranges().forEach(range -> startBlockIndexes.put(range.epoch(), range.startIndex()));
+        Set<Long> listedEpochs = Sets.union(startPositions.keySet(), startBlockIndexes.keySet());
+
+        NavigableMap<Long, StoredEpoch> epochs = epochsByShard.get(record.shard());
+        List<Long> obsoleteEpochs = epochs.headMap(openEpoch).keySet().stream()
+                .filter(number -> !isHolder || !listedEpochs.contains(number))
                 .toList();
-        obsoleteEpochs.forEach(epoch -> requireNonNull(logs.remove(epoch)).discardBefore(Long.MAX_VALUE));
-        startPositions.put(record.epoch().number(), record.epoch().startPosition());
-        startPositions.forEach(
-                (epoch, start) -> getLog(record.shard(), epoch).discardBefore(record.getFirstPosition(start)));
+        obsoleteEpochs.forEach(
+                number -> requireNonNull(epochs.remove(number)).discardBefore(Long.MAX_VALUE, Long.MAX_VALUE));
+        for (long number : listedEpochs) {
+            StoredEpoch epoch = getEpoch(record.shard(), number);
+            epoch.discardBefore(
+                    record.getFirstPosition(startPositions.getOrDefault(number, Long.MAX_VALUE)),
+                    startBlockIndexes.getOrDefault(number, Long.MAX_VALUE));
+            epoch.history().getKeyedRecords().discardBefore(record.keys().endPosition());
+        }
         hasDiscardedEntries = true;
     }
 
-    /** Returns an upper bound of the number of sealed entries that are not durable here. */
-    public long countMissingEntries(ShardRecord record) {
-        long missingCount = 0;
-        for (SealedEpoch past : record.sealedEpochs()) {
-            missingCount += Math.max(
-                    0,
-                    past.endPosition() - getLog(record.shard(), past.number()).getDurableEnd());
-        }
-        return missingCount;
+    /** Returns the sealed entries and the key blocks that every replica must copy, in that order and newest first. */
+    public List<SealedLog> listSealedLogs(ShardRecord record) {
+        return Stream.concat(
+                        record.sealedEpochs().reversed().stream()
+                                .map(past -> new SealedLog(
+                                        getEpoch(record.shard(), past.number()).entries(), past.endPosition())),
+                        record.keys().ranges().reversed().stream()
+                                .map(range -> new SealedLog(
+                                        getEpoch(record.shard(), range.epoch()).keyBlocks(), range.endIndex())))
+                .toList();
     }
 
-    public void reclaimSegments() {
-        if (hasDiscardedEntries) {
+    /** Returns an upper bound of the number of sealed entries and key blocks that are not durable here. */
+    public long countMissingEntries(ShardRecord record) {
+        return listSealedLogs(record).stream()
+                .mapToLong(sealedLog ->
+                        Math.max(0, sealedLog.endPosition() - sealedLog.log().getDurableEnd()))
+                .sum();
+    }
+
+    /** Returns the heap of the shard's idempotency keys and of the index of its entries. */
+    public long getHeapBytes(int shard) {
+        long byteCount = 0;
+        for (StoredEpoch epoch : epochsByShard.get(shard).values()) {
+            byteCount += epoch.getHeapBytes();
+        }
+        return byteCount;
+    }
+
+    /** Frees the segments that hold nothing retained, and reserves space for the keys that are only in entries. */
+    public void updateDiskSpace() {
+        // A disk that was full writes entries that are trimmed already.
+        if (hasDiscardedEntries || !wal.isWritable()) {
             hasDiscardedEntries = false;
             wal.reclaimSegments(key -> {
-                EpochLog log = findLog(key.shard(), key.epoch());
+                EpochLog log = findLog(key);
                 return log != null && key.position() >= log.getFirstPosition();
             });
         }
+        wal.setReservedBytes(streamHistories()
+                .mapToLong(history -> history.getKeyedRecords().estimateStoredBytes())
+                .sum());
     }
 
     public void expireWriteRecords(Duration retention) {
         long cutoffNanos = loop.getNanos() - retention.toNanos();
-        logsByShard.forEach(
-                logs -> logs.values().forEach(log -> log.getHistory().expireRecords(cutoffNanos)));
+        streamHistories().forEach(history -> history.expireRecords(cutoffNanos));
+    }
+
+    private Stream<WriteHistory> streamHistories() {
+        return epochsByShard.stream()
+                .flatMap(epochs -> epochs.values().stream())
+                .map(StoredEpoch::history);
     }
 }

@@ -4,6 +4,7 @@ import com.sonmar.log.protocol.EntryCodec;
 import com.sonmar.log.runtime.EventLoop;
 import com.sonmar.logserver.wal.EntryKey;
 import com.sonmar.logserver.wal.EntryLocation;
+import com.sonmar.logserver.wal.LogKind;
 import com.sonmar.logserver.wal.WriteAheadLog;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** This node's copy of one epoch of one shard. It may have gaps, and entries past the epoch's sealed end. */
+/** This node's copy of one log of an epoch. It may have gaps, and entries past the epoch's sealed end. */
 public final class EpochLog {
     private static final Logger LOGGER = LoggerFactory.getLogger(EpochLog.class);
 
@@ -24,6 +25,12 @@ public final class EpochLog {
     /** What a skipped entry counts towards a read's size, which bounds the read's time on the loop. */
     private static final int SKIPPED_ENTRY_BYTES = 512;
 
+    /** Receives each entry when it is stored or replayed, some of them repeatedly. */
+    interface Listener {
+        void onEntry(long position, byte[] entry);
+    }
+
+    private final LogKind kind;
     private final int shard;
     private final long epoch;
     private final EventLoop loop;
@@ -31,23 +38,36 @@ public final class EpochLog {
     private final EntryCache cache;
     private final PositionIndex index = new PositionIndex();
     private final Map<Long, byte[]> unsyncedEntries = new HashMap<>();
-    private final WriteHistory history = new WriteHistory();
+    private final Listener listener;
     private long highestEnd;
 
-    EpochLog(int shard, long epoch, EventLoop loop, WriteAheadLog wal, EntryCache cache) {
+    EpochLog(
+            LogKind kind,
+            int shard,
+            long epoch,
+            EventLoop loop,
+            WriteAheadLog wal,
+            EntryCache cache,
+            Listener listener) {
+        this.kind = kind;
         this.shard = shard;
         this.epoch = epoch;
         this.loop = loop;
         this.wal = wal;
         this.cache = cache;
+        this.listener = listener;
     }
 
     public long getEpoch() {
         return epoch;
     }
 
-    public WriteHistory getHistory() {
-        return history;
+    public LogKind getKind() {
+        return kind;
+    }
+
+    long getIndexBytes() {
+        return index.getHeapBytes();
     }
 
     public long getFirstPosition() {
@@ -104,7 +124,7 @@ public final class EpochLog {
     }
 
     private void storeEntry(long position, byte[] entry) {
-        addToHistory(position, entry);
+        registerEntry(position, entry);
         unsyncedEntries.put(position, entry);
         wal.append(toKey(position), entry, location -> {
             unsyncedEntries.remove(position);
@@ -113,18 +133,17 @@ public final class EpochLog {
     }
 
     void restoreEntry(long position, byte[] entry, EntryLocation location) {
-        addToHistory(position, entry);
+        registerEntry(position, entry);
         index.putLocation(position, location, EntryCodec.decodeHeader(entry).tableId());
     }
 
-    private void addToHistory(long position, byte[] entry) {
-        history.addEntry(position, entry, loop.getNanos());
+    private void registerEntry(long position, byte[] entry) {
+        listener.onEntry(position, entry);
         highestEnd = Math.max(highestEnd, position + 1);
     }
 
     void discardBefore(long position) {
         index.discardBefore(position);
-        history.discardBarriersBefore(position);
         highestEnd = Math.max(highestEnd, position);
     }
 
@@ -200,6 +219,6 @@ public final class EpochLog {
     }
 
     private EntryKey toKey(long position) {
-        return new EntryKey(shard, epoch, position);
+        return new EntryKey(kind, shard, epoch, position);
     }
 }

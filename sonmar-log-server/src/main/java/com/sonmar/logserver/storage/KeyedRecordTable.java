@@ -2,12 +2,14 @@ package com.sonmar.logserver.storage;
 
 import com.sonmar.log.protocol.WriteId;
 import java.util.Arrays;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The write records of idempotency keys. An hour of them can be millions, so they are kept in primitive arrays. */
-final class KeyedRecordTable {
+/** The write records of the idempotency keys that no {@link KeyRun} holds yet, in primitive arrays. */
+public final class KeyedRecordTable {
     private static final int HIGH_BITS = 0;
     private static final int LOW_BITS = 1;
     private static final int POSITION = 2;
@@ -16,7 +18,7 @@ final class KeyedRecordTable {
     private static final int FIELD_COUNT = 5;
     private static final int MIN_CAPACITY = 8;
     /** The fields, the reference to a registration and the hash slots of one record, with unused capacity. */
-    private static final int RECORD_BYTES = 64;
+    public static final int RECORD_BYTES = 64;
 
     private long[] fields = new long[MIN_CAPACITY * FIELD_COUNT];
     private byte[][] registrations = new byte[MIN_CAPACITY][];
@@ -25,6 +27,7 @@ final class KeyedRecordTable {
 
     private int recordCount;
     private long registrationBytes;
+    private long firstPosition;
 
     @Nullable
     WriteRecord findRecord(WriteId.Keyed id) {
@@ -34,6 +37,9 @@ final class KeyedRecordTable {
 
     /** A key that expired and was used again has two records, of which the later one is kept. */
     void putRecord(WriteId.Keyed id, WriteRecord record) {
+        if (record.position() < firstPosition) {
+            return;
+        }
         if (recordCount == registrations.length) {
             resize();
         }
@@ -57,22 +63,45 @@ final class KeyedRecordTable {
         registrationBytes += record.registration().length;
     }
 
-    /** Streams a copy of the arrays, so that another thread can create the objects. */
-    Stream<WriteRecord> streamRecords() {
-        KeyedRecordTable copy = new KeyedRecordTable();
-        copy.fields = Arrays.copyOf(fields, recordCount * FIELD_COUNT);
-        copy.registrations = Arrays.copyOf(registrations, recordCount);
-        return IntStream.range(0, recordCount).mapToObj(copy::getRecord);
+    /** Streams the positions before {@code endPosition}, in any order. */
+    public LongStream streamPositions(long endPosition) {
+        return streamIndexes(endPosition).mapToLong(index -> getField(index, POSITION));
     }
 
-    long getRetainedBytes() {
+    /** Streams the records before {@code endPosition}, in any order. */
+    public Stream<WriteRecord> streamRecords(long endPosition) {
+        return streamIndexes(endPosition).mapToObj(this::getRecord);
+    }
+
+    private IntStream streamIndexes(long endPosition) {
+        return IntStream.range(0, recordCount).filter(index -> getField(index, POSITION) < endPosition);
+    }
+
+    public long getHeapBytes() {
         return (long) recordCount * RECORD_BYTES + registrationBytes;
     }
 
+    /** Returns the disk space that the records will take in key blocks. */
+    long estimateStoredBytes() {
+        return KeyBlock.estimateStoredBytes(recordCount, registrationBytes);
+    }
+
+    /** Removes the records before {@code position}, and ignores those that are added later. */
+    void discardBefore(long position) {
+        if (position > firstPosition) {
+            firstPosition = position;
+            removeRecords(index -> getField(index, POSITION) < position);
+        }
+    }
+
     void expireRecords(long cutoffNanos) {
+        removeRecords(index -> getField(index, STORED_NANOS) - cutoffNanos < 0);
+    }
+
+    private void removeRecords(IntPredicate isRemoved) {
         int retainedCount = 0;
         for (int index = 0; index < recordCount; index++) {
-            if (getField(index, STORED_NANOS) - cutoffNanos < 0) {
+            if (isRemoved.test(index)) {
                 registrationBytes -= registrations[index].length;
             } else {
                 System.arraycopy(fields, index * FIELD_COUNT, fields, retainedCount * FIELD_COUNT, FIELD_COUNT);

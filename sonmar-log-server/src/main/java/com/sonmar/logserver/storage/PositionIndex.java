@@ -1,18 +1,30 @@
 package com.sonmar.logserver.storage;
 
 import com.sonmar.logserver.wal.EntryLocation;
+import java.util.Arrays;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** The WAL locations and tables of one epoch's durable entries, at 16 bytes each. Positions may be missing anywhere. */
+/** The WAL locations and tables of one epoch's durable entries, at about 5 bytes each. Positions may be missing anywhere. */
 final class PositionIndex {
     private static final int CHUNK_POSITIONS = 256;
+    private static final int SEGMENT_ID = 0;
+    private static final int OFFSET = 1;
+
+    /** A size of 0 marks a missing position. */
+    private static final int SIZE = 2;
+
+    private static final int TABLE_HASH = 3;
     private static final int FIELD_COUNT = 4;
+    private static final int MAP_ENTRY_BYTES = 64;
 
-    /** Segment ID, offset, size and table hash of each position; a size of 0 marks a missing one. */
-    private final NavigableMap<Long, int[]> chunks = new TreeMap<>();
+    /** A chunk is in one of the two maps. It is packed when the contiguous end passes it. */
+    private final NavigableMap<Long, int[]> mutableChunks = new TreeMap<>();
 
+    private final NavigableMap<Long, PackedRows> packedChunks = new TreeMap<>();
+    private long packedBytes;
     private long firstPosition;
     private long contiguousEnd;
 
@@ -27,19 +39,21 @@ final class PositionIndex {
 
     @Nullable
     EntryLocation findLocation(long position) {
-        int[] chunk = chunks.get(position / CHUNK_POSITIONS);
-        int index = getFieldIndex(position);
-        return position < firstPosition || chunk == null || chunk[index + 2] == 0
-                ? null
-                : new EntryLocation(chunk[index], chunk[index + 1], chunk[index + 2]);
+        int size = position < firstPosition ? 0 : getField(position, SIZE);
+        return size == 0 ? null : new EntryLocation(getField(position, SEGMENT_ID), getField(position, OFFSET), size);
     }
 
     /** Returns true only if the entry at {@code position} is present and does not belong to {@code tableId}. */
     boolean hasOtherTable(long position, long tableId) {
-        int[] chunk = chunks.get(position / CHUNK_POSITIONS);
-        return chunk != null
-                && chunk[getFieldIndex(position) + 3] != Long.hashCode(tableId)
-                && findLocation(position) != null;
+        return position >= firstPosition
+                && getField(position, TABLE_HASH) != Long.hashCode(tableId)
+                && getField(position, SIZE) != 0;
+    }
+
+    long getHeapBytes() {
+        return packedBytes
+                + (long) packedChunks.size() * MAP_ENTRY_BYTES
+                + (long) mutableChunks.size() * CHUNK_POSITIONS * FIELD_COUNT * Integer.BYTES;
     }
 
     void putLocation(long position, EntryLocation location, long tableId) {
@@ -57,24 +71,53 @@ final class PositionIndex {
     void discardBefore(long position) {
         if (position > firstPosition) {
             firstPosition = position;
-            chunks.headMap(position / CHUNK_POSITIONS).clear();
+            mutableChunks.headMap(position / CHUNK_POSITIONS).clear();
+            Map<Long, PackedRows> discardedChunks = packedChunks.headMap(position / CHUNK_POSITIONS);
+            discardedChunks.values().forEach(chunk -> packedBytes -= chunk.getHeapBytes());
+            discardedChunks.clear();
             contiguousEnd = Math.max(contiguousEnd, position);
             advanceContiguousEnd();
         }
     }
 
+    private int getField(long position, int field) {
+        int[] chunk = mutableChunks.get(position / CHUNK_POSITIONS);
+        if (chunk != null) {
+            return chunk[getFieldIndex(position) + field];
+        }
+        PackedRows packed = packedChunks.get(position / CHUNK_POSITIONS);
+        return packed == null ? 0 : packed.getValue((int) (position % CHUNK_POSITIONS), field);
+    }
+
     private void setFields(long position, EntryLocation location, long tableId) {
-        int[] chunk = chunks.computeIfAbsent(position / CHUNK_POSITIONS, _ -> new int[CHUNK_POSITIONS * FIELD_COUNT]);
+        int[] chunk = mutableChunks.computeIfAbsent(position / CHUNK_POSITIONS, this::unpackChunk);
         int index = getFieldIndex(position);
-        chunk[index] = location.segmentId();
-        chunk[index + 1] = location.offset();
-        chunk[index + 2] = location.entryBytes();
-        chunk[index + 3] = Long.hashCode(tableId);
+        chunk[index + SEGMENT_ID] = location.segmentId();
+        chunk[index + OFFSET] = location.offset();
+        chunk[index + SIZE] = location.entryBytes();
+        chunk[index + TABLE_HASH] = Long.hashCode(tableId);
+    }
+
+    private int[] unpackChunk(long chunkIndex) {
+        int[] chunk = new int[CHUNK_POSITIONS * FIELD_COUNT];
+        PackedRows packed = packedChunks.remove(chunkIndex);
+        if (packed != null) {
+            packedBytes -= packed.getHeapBytes();
+            Arrays.setAll(chunk, index -> packed.getValue(index / FIELD_COUNT, index % FIELD_COUNT));
+        }
+        return chunk;
     }
 
     private void advanceContiguousEnd() {
-        while (findLocation(contiguousEnd) != null) {
+        while (getField(contiguousEnd, SIZE) != 0) {
+            long chunkIndex = contiguousEnd / CHUNK_POSITIONS;
             contiguousEnd++;
+            int[] chunk = contiguousEnd % CHUNK_POSITIONS == 0 ? mutableChunks.remove(chunkIndex) : null;
+            if (chunk != null) {
+                PackedRows packed = new PackedRows(chunk, FIELD_COUNT);
+                packedChunks.put(chunkIndex, packed);
+                packedBytes += packed.getHeapBytes();
+            }
         }
     }
 

@@ -5,7 +5,6 @@ import com.sonmar.log.protocol.EntryHeader;
 import com.sonmar.log.protocol.WriteId;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -94,14 +93,12 @@ public final class WriteHistory {
         return producer != null && id.sequence() < producer.firstPendingSequence;
     }
 
-    /** Returns the records before {@code endPosition} as of now, for any thread to consume. */
-    public Stream<WriteRecord> copyRecords(long endPosition) {
-        List<WriteRecord> sequencedRecords = Stream.concat(
+    /** Streams the records of producers and streams before {@code endPosition}. */
+    public Stream<WriteRecord> streamSequenceRecords(long endPosition) {
+        return Stream.concat(
                         producers.values().stream().map(producer -> producer.recordsBySequence),
                         streams.values().stream())
                 .flatMap(records -> records.values().stream())
-                .toList();
-        return Stream.concat(keyedRecords.streamRecords(), sequencedRecords.stream())
                 .filter(record -> record.position() < endPosition);
     }
 
@@ -111,8 +108,8 @@ public final class WriteHistory {
         return barrier == null ? 0 : barrier.getValue();
     }
 
-    public long getKeyedRecordBytes() {
-        return keyedRecords.getRetainedBytes();
+    public KeyedRecordTable getKeyedRecords() {
+        return keyedRecords;
     }
 
     /** A committed checkpoint at or after the trim position repeats the version of the barriers before it. */

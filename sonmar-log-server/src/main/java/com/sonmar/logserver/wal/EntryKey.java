@@ -1,4 +1,4 @@
 package com.sonmar.logserver.wal;
 
 /** Names one entry. An epoch has one leader, so all copies under one key are identical. */
-public record EntryKey(int shard, long epoch, long position) {}
+public record EntryKey(LogKind kind, int shard, long epoch, long position) {}

@@ -21,6 +21,7 @@ final class Segment {
 
     private final Map<EpochKey, EntryKey> lastKeys = new HashMap<>();
     private long fileBytes;
+    private int endOffset = SegmentFormat.HEADER_BYTES;
 
     Segment(int id, long salt, long fileBytes) {
         this.id = id;
@@ -42,7 +43,8 @@ final class Segment {
     void addEntry(EntryKey key, EntryLocation location) {
         lastKeys.merge(
                 new EpochKey(key.shard(), key.epoch()), key, (old, _) -> old.position() > key.position() ? old : key);
-        fileBytes = Math.max(fileBytes, location.offset() + SegmentFormat.FRAME_HEADER_BYTES + location.entryBytes());
+        endOffset = location.offset() + SegmentFormat.FRAME_HEADER_BYTES + location.entryBytes();
+        fileBytes = Math.max(fileBytes, endOffset);
     }
 
     /** Entries are discarded from the start of an epoch, so only each epoch's last one here is tested. */
@@ -52,5 +54,9 @@ final class Segment {
 
     long getFileBytes() {
         return fileBytes;
+    }
+
+    int getEndOffset() {
+        return endOffset;
     }
 }

@@ -3,6 +3,7 @@ package com.sonmar.logserver.wal;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.log.protocol.EntryCodec;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -14,9 +15,14 @@ import org.jspecify.annotations.Nullable;
 final class SegmentFormat {
     static final int HEADER_BYTES = 20;
     static final int FRAME_HEADER_BYTES = 28;
+    static final int FIRST_KIND_OFFSET = HEADER_BYTES + Integer.BYTES;
+
+    /** A frame's log kind is the byte above its shard, which is 0 in format version 1. */
+    private static final int SHARD_BITS = 24;
 
     private static final int MAGIC = 0x534E574C;
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
+    private static final List<LogKind> KINDS = List.of(LogKind.values());
     private static final int FRAME_FIELD_BYTES = FRAME_HEADER_BYTES - Integer.BYTES;
 
     record FrameHeader(EntryKey key, int entryBytes) {}
@@ -40,7 +46,10 @@ final class SegmentFormat {
 
     static byte[] encodeFrameHeader(long salt, EntryKey key, byte[] entry) {
         ByteBuffer header = ByteBuffer.allocate(FRAME_HEADER_BYTES);
-        header.putInt(entry.length).putInt(key.shard()).putLong(key.epoch()).putLong(key.position());
+        header.putInt(entry.length)
+                .putInt(key.kind().ordinal() << SHARD_BITS | key.shard())
+                .putLong(key.epoch())
+                .putLong(key.position());
         return header.putInt(computeFrameChecksum(salt, header, 0, EntryCodec.getStoredChecksum(entry)))
                 .array();
     }
@@ -53,12 +62,19 @@ final class SegmentFormat {
         }
         ByteBuffer header = content.slice(offset, FRAME_HEADER_BYTES + Integer.BYTES);
         int entryBytes = header.getInt();
-        EntryKey key = new EntryKey(header.getInt(), header.getLong(), header.getLong());
+        int kindAndShard = header.getInt();
+        long epoch = header.getLong();
+        long position = header.getLong();
         int checksum = header.getInt();
         boolean isValid = entryBytes >= EntryCodec.HEADER_BYTES
                 && entryBytes <= availableBytes
                 && checksum == computeFrameChecksum(salt, content, offset, header.getInt());
-        return isValid ? new FrameHeader(key, entryBytes) : null;
+        if (!isValid) {
+            return null;
+        }
+        int shard = kindAndShard & ((1 << SHARD_BITS) - 1);
+        return new FrameHeader(
+                new EntryKey(KINDS.get(kindAndShard >>> SHARD_BITS), shard, epoch, position), entryBytes);
     }
 
     /** Returns the entry of the frame at {@code offset}, or null if it is corrupt. */
@@ -77,10 +93,10 @@ final class SegmentFormat {
                 && buffer.getInt(contentBytes) == computeChecksum(buffer, contentBytes);
     }
 
-    static void checkVersion(String fileName, int version, int expectedVersion) {
-        if (version != expectedVersion) {
+    static void checkVersion(String fileName, int version, int maxVersion) {
+        if (version < 1 || version > maxVersion) {
             throw SqlState.DATA_CORRUPTED.toException(
-                    "log file %s has format version %d, expected %d", fileName, version, expectedVersion);
+                    "log file %s has format version %d, expected at most %d", fileName, version, maxVersion);
         }
     }
 

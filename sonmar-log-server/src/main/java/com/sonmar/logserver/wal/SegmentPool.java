@@ -15,10 +15,14 @@ import org.slf4j.LoggerFactory;
 /**
  * The unused segment files. An fdatasync of a file that does not grow writes no file system metadata, so files are
  * zero-filled ahead of time and reused. The writer never waits for one: without a spare it starts a growing file.
+ *
+ * <p>It also accounts for the free space. As that falls, first the disk counts as full, then leaders that have not heard
+ * of it run out of headroom, and last the log stops growing, so that ZooKeeper on the same disk can still record a trim.
  */
 final class SegmentPool {
     private static final Logger LOGGER = LoggerFactory.getLogger(SegmentPool.class);
     private static final int PREALLOCATED_COUNT = 2;
+    private static final long MAX_UNTOUCHED_BYTES = 32 << 20;
     private static final int ZERO_FILL_BYTES = 1 << 20;
     private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(100);
 
@@ -32,6 +36,10 @@ final class SegmentPool {
     private final Deque<Integer> idsToDelete = new ArrayDeque<>();
     private long spareBytes;
     private long usableBytes;
+
+    /** What was allocated since the latest measurement began, which may not include it. */
+    private long unmeasuredBytes;
+
     private int nextId = 1;
 
     SegmentPool(EventLoop loop, Executor executor, Disk disk, WalOptions options) throws IOException {
@@ -46,9 +54,12 @@ final class SegmentPool {
         nextId = Math.max(nextId, id + 1);
     }
 
-    /** Returns a spare file, or else one of 0 bytes that the caller creates. */
-    SegmentFile acquireFile() {
-        SegmentFile file = spareFiles.poll();
+    /**
+     * Returns a spare file, or else one of 0 bytes that the caller creates. Key blocks fill a file slowly, so they get a
+     * spare only on a nearly full disk.
+     */
+    SegmentFile acquireFile(LogKind kind) {
+        SegmentFile file = kind == LogKind.KEY_BLOCKS && hasSpaceForSegment() ? null : spareFiles.poll();
         if (file == null) {
             return new SegmentFile(nextId++, 0);
         }
@@ -67,21 +78,45 @@ final class SegmentPool {
         }
     }
 
+    /** Returns the space until the disk counts as full. The preallocated files are then still left for a trim. */
     long getFreeBytes() {
-        return usableBytes + spareBytes;
+        return usableBytes + spareBytes - options.minFreeBytes() - (long) PREALLOCATED_COUNT * options.segmentBytes();
+    }
+
+    /** Returns the space that appends may use at most. It exceeds the free space by half of what that leaves. */
+    long getHeadroomBytes() {
+        return getFreeBytes() + options.minFreeBytes() / 2 + options.segmentBytes();
+    }
+
+    /** Accounts for the growth of a file, unless it would use the last quarter of the reserve. */
+    boolean tryAllocate(long byteCount) {
+        if (byteCount > 0 && usableBytes - byteCount < Math.min(options.minFreeBytes() / 4, MAX_UNTOUCHED_BYTES)) {
+            return false;
+        }
+        usableBytes -= byteCount;
+        unmeasuredBytes += byteCount;
+        return true;
+    }
+
+    private boolean hasSpaceForSegment() {
+        return usableBytes >= options.minFreeBytes() + options.segmentBytes();
     }
 
     /** Deletes and preallocates files, and measures the free space, from now on. */
     void runMaintenance() {
+        // Spare files are of no use to other processes, which share the reserve.
+        if (!hasSpaceForSegment() && spareFiles.size() > PREALLOCATED_COUNT) {
+            idsToDelete.add(acquireFile(LogKind.ENTRIES).id());
+        }
         List<Integer> deletedIds = List.copyOf(idsToDelete);
         idsToDelete.clear();
-        boolean needsSpare = spareFiles.size() < PREALLOCATED_COUNT
-                && usableBytes >= options.minFreeBytes() + options.segmentBytes();
+        boolean needsSpare = spareFiles.size() < PREALLOCATED_COUNT && hasSpaceForSegment();
+        unmeasuredBytes = 0;
         Optional<Integer> spareId = needsSpare ? Optional.of(nextId++) : Optional.empty();
         loop.handleResult(
                 DiskTask.submit(executor, () -> maintainFiles(deletedIds, spareId)),
                 measuredBytes -> {
-                    usableBytes = measuredBytes;
+                    usableBytes = measuredBytes - unmeasuredBytes;
                     spareId.ifPresent(id -> releaseFile(new SegmentFile(id, options.segmentBytes())));
                     loop.schedule(MAINTENANCE_INTERVAL, this::runMaintenance);
                 },

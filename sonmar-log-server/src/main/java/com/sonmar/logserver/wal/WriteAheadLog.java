@@ -2,7 +2,6 @@ package com.sonmar.logserver.wal;
 
 import static java.util.Objects.requireNonNull;
 
-import com.sonmar.common.error.SonmarException;
 import com.sonmar.log.runtime.EventLoop;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -10,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -63,8 +63,8 @@ public final class WriteAheadLog {
     /** The frames that are not durable yet, including the batch being written. */
     private final Deque<Frame> queue = new ArrayDeque<>();
 
-    private @Nullable Segment activeSegment;
-    private int activeOffset;
+    private final Map<LogKind, Segment> activeSegments = new EnumMap<>(LogKind.class);
+    private long reservedBytes;
     private long queuedBytes;
     private long batchStartNanos;
     private @Nullable Long lastBacklogNanos;
@@ -90,18 +90,35 @@ public final class WriteAheadLog {
         writer = new SegmentWriter(disk, options.segmentBytes());
     }
 
-    /** Reads every segment, blocking, before any other call. Appends never continue a replayed segment. */
+    /**
+     * Reads every segment, blocking, before any other call. Key blocks come first, because they tell which keys of the
+     * entries need no memory. Appends never continue a replayed segment.
+     */
     public void replay(ReplayVisitor visitor) throws IOException {
+        List<Integer> ids = new ArrayList<>();
+        List<Integer> entrySegmentIds = new ArrayList<>();
         for (String fileName : disk.listFiles()) {
             OptionalInt id = Segment.parseId(fileName);
             if (id.isPresent()) {
-                pool.reserveId(id.getAsInt());
-                // After a process crash the page cache still shows writes that were never forced.
-                disk.force(fileName);
-                replaySegment(id.getAsInt(), ByteBuffer.wrap(disk.readFile(fileName)), visitor);
+                (hasKeyBlocks(fileName) ? ids : entrySegmentIds).add(id.getAsInt());
             }
         }
+        ids.addAll(entrySegmentIds);
+        for (int id : ids) {
+            pool.reserveId(id);
+            // After a process crash the page cache still shows writes that were never forced.
+            disk.force(Segment.getFileName(id));
+            replaySegment(id, ByteBuffer.wrap(disk.readFile(Segment.getFileName(id))), visitor);
+        }
         loop.execute(pool::runMaintenance);
+    }
+
+    private boolean hasKeyBlocks(String fileName) throws IOException {
+        ByteBuffer kind = ByteBuffer.allocate(1);
+        if (disk.getFileBytes(fileName) > SegmentFormat.FIRST_KIND_OFFSET) {
+            disk.read(fileName, SegmentFormat.FIRST_KIND_OFFSET, kind);
+        }
+        return kind.get(0) == LogKind.KEY_BLOCKS.ordinal();
     }
 
     private void replaySegment(int id, ByteBuffer content, ReplayVisitor visitor) {
@@ -153,7 +170,17 @@ public final class WriteAheadLog {
     /** Returns false while the disk is full, except for its reserve, failing or stalled. */
     public boolean isWritable() {
         boolean isStalled = isWriting && loop.hasElapsed(batchStartNanos, STALL_TIMEOUT);
-        return !hasWriteFailure && !isStalled && pool.getFreeBytes() - queuedBytes >= options.minFreeBytes();
+        return !hasWriteFailure && !isStalled && pool.getFreeBytes() >= queuedBytes + reservedBytes;
+    }
+
+    /** Returns how much more may be appended, such that a trim is still possible. */
+    public long getHeadroomBytes() {
+        return pool.getHeadroomBytes() - queuedBytes - reservedBytes;
+    }
+
+    /** Sets the size of what must be written before the stored entries can be trimmed, which counts as used space. */
+    public void setReservedBytes(long byteCount) {
+        reservedBytes = byteCount;
     }
 
     /** Returns whether the disk has recently been half a queue behind the appends. A full queue refuses them. */
@@ -166,27 +193,39 @@ public final class WriteAheadLog {
             isWriting = false;
             return;
         }
-        if (activeSegment == null || activeOffset + queue.getFirst().getByteCount() > options.segmentBytes()) {
-            SegmentPool.SegmentFile file = pool.acquireFile();
-            activeSegment = new Segment(file.id(), random.nextLong(), file.byteCount());
-            activeOffset = SegmentFormat.HEADER_BYTES;
-            segments.put(file.id(), activeSegment);
-        }
+        LogKind kind = queue.getFirst().key().kind();
+        Segment segment = selectSegment(kind, queue.getFirst().getByteCount());
         batchStartNanos = loop.getNanos();
-        Segment segment = activeSegment;
-        int offset = activeOffset;
+        int offset = segment.getEndOffset();
+        int endOffset = offset;
         List<Frame> batch = new ArrayList<>();
         for (Frame frame : queue) {
-            if (!batch.isEmpty() && activeOffset + frame.getByteCount() > options.segmentBytes()) {
+            if (frame.key().kind() != kind
+                    || (!batch.isEmpty() && endOffset + frame.getByteCount() > options.segmentBytes())) {
                 break;
             }
             batch.add(frame);
-            activeOffset += frame.getByteCount();
+            endOffset += frame.getByteCount();
+        }
+        if (!pool.tryAllocate(Math.max(0, endOffset - segment.getFileBytes()))) {
+            onBatchFailure(segment, offset, "the rest of the disk is reserved by log.min-free-size");
+            return;
         }
         loop.handleResult(
                 DiskTask.submit(writeExecutor, () -> writer.writeBatch(segment, offset, batch)),
                 locations -> onBatchDurable(segment, locations),
-                failure -> onBatchFailure(segment, offset, failure));
+                failure -> onBatchFailure(segment, offset, failure.getMessage()));
+    }
+
+    private Segment selectSegment(LogKind kind, int frameBytes) {
+        Segment segment = activeSegments.get(kind);
+        if (segment == null || segment.getEndOffset() + frameBytes > options.segmentBytes()) {
+            SegmentPool.SegmentFile file = pool.acquireFile(kind);
+            segment = new Segment(file.id(), random.nextLong(), file.byteCount());
+            activeSegments.put(kind, segment);
+            segments.put(file.id(), segment);
+        }
+        return segment;
     }
 
     private void onBatchDurable(Segment segment, List<EntryLocation> locations) {
@@ -201,12 +240,12 @@ public final class WriteAheadLog {
     }
 
     /** After a failed fdatasync the file's pages are undefined, so the batch is written again to another file. */
-    private void onBatchFailure(Segment segment, int offset, SonmarException failure) {
+    private void onBatchFailure(Segment segment, int offset, String cause) {
         if (!hasWriteFailure) {
-            LOGGER.error("cannot write {}; retrying: {}", segment.fileName, failure.getMessage());
+            LOGGER.error("cannot write {}; retrying: {}", segment.fileName, cause);
         }
         hasWriteFailure = true;
-        activeSegment = null;
+        activeSegments.values().remove(segment);
         if (offset == SegmentFormat.HEADER_BYTES) {
             segments.remove(segment.id);
             pool.releaseFile(new SegmentPool.SegmentFile(segment.id, 0));
@@ -251,7 +290,7 @@ public final class WriteAheadLog {
         Iterator<Segment> iterator = segments.values().iterator();
         while (iterator.hasNext()) {
             Segment segment = iterator.next();
-            if (segment != activeSegment && !segment.hasRetainedEntry(isRetained)) {
+            if (!activeSegments.containsValue(segment) && !segment.hasRetainedEntry(isRetained)) {
                 iterator.remove();
                 pool.releaseFile(new SegmentPool.SegmentFile(segment.id, segment.getFileBytes()));
             }

@@ -25,7 +25,7 @@ class KeyedRecordTableTest {
                         .map(WriteRecord::position))
                 .isEqualTo(LongStream.rangeClosed(400, 1000).boxed().toList());
         table.expireRecords(2000);
-        assertThat(table.getRetainedBytes()).isZero();
+        assertThat(table.getHeapBytes()).isZero();
     }
 
     @Test
@@ -34,7 +34,8 @@ class KeyedRecordTableTest {
         putRecord(1, 9);
         putRecord(1, 5);
 
-        assertThat(table.streamRecords().map(WriteRecord::position)).containsExactly(9L);
+        assertThat(table.streamRecords(Long.MAX_VALUE).map(WriteRecord::position))
+                .containsExactly(9L);
     }
 
     private void putRecord(long part, long position) {

@@ -18,7 +18,7 @@ class StreamHistoryTest {
         history.expireRecords(Long.MAX_VALUE / 2);
         WriteHistory restored = new WriteHistory();
         byte[] checkpoint = CheckpointCodec.encodePayloads(
-                        history.copyRecords(10).toList(), 0)
+                        history.streamSequenceRecords(10).toList(), 0)
                 .getFirst();
         restored.addEntry(
                 10, EntryCodec.encode(new EntryHeader(EntryHeader.Kind.CHECKPOINT, 0, 0, 0, null), checkpoint), 0);

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** Appends one encoded entry. It fails with SQLSTATE 40003 if the outcome is unknown. */
 final class AppendCall extends ShardCall<ClientProtocol.AppendReply, ClientProtocol.AppendReply> {
     private final byte[] entry;
+    private final long minPosition;
     private final long[] keyHashes;
     private final @Nullable Long unchangedSincePosition;
     private final @Nullable KeyReservation reservation;
@@ -24,12 +25,14 @@ final class AppendCall extends ShardCall<ClientProtocol.AppendReply, ClientProto
             ClientContext context,
             int shard,
             byte[] entry,
+            long minPosition,
             long[] keyHashes,
             @Nullable Long unchangedSincePosition,
             @Nullable KeyReservation reservation) {
         super(context, shard);
         this.reservation = reservation;
         this.entry = entry;
+        this.minPosition = minPosition;
         this.keyHashes = keyHashes;
         this.unchangedSincePosition = unchangedSincePosition;
     }
@@ -37,8 +40,8 @@ final class AppendCall extends ShardCall<ClientProtocol.AppendReply, ClientProto
     @Override
     CompletableFuture<ClientProtocol.AppendReply> sendAttempt(ShardRecord record) {
         Epoch epoch = record.epoch();
-        var request =
-                new ClientProtocol.Append(shard, epoch.number(), entry, keyHashes, unchangedSincePosition, reservation);
+        var request = new ClientProtocol.Append(
+                shard, epoch.number(), entry, minPosition, keyHashes, unchangedSincePosition, reservation);
         return context.rpc().call(epoch.getLeader().address(), ClientProtocol.APPEND, request, ATTEMPT_TIMEOUT);
     }
 

@@ -151,6 +151,7 @@ public final class RemoteLogClient implements LogClient, AutoCloseable {
                         context,
                         request.shard(),
                         entry,
+                        part == null ? 0 : part.minPosition(),
                         request.keyHashes(),
                         request.unchangedSincePosition(),
                         request.reservation())
@@ -221,7 +222,7 @@ public final class RemoteLogClient implements LogClient, AutoCloseable {
 
     /** A control entry writes no rows and may be repeated, so its unknown outcome is reported as unavailability. */
     private CompletableFuture<ClientProtocol.Appended> appendControlEntry(int shard, byte[] entry) {
-        return new AppendCall(context, shard, entry, NO_KEY_HASHES, null, null)
+        return new AppendCall(context, shard, entry, 0, NO_KEY_HASHES, null, null)
                 .start(context.requestTimeout())
                 .handle((reply, failure) -> {
                     if (failure != null) {

@@ -22,11 +22,16 @@ public final class ClientProtocol {
 
     private ClientProtocol() {}
 
-    /** Only the leader of {@code epoch} accepts it, so a delayed attempt is void once that epoch is sealed. */
+    /**
+     * Only the leader of {@code epoch} accepts it, so a delayed attempt is void once that epoch is sealed.
+     *
+     * @param minPosition an entry before this position is no earlier attempt, even if it has the same write ID
+     */
     public record Append(
             int shard,
             long epoch,
             byte[] entry,
+            long minPosition,
             long[] keyHashes,
             @Nullable Long unchangedSincePosition,
             @Nullable KeyReservation reservation) {}

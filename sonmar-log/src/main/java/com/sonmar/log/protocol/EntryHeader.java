@@ -20,7 +20,9 @@ public record EntryHeader(
         BARRIER,
         /** The first registration of an idempotency key. */
         REGISTRATION,
-        /** Repeats the deduplication state and the barrier version of entries that are about to be trimmed. */
-        CHECKPOINT
+        /** Repeats the sequence numbers and the barrier version of entries that are about to be trimmed. */
+        CHECKPOINT,
+        /** The idempotency keys of earlier entries. It has no position in the shard. */
+        KEY_BLOCK
     }
 }

@@ -26,27 +26,56 @@ public record ShardRecord(
         List<SealedEpoch> sealedEpochs,
         Epoch epoch,
         @Nullable Replica claimant,
-        List<Replica> formerReplicas) {
-    private static final byte FORMAT_VERSION = 1;
+        List<Replica> formerReplicas,
+        KeyManifest keys) {
+    private static final byte FORMAT_VERSION = 2;
+
+    /** Format version 1, whose idempotency keys are all in entries. */
+    private record Version1(
+            int shard,
+            int version,
+            long trimPosition,
+            List<SealedEpoch> sealedEpochs,
+            Epoch epoch,
+            @Nullable Replica claimant,
+            List<Replica> formerReplicas) {
+        ShardRecord toCurrentVersion() {
+            return new ShardRecord(
+                    shard, version, trimPosition, sealedEpochs, epoch, claimant, formerReplicas, KeyManifest.EMPTY);
+        }
+    }
 
     public static ShardRecord createFirst(int shard, long startPosition, List<Replica> replicas) {
         return new ShardRecord(
-                shard, 1, startPosition, List.of(), new Epoch(1, startPosition, replicas), null, List.of());
+                shard,
+                1,
+                startPosition,
+                List.of(),
+                new Epoch(1, startPosition, replicas),
+                null,
+                List.of(),
+                KeyManifest.EMPTY);
     }
 
     public ShardRecord withClaimant(Replica newClaimant) {
-        return new ShardRecord(shard, version + 1, trimPosition, sealedEpochs, epoch, newClaimant, formerReplicas);
+        return new ShardRecord(
+                shard, version + 1, trimPosition, sealedEpochs, epoch, newClaimant, formerReplicas, keys);
     }
 
     public ShardRecord withoutFormerReplicas() {
-        return new ShardRecord(shard, version + 1, trimPosition, sealedEpochs, epoch, claimant, List.of());
+        return new ShardRecord(shard, version + 1, trimPosition, sealedEpochs, epoch, claimant, List.of(), keys);
     }
 
     public ShardRecord withTrimPosition(long position) {
         List<SealedEpoch> retainedEpochs = sealedEpochs.stream()
                 .filter(past -> past.endPosition() > position)
                 .toList();
-        return new ShardRecord(shard, version + 1, position, retainedEpochs, epoch, claimant, formerReplicas);
+        return new ShardRecord(shard, version + 1, position, retainedEpochs, epoch, claimant, formerReplicas, keys);
+    }
+
+    public ShardRecord withKeys(KeyManifest newKeys) {
+        return new ShardRecord(
+                shard, version + 1, trimPosition, sealedEpochs, epoch, claimant, formerReplicas, newKeys);
     }
 
     /** Seals the open epoch at {@code endPosition}, which {@code holders} have fsynced, and opens the next. */
@@ -62,7 +91,7 @@ public record ShardRecord(
         replicas.forEach(replica -> formerByName.remove(replica.name()));
         Epoch nextEpoch = new Epoch(epoch.number() + 1, endPosition, replicas);
         return new ShardRecord(
-                shard, version + 1, trimPosition, chain, nextEpoch, null, List.copyOf(formerByName.values()));
+                shard, version + 1, trimPosition, chain, nextEpoch, null, List.copyOf(formerByName.values()), keys);
     }
 
     /** Returns the first untrimmed position of an epoch that starts at {@code startPosition}. */
@@ -90,10 +119,13 @@ public record ShardRecord(
     }
 
     public static ShardRecord decode(byte[] bytes) {
-        if (bytes[0] != FORMAT_VERSION) {
-            throw SqlState.DATA_CORRUPTED.toException(
-                    "shard record has format version %d, expected %d", bytes[0], FORMAT_VERSION);
-        }
-        return MessageCodec.decode(bytes, 1, bytes.length - 1, ShardRecord.class);
+        return switch (bytes[0]) {
+            case 1 ->
+                MessageCodec.decode(bytes, 1, bytes.length - 1, Version1.class).toCurrentVersion();
+            case FORMAT_VERSION -> MessageCodec.decode(bytes, 1, bytes.length - 1, ShardRecord.class);
+            default ->
+                throw SqlState.DATA_CORRUPTED.toException(
+                        "shard record has format version %d, expected 1 to %d", bytes[0], FORMAT_VERSION);
+        };
     }
 }

@@ -83,8 +83,16 @@ public final class ChainBuilder {
         Range<Long> following = stored.rangeContaining(neededPosition);
         long start = preceding == null ? neededPosition : preceding.lowerEndpoint();
         long end = following == null ? neededPosition : following.upperEndpoint();
-        long nextEpoch = startsByEpoch.isEmpty() ? 1 : startsByEpoch.lastKey() + 1;
-        return new RecoveredShard(shard, start, end, listEpochs(start, end), nextEpoch, findLossReason(start, end));
+        KeyManifestBuilder keys = new KeyManifestBuilder(shard, disks, record);
+        long nextEpoch = Math.max(keys.getLastEpoch(), startsByEpoch.isEmpty() ? 0 : startsByEpoch.lastKey()) + 1;
+        return new RecoveredShard(
+                shard,
+                start,
+                end,
+                listEpochs(start, end),
+                keys.buildManifest(end),
+                nextEpoch,
+                findLossReason(start, end));
     }
 
     /** Divides the positions from {@code start} to {@code end} among the epochs. A later epoch takes precedence. */

@@ -1,6 +1,7 @@
 package com.sonmar.log.restore;
 
 import com.sonmar.log.protocol.Epoch;
+import com.sonmar.log.protocol.KeyManifest;
 import com.sonmar.log.protocol.Replica;
 import com.sonmar.log.protocol.SealedEpoch;
 import com.sonmar.log.protocol.ShardRecord;
@@ -20,11 +21,12 @@ public record RecoveredShard(
         long trimPosition,
         long endPosition,
         List<SealedEpoch> epochs,
+        KeyManifest keys,
         long nextEpoch,
         @Nullable String lossReason) {
     /** Returns this shard with no entries, starting at {@code position}. */
     public RecoveredShard withoutEntries(long position, String reason) {
-        return new RecoveredShard(shard, position, position, List.of(), nextEpoch, reason);
+        return new RecoveredShard(shard, position, position, List.of(), KeyManifest.EMPTY, nextEpoch, reason);
     }
 
     /**
@@ -36,6 +38,6 @@ public record RecoveredShard(
         Replica node = others.remove(shard % holders.size());
         Replica leader = new Replica(node.name(), 0, node.diskId(), node.zone(), node.address());
         return new ShardRecord(
-                shard, 1, trimPosition, epochs, new Epoch(nextEpoch, endPosition, List.of(leader)), null, others);
+                shard, 1, trimPosition, epochs, new Epoch(nextEpoch, endPosition, List.of(leader)), null, others, keys);
     }
 }

@@ -1,5 +1,6 @@
 package com.sonmar.log.restore;
 
+import com.sonmar.log.protocol.KeyRun;
 import com.sonmar.log.protocol.Replica;
 import com.sonmar.log.protocol.ShardRecord;
 import com.sonmar.metadata.CommitCopy;
@@ -31,9 +32,13 @@ public final class RestoreProtocol {
             Replica node,
             List<ShardRecord> records,
             List<EntryRange> ranges,
+            List<StoredRun> keyRuns,
             List<CommitCopy> commits,
             List<RegisterCopy> registers) {}
 
     /** Consecutive intact entries, committed or not. */
     public record EntryRange(int shard, long epoch, long startPosition, long endPosition) {}
+
+    /** A run of idempotency keys, committed or not, of which the disk has all blocks but {@code missingBlockIndexes}. */
+    public record StoredRun(int shard, KeyRun run, List<Long> missingBlockIndexes) {}
 }

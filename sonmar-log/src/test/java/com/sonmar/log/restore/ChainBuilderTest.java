@@ -2,11 +2,14 @@ package com.sonmar.log.restore;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sonmar.log.protocol.KeyManifest;
+import com.sonmar.log.protocol.KeyRun;
 import com.sonmar.log.protocol.Replica;
 import com.sonmar.log.protocol.SealedEpoch;
 import com.sonmar.log.protocol.ShardRecord;
 import com.sonmar.log.restore.RestoreProtocol.EntryRange;
 import com.sonmar.log.restore.RestoreProtocol.Inventory;
+import com.sonmar.log.restore.RestoreProtocol.StoredRun;
 import com.sonmar.rpc.NodeAddress;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -81,12 +84,33 @@ class ChainBuilderTest {
                 .isEqualTo("no disk has the entry at position 4");
     }
 
+    @Test
+    void keyRunsThatTheRecordLacksAreRecoveredUpToTheEndOfTheChain() {
+        RecoveredShard shard = buildChain(
+                40,
+                createKeyDisk(0, createRun(0), createRun(1, 2L), createRun(2, 4L), createRun(3), createRun(4)),
+                createKeyDisk(1, createRun(2, 5L)));
+
+        assertThat(shard.keys()).isEqualTo(new KeyManifest(40, 3, List.of(new KeyManifest.BlockRange(1, 4, 8))));
+    }
+
+    private static Inventory createKeyDisk(int nodeIndex, StoredRun... runs) {
+        return new Inventory(
+                NODES.get(nodeIndex), List.of(FIRST_EPOCH), List.of(), List.of(runs), List.of(), List.of());
+    }
+
+    /** Each run has 10 positions and 2 blocks. */
+    private static StoredRun createRun(long index, Long... missingBlockIndexes) {
+        return new StoredRun(
+                0, new KeyRun(10 * index, 10 * index + 10, 1, 2 * index, 2, index), List.of(missingBlockIndexes));
+    }
+
     private static RecoveredShard buildChain(long neededPosition, Inventory... disks) {
         return new ChainBuilder(0, List.of(disks)).buildChain(neededPosition);
     }
 
     private static Inventory createDisk(int nodeIndex, ShardRecord record, EntryRange... ranges) {
-        return new Inventory(NODES.get(nodeIndex), List.of(record), List.of(ranges), List.of(), List.of());
+        return new Inventory(NODES.get(nodeIndex), List.of(record), List.of(ranges), List.of(), List.of(), List.of());
     }
 
     private static EntryRange createRange(long epoch, long startPosition, long endPosition) {

@@ -32,6 +32,7 @@ class StoredClusterTest {
         try (StoredCluster cluster = StoredCluster.start(directory, "1h");
                 SqlClient client = cluster.openClient("sonmar");
                 SqlClient analyst = cluster.openClient("analyst")) {
+            retryStoredWrites(client);
             assertContent(client, "870 870");
             assertThat(client.queryValue("SELECT obj_description('orders'::regclass)"))
                     .isEqualTo("One row for each order");
@@ -78,6 +79,16 @@ class StoredClusterTest {
                 }
             }
         }
+    }
+
+    /** The first key is in a checkpoint, and the second in untrimmed entries. */
+    private static void retryStoredWrites(SqlClient client) throws SQLException {
+        client.execute("SET sonmar.idempotency_key = 'offloaded'");
+        assertThat(client.execute(StoredClusterWriter.INSERT_EVENTS.formatted(2001, 2500)))
+                .isEqualTo(500);
+        client.execute("SET sonmar.idempotency_key = 'logged'");
+        assertThat(client.execute(StoredClusterWriter.INSERT_EVENTS.formatted(2501, 3000)))
+                .isEqualTo(500);
     }
 
     private static void assertContent(SqlClient client, String expectedWithoutNote) throws SQLException {

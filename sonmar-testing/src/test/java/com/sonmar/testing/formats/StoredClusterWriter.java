@@ -18,8 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Writes the fixture of {@link StoredClusterTest}. It runs only when it is named; see docs/storage-format.md. */
 class StoredClusterWriter {
-    private static final String INSERT_EVENTS =
-            "INSERT INTO events SELECT * FROM expected_events WHERE id BETWEEN %d AND %d";
+    static final String INSERT_EVENTS = "INSERT INTO events SELECT * FROM expected_events WHERE id BETWEEN %d AND %d";
 
     @Test
     void writeFixture(@TempDir Path directory) throws IOException, SQLException {

@@ -1,0 +1,58 @@
+package com.sonmar.ingest;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sonmar.common.codec.MessageCodec;
+import com.sonmar.common.settings.Settings;
+import com.sonmar.log.RequestRegistration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+class IdempotentRequestTest extends WriteFixture {
+    private static final String LOG_KEY = EVENTS.id() + ":" + WITH_KEY.idempotencyKey();
+
+    @Test
+    void retryOnAnotherGatewaySearchesFromThePositionsBeforeTheFirstAttempt() {
+        gateway.execute(createLoad(EVENTS, 1), NO_KEY);
+        List<Long> ends = cluster.runCutRound().join().positions();
+
+        assertThat(captureMinPositions(gateway)).isEqualTo(ends);
+        try (WriteService otherGateway = startGateway(Map.of())) {
+            assertThat(captureMinPositions(otherGateway)).isEqualTo(ends);
+        }
+        assertThat(cluster.readRows(EVENTS)).hasSize(101);
+    }
+
+    @Test
+    void retryOfAVersion1RegistrationSearchesAllPositions() {
+        FakeCluster otherCluster = new FakeCluster();
+        otherCluster.setTables(EVENTS);
+        try (WriteService writer =
+                new LogWriteService(otherCluster, otherCluster, otherCluster, new Settings(Map.of()))) {
+            writer.execute(createLoad(EVENTS, 100), WITH_KEY);
+        }
+        byte[] context = MessageCodec.encode(Map.of("formatVersion", 1, "attemptId", "first"));
+        byte[] digest = otherCluster
+                .registerRequest(LOG_KEY, new RequestRegistration(new byte[0], context))
+                .join()
+                .digest();
+        cluster.registerRequest(LOG_KEY, new RequestRegistration(digest, context))
+                .join();
+
+        assertThat(captureMinPositions(gateway)).containsExactly(0L, 0L, 0L, 0L);
+    }
+
+    private List<Long> captureMinPositions(WriteService writer) {
+        Map<Integer, Long> positionsByShard = new TreeMap<>();
+        cluster.appendHandler = request -> {
+            positionsByShard.put(
+                    request.shard(), requireNonNull(request.idempotentPart()).minPosition());
+            return cluster.log.append(request);
+        };
+        writer.execute(createLoad(EVENTS, 100), WITH_KEY);
+        return List.copyOf(positionsByShard.values());
+    }
+}

@@ -1,0 +1,120 @@
+package com.sonmar.simulation.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sonmar.log.AppendRequest;
+import com.sonmar.log.AppendResult;
+import com.sonmar.log.LogClient;
+import com.sonmar.simulation.environment.Scheduler;
+import com.sonmar.simulation.log.LogCluster.LogHost;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The log fills its disks. The simulated nodes have a reserve of 32 KiB. */
+class FullDiskTest {
+    private static final int SHARD_COUNT = 3;
+    private static final int CAPACITY_BYTES = 400 << 10;
+    private static final int RESERVE_BYTES = 32 << 10;
+
+    private final Scheduler scheduler = new Scheduler(7);
+    private final LogCluster cluster = new LogCluster(scheduler, 3, SHARD_COUNT);
+    private final LogClient client = cluster.startClient();
+    private final KeyedWriter writer = new KeyedWriter(cluster);
+
+    @BeforeEach
+    void startCluster() {
+        cluster.waitUntilReady();
+        scheduler.runFor(Duration.ofSeconds(10));
+    }
+
+    @Test
+    void trimsDisksThatEntriesWithKeysHaveFilled() {
+        limitDisks(cluster.hosts);
+        for (int round = 0; round < 3; round++) {
+            assertThat(writer.appendNewKeys(10_000)).isBetween(500, 9_999);
+            scheduler.runFor(Duration.ofSeconds(1));
+            assertThat(cluster.hosts)
+                    .filteredOn(host -> host.server.isWritable())
+                    .hasSizeLessThan(2);
+            assertUsableBytes(cluster.hosts, RESERVE_BYTES / 2);
+
+            writer.trimLog();
+            assertThat(cluster.hosts).allMatch(host -> host.server.isWritable());
+        }
+        writer.assertRetriesGetOriginalResults();
+    }
+
+    @Test
+    void trimsFullDisksAfterRestarts() {
+        limitDisks(cluster.hosts);
+        assertThat(writer.appendNewKeys(10_000)).isLessThan(10_000);
+        for (int version = 1; version <= 3; version++) {
+            cluster.hosts.forEach(LogHost::losePower);
+            cluster.hosts.forEach(LogHost::start);
+            scheduler.getResult(client.writeBarrier(version));
+        }
+
+        writer.trimLog();
+        assertThat(scheduler.getResult(client.append(AppendRequest.of(0, 1, 3, new byte[1000], 1))))
+                .isInstanceOf(AppendResult.Committed.class);
+        writer.assertRetriesGetOriginalResults();
+    }
+
+    @Test
+    void resumesWritesWhenTheKeysThatFillTheDisksExpire() {
+        limitDisks(cluster.hosts);
+        while (writer.appendNewKeys(10_000) > 0) {
+            writer.trimLog();
+        }
+        writer.assertRetriesGetOriginalResults();
+
+        scheduler.runFor(Duration.ofMinutes(70));
+        assertThat(writer.appendNewKeys(1000)).isEqualTo(1000);
+    }
+
+    @ParameterizedTest(name = "entries of {0} bytes")
+    @ValueSource(ints = {1000, 100_000})
+    void leavesRoomForATrimAfterABurstBetweenTwoHeartbeats(int payloadBytes) {
+        limitDisks(cluster.hosts);
+        List<CompletableFuture<AppendResult>> calls = IntStream.range(0, 3 * CAPACITY_BYTES / payloadBytes)
+                .mapToObj(
+                        index -> client.append(AppendRequest.of(index % SHARD_COUNT, 1, 0, new byte[payloadBytes], 1)))
+                .toList();
+
+        assertThat(calls.stream().map(scheduler::getResult))
+                .hasAtLeastOneElementOfType(AppendResult.Committed.class)
+                .hasAtLeastOneElementOfType(AppendResult.Refused.class)
+                .doesNotHaveAnyElementsOfTypes(AppendResult.Unknown.class);
+        assertUsableBytes(cluster.hosts, RESERVE_BYTES / 4);
+        writer.trimLog();
+        assertThat(writer.appendNewKeys(100)).isEqualTo(100);
+    }
+
+    @Test
+    void replicaLeavesPartOfItsReserveWhileTheOthersAcceptAppends() {
+        LogHost host = cluster.getLeader(0);
+        limitDisks(List.of(host));
+        assertThat(writer.appendNewKeys(5000)).isEqualTo(5000);
+        assertUsableBytes(List.of(host), RESERVE_BYTES / 4);
+
+        writer.trimLog();
+        assertThat(scheduler.runUntil(host.server::isWritable, Duration.ofSeconds(10)))
+                .isTrue();
+    }
+
+    private void limitDisks(List<LogHost> hosts) {
+        hosts.forEach(host -> host.disk.setCapacityBytes(CAPACITY_BYTES));
+        scheduler.runFor(Duration.ofSeconds(1));
+    }
+
+    private static void assertUsableBytes(List<LogHost> hosts, long minBytes) {
+        assertThat(hosts)
+                .allSatisfy(host -> assertThat(host.disk.getUsableBytes()).isGreaterThanOrEqualTo(minBytes));
+    }
+}
