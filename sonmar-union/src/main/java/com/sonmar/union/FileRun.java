@@ -49,7 +49,15 @@ record FileRun(
 
     @Override
     public FetchedRows fetchRows(List<Integer> columns) {
-        Supplier<List<ColumnBlocks>> fetched = cache.fetchColumns(table, file, rowGroup, columns);
+        return toRows(columns, cache.fetchColumns(table, file, rowGroup, columns));
+    }
+
+    @Override
+    public FetchedRows fetchRowsOnce(List<Integer> columns) {
+        return toRows(columns, cache.fetchColumnsOnce(table, file, rowGroup, columns));
+    }
+
+    private FetchedRows toRows(List<Integer> columns, Supplier<List<ColumnBlocks>> fetched) {
         return consumer -> {
             List<ColumnBlocks> blocks = fetched.get();
             for (int start = 0; start < rowGroup.rowCount(); start += Batch.TARGET_ROW_COUNT) {

@@ -16,6 +16,11 @@ public interface RowRun {
     /** Waits for the data. {@code columns} may name hidden columns. */
     FetchedRows fetchRows(List<Integer> columns);
 
+    /** Like {@link #fetchRows}, for a reader that keeps its own copy, so that no cache does. */
+    default FetchedRows fetchRowsOnce(List<Integer> columns) {
+        return fetchRows(columns);
+    }
+
     default void readRows(List<Integer> columns, Consumer<Batch> consumer) {
         fetchRows(columns).scanRows(rows -> consumer.accept(rows.decodeRows()));
     }

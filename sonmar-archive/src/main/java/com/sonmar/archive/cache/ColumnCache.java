@@ -1,5 +1,7 @@
 package com.sonmar.archive.cache;
 
+import java.util.function.BiConsumer;
+
 import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Cache;
@@ -63,6 +65,15 @@ public final class ColumnCache implements AutoCloseable {
      */
     public Supplier<List<ColumnBlocks>> fetchColumns(
             TableDefinition table, ArchiveFile file, RowGroup rowGroup, List<Integer> columns) {
+        return fetchColumns(table, file, rowGroup, columns, heap::put);
+    }
+
+    /** Like {@link #fetchColumns}, but does not add the converted columns to the cache. */
+    public Supplier<List<ColumnBlocks>> fetchColumnsOnce(TableDefinition table, ArchiveFile file, RowGroup rowGroup, List<Integer> columns) {
+        return fetchColumns(table, file, rowGroup, columns, (_, _) -> {});
+    }
+
+    private Supplier<List<ColumnBlocks>> fetchColumns(TableDefinition table, ArchiveFile file, RowGroup rowGroup, List<Integer> columns, BiConsumer<Key, byte[]> conversionListener) {
         Map<Integer, byte[]> bytesByColumn = new HashMap<>();
         Map<Integer, Key> missingKeys = new LinkedHashMap<>();
         for (int column : columns) {
@@ -88,8 +99,7 @@ public final class ColumnCache implements AutoCloseable {
             });
             missingKeys.forEach((column, key) -> {
                 byte[] bytes = writers.removeFirst().toBytes();
-                heap.put(key, bytes);
-                bytesByColumn.put(column, bytes);
+                conversionListener.accept(key, bytes); bytesByColumn.put(column, bytes);
             });
             return columns.stream()
                     .map(column -> new ColumnBlocks(ByteSink.wrap(requireNonNull(bytesByColumn.get(column)))))

@@ -30,6 +30,9 @@ record RangeReader(StoreSource source, TableCut cut, TimeRanges times, List<Inte
 
     private static final int MAX_CONCURRENT_REQUESTS = 32;
 
+    /** Late rows are archived in row groups up to this size, whose times many loads overlap. */
+    private static final int MAX_CACHED_RUN_ROW_COUNT = 1 << 15;
+
     List<Partition> readPartitions() {
         List<Partition> partitions = IntStream.range(0, times.getRangeCount())
                 .mapToObj(range -> new Partition(
@@ -83,11 +86,8 @@ record RangeReader(StoreSource source, TableCut cut, TimeRanges times, List<Inte
         // The files of an append-only table mix all shards.
         boolean filtersShards = !cut.getDefinition().isKeyed()
                 && source.getShards().size() < cut.listShards().size();
-        RowRun.FetchedRows fetched = run.fetchRows(
-                filtersShards
-                        ? Stream.concat(columns.stream(), Stream.of(HiddenColumn.BUCKET.getIndex()))
-                                .toList()
-                        : columns);
+        List<Integer> readColumns = filtersShards ? Stream.concat(columns.stream(), Stream.of(HiddenColumn.BUCKET.getIndex())).toList() : columns;
+        RowRun.FetchedRows fetched = run.estimateRowCount() > MAX_CACHED_RUN_ROW_COUNT ? run.fetchRowsOnce(readColumns) : run.fetchRows(readColumns);
         SegmentLayout layout = SegmentLayout.forTable(cut.getDefinition(), columns, SegmentLayout.NONE, List.of());
         return source.getContext().scheduler().runInBackground(() -> {
             List<EncodedBatch> batches = new ArrayList<>();

@@ -19,28 +19,43 @@ final class TableDemand {
     private static final int MIN_SHARED_REQUEST_COUNT = 4;
 
     private static final Duration BURST_PERIOD = Duration.ofSeconds(1);
+    private static final Duration SHARING_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration STATISTICS_PERIOD = Duration.ofMinutes(5);
 
-    private final Cache<List<Long>, Queue<Long>> requestNanos = Caffeine.newBuilder()
-            .executor(Runnable::run)
-            .expireAfterAccess(BURST_PERIOD)
-            .build();
+    private final Cache<List<Long>, Burst> bursts = Caffeine.newBuilder().executor(Runnable::run).expireAfterAccess(SHARING_TIMEOUT).build();
     private final Cache<Long, FilterStatistics> filters = Caffeine.newBuilder()
             .executor(Runnable::run)
             .expireAfterAccess(ViewRegistry.IDLE_TIMEOUT)
             .build();
     private long periodStartNanos = System.nanoTime();
 
-    /** Returns whether several other queries have just asked for about the same times. */
+    /** Once requests have come in a burst, their times stay shared: waiting for the rows holds further requests back. */
+    private static final class Burst {
+        private long startNanos = System.nanoTime();
+        private int requestCount;
+        private volatile boolean isShared;
+
+        boolean addRequest() {
+            if (!isShared) {
+                countRequest();
+            }
+            return isShared;
+        }
+
+        private synchronized void countRequest() {
+            if (System.nanoTime() - startNanos > BURST_PERIOD.toNanos()) {
+                startNanos = System.nanoTime();
+                requestCount = 0;
+            }
+            isShared = isShared || ++requestCount >= MIN_SHARED_REQUEST_COUNT;
+        }
+    }
+
+    /** Returns whether other queries probably need the same rows: they are all recent, or several have just asked for them. */
     boolean recordRequest(ViewPlan plan) {
         TableDefinition table = plan.getFragment().table();
         getFilters(table).recordFilters(plan.getFragment());
-        Queue<Long> recent = requestNanos.get(classifyTimes(plan), _ -> EvictingQueue.create(MIN_SHARED_REQUEST_COUNT));
-        long nowNanos = System.nanoTime();
-        synchronized (recent) {
-            recent.add(nowNanos);
-            return recent.size() == MIN_SHARED_REQUEST_COUNT && nowNanos - recent.element() < BURST_PERIOD.toNanos();
-        }
+        return bursts.get(classifyTimes(plan), _ -> new Burst()).addRequest() || plan.findHistory().isEmpty();
     }
 
     List<Integer> listVaryingColumns(TableDefinition table) {
