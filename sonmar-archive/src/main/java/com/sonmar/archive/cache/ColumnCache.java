@@ -1,7 +1,5 @@
 package com.sonmar.archive.cache;
 
-import java.util.function.BiConsumer;
-
 import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Cache;
@@ -26,6 +24,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Semaphore;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -69,11 +68,17 @@ public final class ColumnCache implements AutoCloseable {
     }
 
     /** Like {@link #fetchColumns}, but does not add the converted columns to the cache. */
-    public Supplier<List<ColumnBlocks>> fetchColumnsOnce(TableDefinition table, ArchiveFile file, RowGroup rowGroup, List<Integer> columns) {
+    public Supplier<List<ColumnBlocks>> fetchColumnsOnce(
+            TableDefinition table, ArchiveFile file, RowGroup rowGroup, List<Integer> columns) {
         return fetchColumns(table, file, rowGroup, columns, (_, _) -> {});
     }
 
-    private Supplier<List<ColumnBlocks>> fetchColumns(TableDefinition table, ArchiveFile file, RowGroup rowGroup, List<Integer> columns, BiConsumer<Key, byte[]> conversionListener) {
+    private Supplier<List<ColumnBlocks>> fetchColumns(
+            TableDefinition table,
+            ArchiveFile file,
+            RowGroup rowGroup,
+            List<Integer> columns,
+            BiConsumer<Key, byte[]> conversionListener) {
         Map<Integer, byte[]> bytesByColumn = new HashMap<>();
         Map<Integer, Key> missingKeys = new LinkedHashMap<>();
         for (int column : columns) {
@@ -99,7 +104,8 @@ public final class ColumnCache implements AutoCloseable {
             });
             missingKeys.forEach((column, key) -> {
                 byte[] bytes = writers.removeFirst().toBytes();
-                conversionListener.accept(key, bytes); bytesByColumn.put(column, bytes);
+                conversionListener.accept(key, bytes);
+                bytesByColumn.put(column, bytes);
             });
             return columns.stream()
                     .map(column -> new ColumnBlocks(ByteSink.wrap(requireNonNull(bytesByColumn.get(column)))))

@@ -99,10 +99,15 @@ public final class CubePlanner {
     private boolean isLiftedEquality(Expression expression) {
         List<Expression> operands = Expressions.getChildren(expression);
         return (expression instanceof Expression.In || ComparisonOperator.find(expression) == ComparisonOperator.EQUAL)
-                && operands.getFirst() instanceof ColumnReference column
-                && liftedColumns.contains(column.index())
-                && hasIdenticalEquals(column)
+                && isLiftedOperand(operands.getFirst())
                 && operands.stream().skip(1).allMatch(Expression.Constant.class::isInstance);
+    }
+
+    /** A part of the time, such as the hour, is always lifted, so that the slices computed ahead serve its next value. */
+    private boolean isLiftedOperand(Expression operand) {
+        return operand instanceof ColumnReference column
+                ? liftedColumns.contains(column.index()) && hasIdenticalEquals(column)
+                : !Expressions.anyMatch(operand, node -> node instanceof ColumnReference && !flat.isTime(node));
     }
 
     /** Returns whether equal values cannot be told apart, as 1.0 and 1.00 or 0 and -0 can. */

@@ -86,8 +86,13 @@ record RangeReader(StoreSource source, TableCut cut, TimeRanges times, List<Inte
         // The files of an append-only table mix all shards.
         boolean filtersShards = !cut.getDefinition().isKeyed()
                 && source.getShards().size() < cut.listShards().size();
-        List<Integer> readColumns = filtersShards ? Stream.concat(columns.stream(), Stream.of(HiddenColumn.BUCKET.getIndex())).toList() : columns;
-        RowRun.FetchedRows fetched = run.estimateRowCount() > MAX_CACHED_RUN_ROW_COUNT ? run.fetchRowsOnce(readColumns) : run.fetchRows(readColumns);
+        List<Integer> readColumns = filtersShards
+                ? Stream.concat(columns.stream(), Stream.of(HiddenColumn.BUCKET.getIndex()))
+                        .toList()
+                : columns;
+        RowRun.FetchedRows fetched = run.estimateRowCount() > MAX_CACHED_RUN_ROW_COUNT
+                ? run.fetchRowsOnce(readColumns)
+                : run.fetchRows(readColumns);
         SegmentLayout layout = SegmentLayout.forTable(cut.getDefinition(), columns, SegmentLayout.NONE, List.of());
         return source.getContext().scheduler().runInBackground(() -> {
             List<EncodedBatch> batches = new ArrayList<>();

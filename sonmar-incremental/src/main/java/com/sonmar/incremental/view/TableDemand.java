@@ -2,7 +2,6 @@ package com.sonmar.incremental.view;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import com.google.common.collect.EvictingQueue;
 import com.google.common.math.LongMath;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.incremental.plan.FilterStatistics;
@@ -11,7 +10,6 @@ import com.sonmar.incremental.time.TimeColumn;
 import com.sonmar.incremental.time.TimeRanges;
 import java.time.Duration;
 import java.util.List;
-import java.util.Queue;
 
 /** What the recent aggregations of each table have asked for. Thread-safe. */
 final class TableDemand {
@@ -22,7 +20,10 @@ final class TableDemand {
     private static final Duration SHARING_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration STATISTICS_PERIOD = Duration.ofMinutes(5);
 
-    private final Cache<List<Long>, Burst> bursts = Caffeine.newBuilder().executor(Runnable::run).expireAfterAccess(SHARING_TIMEOUT).build();
+    private final Cache<List<Long>, Burst> bursts = Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .expireAfterAccess(SHARING_TIMEOUT)
+            .build();
     private final Cache<Long, FilterStatistics> filters = Caffeine.newBuilder()
             .executor(Runnable::run)
             .expireAfterAccess(ViewRegistry.IDLE_TIMEOUT)
@@ -55,7 +56,8 @@ final class TableDemand {
     boolean recordRequest(ViewPlan plan) {
         TableDefinition table = plan.getFragment().table();
         getFilters(table).recordFilters(plan.getFragment());
-        return bursts.get(classifyTimes(plan), _ -> new Burst()).addRequest() || plan.findHistory().isEmpty();
+        return bursts.get(classifyTimes(plan), _ -> new Burst()).addRequest()
+                || plan.findHistory().isEmpty();
     }
 
     List<Integer> listVaryingColumns(TableDefinition table) {
