@@ -22,6 +22,11 @@ Only the last was built.
 A connector has one producer, so timestamps give the order of sending, for tombstones too. The same topic then gave no difference,
 both read live and as a backlog. The live source had started with two tasks in the previous format.
 
+The cost is throughput. `FeedBenchmark` loaded 1M events at 182,000, 167,000 and 155,000 a second with four tasks, and at 44,000, 35,000
+and 53,000 with one. Both ran on 24 cores of a machine with a load average of 70 to 100, and not alternately. A first guess was that
+its records, which have no key, pay for the second read below. With keys it gave 50,000, 42,000 and 55,000, so that is not the main
+cost. No profile was taken. Each batch of 4 MiB, about 1,400 events, waits for a cut, a metadata write and an append.
+
 ## Late changes
 
 A merge cannot order two changes within a millisecond, or wait for one that the producer is still retrying. `LateChangeFilter` drops
