@@ -78,6 +78,11 @@ final class RefreshChecker implements AutoCloseable {
         return countReadRows(client, sql) < countReadRows(scanClient, sql);
     }
 
+    /** Runs {@code sql} at a fresh cut, and returns the output of {@code EXPLAIN ANALYZE}. */
+    String explainRefresh(String sql) throws SQLException {
+        return client.queryRows("EXPLAIN ANALYZE " + sql).toString();
+    }
+
     @Override
     public void close() throws SQLException {
         try (client;
