@@ -5,8 +5,10 @@ import static com.sonmar.incremental.TableFixture.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.codec.BatchCodec;
+import com.sonmar.common.concurrent.TaskGroup;
 import com.sonmar.common.settings.Settings;
 import com.sonmar.execution.aggregate.RetractableTable;
 import com.sonmar.incremental.plan.ViewPlan;
@@ -25,6 +27,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntConsumer;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -100,6 +106,28 @@ class FragmentCacheTest {
 
         assertThat(Collections.frequency(outcomes, CacheOutcome.REFRESHED)).isGreaterThan(outcomes.size() / 2);
         assertThat(outcomes).doesNotContain(CacheOutcome.FAILED, CacheOutcome.EVALUATION_ERROR);
+    }
+
+    @Test
+    void concurrentAndCanceledRefreshesLeaveExactViews() {
+        AtomicLong clockMicros = new AtomicLong(NOW);
+        IntConsumer refresher = index -> checkRefresh(
+                PANELS.get(index % 2 == 0 ? 0 : 6).replace("@", "orders"),
+                clockMicros.addAndGet(SECOND / 10),
+                tables.getPositions());
+        TaskGroup.mapConcurrently(List.of(0, 1, 2, 3), 4, thread -> {
+            for (int step = 0; step < 40; step++) {
+                writeRandomRows(clockMicros.get(), 50);
+                Thread canceled = Thread.startVirtualThread(new FutureTask<>(() -> refresher.accept(thread), true));
+                LockSupport.parkNanos(random.nextLong(3_000_000));
+                canceled.interrupt();
+                refresher.accept(thread);
+                Uninterruptibles.joinUninterruptibly(canceled);
+            }
+            return thread;
+        });
+
+        assertThat(outcomes).contains(CacheOutcome.REFRESHED);
     }
 
     @ParameterizedTest
