@@ -67,5 +67,9 @@ Shuffling was expected to expose every unspecified order, but one window's sort 
 column of such a query is therefore also shuffled alone. The oracle was wrong once more: it overflows on
 `ROWS ... 9223372036854775807 FOLLOWING`.
 
+Three fresh seeds (11, 12 and 13) then failed. PostgreSQL wraps around in `make_interval(years => 2147483647)`, which is now listed.
+All three still report `SELECT sum(1) OVER (ROWS ...), <other windows>`: the first window has no order, so the pairing of its values with
+the other columns is unspecified, and no shuffle shows that. Shuffling each column without the first did not help.
+
 Still excused: a data error that only PostgreSQL raises, mostly for an invalid literal that no row reaches, and different SQLSTATEs
 when both systems fail. A run fails unless 97% of the answered queries match.

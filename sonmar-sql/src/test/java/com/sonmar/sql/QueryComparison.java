@@ -17,6 +17,9 @@ final class QueryComparison implements AutoCloseable {
     private static final Pattern UNBOUNDED_SOURCE = Pattern.compile("RECURSIVE|generate_series");
     private static final Pattern SEVERAL_WINDOWS = Pattern.compile("OVER.*OVER");
 
+    /** PostgreSQL 15 lets the fields of such an interval wrap around. */
+    private static final Pattern OVERFLOWING_INTERVAL = Pattern.compile("make_interval \\([^)]*214748364");
+
     /** Queries whose rows can differ for a reason that {@link ShuffledOracle} cannot show. Tokens are separated by spaces. */
     private static final Pattern KNOWN_DIFFERENCE = Pattern.compile(String.join(
             "|",
@@ -70,6 +73,9 @@ final class QueryComparison implements AutoCloseable {
         Verdict verdict = Verdict.compareResults(actual, expected);
         if (verdict != Verdict.WRONG) {
             return verdict;
+        }
+        if (actual.state().equals("22008") && OVERFLOWING_INTERVAL.matcher(sql).find()) {
+            return Verdict.KNOWN_DIFFERENCE;
         }
         if (actual.state().startsWith("22")) {
             return shuffledOracle
