@@ -1,5 +1,6 @@
 package com.sonmar.coordinator;
 
+import java.util.Optional;
 import com.sonmar.archive.Archive;
 import com.sonmar.archive.ArchiveFile;
 import com.sonmar.archive.ArchiveSnapshot;
@@ -99,6 +100,13 @@ record CutFragmentRunner(
                                 .withCacheUse(cached.getOutcome().toCacheUse());
             }
         };
+    }
+
+    @Override
+    public Optional<TracedOutput> readView(Fragment fragment) {
+        return Optional.of(runOnCache(getPlannedTable(fragment.table()), fragment))
+                .filter(CacheResult::hasOutput)
+                .map(CutFragmentRunner::toOutput);
     }
 
     @Override

@@ -1,5 +1,7 @@
 package com.sonmar.execution;
 
+import java.util.Optional;
+import com.sonmar.execution.aggregate.ValueSummary;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.collect.Transforms;
@@ -69,7 +71,7 @@ final class AggregateExecutor {
                 List.copyOf(passes.entrySet()),
                 pass -> pass.getKey().isEmpty()
                         ? mergePartials(input, keys, pass.getValue(), null)
-                        : aggregateDistinctValues(input, keys, pass.getKey().getFirst(), pass.getValue()));
+                        : readValueSummary(input, keys, pass.getKey().getFirst(), pass.getValue()).orElseGet(() -> aggregateDistinctValues(input, keys, pass.getKey().getFirst(), pass.getValue())));
         if (passResults.size() == 1) {
             return passResults.getFirst();
         }
@@ -166,23 +168,43 @@ final class AggregateExecutor {
             FragmentOutput.@Nullable GroupLimit limit) {
         ConditionalSums sums = new ConditionalSums(input, calls, context);
         List<AggregateCall> parts = Transforms.mapList(sums.getParts(), call -> narrowArgument(sums.getInput(), call));
+        return orderGroups(
+                computeGroups(sums.getInput(), keys, parts, sums.getParts().equals(calls) ? limit : null),
+                sums.combineResults(ColumnMapping.createReferences(getResultTypes(keys, parts), 0)),
+                keys.size());
+    }
+
+    private Source computeGroups(
+            PipelineRelation input,
+            List<Expression> keys,
+            List<AggregateCall> calls,
+            FragmentOutput.@Nullable GroupLimit limit) {
+        int columnCount = keys.size() + calls.size();
+        if (DeferredJoin.isCandidate(input)) {
+            Pipeline scan = input.branches().getFirst();
+            Optional<SpillingGroupTable> groups =
+                    DeferredJoin.aggregateFromView(scan, createPartialAggregate(scan, keys, calls, null), runner);
+            if (groups.isPresent()) {
+                return bufferResults(groups.get(), columnCount);
+            }
+        }
         List<DataType> keyTypes = ColumnMapping.getTypes(keys);
-        SpillingGroupTable table = new SpillingGroupTable(keyTypes, parts, budget);
+        SpillingGroupTable table = new SpillingGroupTable(keyTypes, calls, budget);
         Shuffle states = runner.shuffleBranches(
-                sums.getInput(),
-                branch -> createPartialAggregate(
-                        branch, keys, parts, sums.getParts().equals(calls) ? limit : null),
+                input,
+                branch -> createPartialAggregate(branch, keys, calls, limit),
                 new Partitioning(
                         table.getStateTypes(),
                         IntStream.range(0, keys.size()).boxed().toList()),
                 table::mergeStates);
-        List<DataType> types = getResultTypes(keys, parts);
-        Source source = states == null
-                ? bufferResults(table, types.size())
-                : Source.Exchange.of(new PartitionOperator.Aggregation(states, keyTypes, parts), types.size());
-        List<Expression> outputs = sums.combineResults(ColumnMapping.createReferences(types, 0));
+        return states == null
+                ? bufferResults(table, columnCount)
+                : Source.Exchange.of(new PartitionOperator.Aggregation(states, keyTypes, calls), columnCount);
+    }
+
+    private static PipelineRelation orderGroups(Source source, List<Expression> outputs, int keyCount) {
         List<Expression> order =
-                keys.isEmpty() ? List.of(new Expression.Constant(Value.ofBigint(0))) : outputs.subList(0, keys.size());
+                keyCount == 0 ? List.of(new Expression.Constant(Value.ofBigint(0))) : outputs.subList(0, keyCount);
         return PipelineRelation.of(
                 new Pipeline(source, List.of(), outputs, Transforms.mapList(order, OrderKey::createAscending)));
     }
@@ -201,7 +223,7 @@ final class AggregateExecutor {
         return runner.collectRows(groups, TopNBuffer.UNLIMITED);
     }
 
-    private FragmentOutput createPartialAggregate(
+    private FragmentOutput.PartialAggregate createPartialAggregate(
             Pipeline branch,
             List<Expression> keys,
             List<AggregateCall> calls,
@@ -233,6 +255,26 @@ final class AggregateExecutor {
         // Folding removes the pair of casts.
         return new AggregateCall(
                 call.function(), List.of(Expressions.cast(argument, narrowType)), false, call.filter(), call.type());
+    }
+
+    /** Returns the result of {@link #aggregateDistinctValues} if a view can compute it without sending the values. */
+    private Optional<PipelineRelation> readValueSummary(
+            PipelineRelation input, List<Expression> keys, Expression argument, List<AggregateCall> calls) {
+        Pipeline branch = input.branches().getFirst();
+        if (input.branches().size() > 1 || !(branch.source() instanceof Source.Table) || DeferredJoin.isCandidate(input)) {
+            return Optional.empty();
+        }
+        List<AggregateCall> unfiltered = Transforms.mapList(calls, call -> {
+            List<Expression> arguments = new ArrayList<>(call.arguments());
+            arguments.set(0, argument);
+            return new AggregateCall(call.function(), arguments, call.distinct(), null, call.type());
+        });
+        FragmentOutput.PartialAggregate output = createPartialAggregate(branch, keys, unfiltered, null);
+        List<DataType> types = getResultTypes(keys, calls);
+        return ValueSummary.isSupported(output)
+                ? runner.readView(branch, output).map(results -> orderGroups(
+                        Source.Local.of(runner.retainRows(Batch.concatenate(types, results))), ColumnMapping.createReferences(types, 0), keys.size()))
+                : Optional.empty();
     }
 
     private PipelineRelation aggregateDistinctValues(

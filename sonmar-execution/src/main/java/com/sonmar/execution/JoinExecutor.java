@@ -34,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 final class JoinExecutor {
     /** With two larger sides, a join samples their filters, and skips a sort that its result does not need. */
     static final long LARGE_SIDE_ROW_COUNT = 100_000;
+    /** A table without a time column, up to this size, is built rather than a larger one with it, which a view can then follow. */
+    static final long MAX_DIMENSION_ROW_COUNT = JoinOrderer.MAX_SAMPLED_ROW_COUNT;
+
     /** Rows on the gateway, up to this many, are built rather than a table, so that they can prune its scan. */
     private static final long PREFERRED_LOCAL_ROW_COUNT = 10_000;
 
@@ -170,12 +173,17 @@ final class JoinExecutor {
         }
         long leftCount = runner.estimateRowCount(left);
         long rightCount = runner.estimateRowCount(right);
-        if (Math.min(leftCount, rightCount) <= LARGE_SIDE_ROW_COUNT) {
+        boolean isDimensionJoin = hasTimeColumn(leftCount < rightCount ? right : left) && !hasTimeColumn(leftCount < rightCount ? left : right);
+        if (Math.min(leftCount, rightCount) <= (isDimensionJoin ? MAX_DIMENSION_ROW_COUNT : LARGE_SIDE_ROW_COUNT)) {
             return leftCount < rightCount;
         }
         List<Double> fractions = Lists.mapConcurrently(
                 List.of(left, right), side -> runner.sampleSelectivity(side).orElse(1));
         return leftCount * fractions.getFirst() < rightCount * fractions.getLast();
+    }
+
+    private static boolean hasTimeColumn(PipelineRelation side) {
+        return side.branches().getFirst().source() instanceof Source.Table source && source.table().timeColumn() != null;
     }
 
     /** The two sides of one join, after the build side has been evaluated. */

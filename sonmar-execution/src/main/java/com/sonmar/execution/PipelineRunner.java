@@ -1,5 +1,6 @@
 package com.sonmar.execution;
 
+import com.sonmar.common.error.SqlState;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BatchStream;
 import com.sonmar.common.batch.EncodedBatch;
@@ -170,6 +171,21 @@ final class PipelineRunner {
                 .stream()
                 .reduce(Shuffle::merge)
                 .orElseThrow();
+    }
+
+    /** Returns {@link FragmentRunner#readView} of a branch that scans a table. Without a result, the caller runs its ordinary plan. */
+    Optional<List<Batch>> readView(Pipeline branch, FragmentOutput.PartialAggregate output) {
+        try {
+            return createTask(branch, output)
+                    .flatMap(task -> fragmentRunner.readView((Fragment) task))
+                    .map(view -> view.batches().readAll());
+        } catch (SonmarException e) {
+            // The scan for a view's first state may evaluate rows and hold groups that the ordinary plan does not.
+            if (ApplyExecutor.isDataError(e) || e.getState() == SqlState.OUT_OF_MEMORY) {
+                return Optional.empty();
+            }
+            throw e;
+        }
     }
 
     /** Returns the first {@code limit} rows of {@code relation}, in its order. They have to fit in memory. */

@@ -63,10 +63,7 @@ final class FirstGroups {
         if (limit.count() >= groups.length) {
             return groups;
         }
-        Accumulator accumulator = Accumulators.create(call);
-        accumulator.setGroupCount(groups.length);
-        accumulator.mergeStates(IntStream.range(0, groups.length).toArray(), states, 0);
-        Batch results = Batch.of(accumulator.getResults());
+Batch results = Batch.of(StateRollup.computeResults(call, states, 0));
         RowComparator comparator =
                 RowComparator.create(results, results, List.of(limit.key().withColumn(0)));
         int lastRow = IntStream.range(0, groups.length)

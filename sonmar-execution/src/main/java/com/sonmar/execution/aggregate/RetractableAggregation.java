@@ -1,5 +1,6 @@
 package com.sonmar.execution.aggregate;
 
+import org.jspecify.annotations.Nullable;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Representation;
 import com.sonmar.common.type.TypeKind;
@@ -15,7 +16,7 @@ import java.util.List;
  * the original's, then hidden aggregates. The layout depends only on types and on the structure of expressions.
  */
 public final class RetractableAggregation {
-    private static final AggregateCall COUNT_ROWS =
+    static final AggregateCall COUNT_ROWS =
             new AggregateCall(AggregateFunction.COUNT.getId(), List.of(), false, null, DataType.BIGINT);
 
     private final FragmentOutput.PartialAggregate original;
@@ -24,8 +25,12 @@ public final class RetractableAggregation {
     /** The keys whose equal values can differ, as 1.0 and 1.00 do. A scan returns the least, so each has a hidden minimum. */
     private final List<Integer> ambiguousKeys = new ArrayList<>();
 
-    public RetractableAggregation(FragmentOutput.PartialAggregate original) {
-        this.original = original;
+    private final FragmentOutput.@Nullable PartialAggregate summarized;
+
+    /** If {@link ValueSummary} supports {@code requested}, the original aggregation is that of its pairs. */
+    public RetractableAggregation(FragmentOutput.PartialAggregate requested) {
+        summarized = ValueSummary.isSupported(requested) ? requested : null;
+        original = summarized == null ? requested : ValueSummary.countPairs(requested);
         List<AggregateCall> aggregates = new ArrayList<>(original.aggregates());
         aggregates.replaceAll(RetractableAggregation::makeRetractable);
         for (int index = 0; index < original.groupKeys().size(); index++) {
@@ -54,6 +59,11 @@ public final class RetractableAggregation {
 
     public RetractableTable createTable() {
         return new RetractableTable(this);
+    }
+
+    @Nullable
+    ValueSummary createSummary() {
+        return summarized == null ? null : new ValueSummary(summarized);
     }
 
     GroupTable createGroupTable() {
@@ -91,7 +101,7 @@ public final class RetractableAggregation {
         return new AggregateCall(retractable.getId(), call.arguments(), false, call.filter(), call.type());
     }
 
-    private static boolean isAmbiguous(Expression key) {
+    static boolean isAmbiguous(Expression key) {
         // A cast from text is ambiguous: '1.0' and '1.00' become equal.
         return key.type().getRepresentation() != Representation.BYTES
                 && !isFixedPoint(key.type())

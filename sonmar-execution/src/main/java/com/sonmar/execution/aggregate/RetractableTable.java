@@ -17,11 +17,13 @@ public final class RetractableTable {
     private final RetractableAggregation aggregation;
     private final int rowCountIndex;
     private final boolean isGlobal;
+    private final @Nullable ValueSummary summary;
     private GroupTable table;
     private int emptyGroupCount;
 
     RetractableTable(RetractableAggregation aggregation) {
         this.aggregation = aggregation;
+        summary = aggregation.createSummary();
         rowCountIndex = aggregation.getRowCountIndex();
         isGlobal = aggregation.getOutput().groupKeys().isEmpty();
         table = aggregation.createGroupTable();
@@ -32,9 +34,13 @@ public final class RetractableTable {
      * Returns false if a group lost more rows than it had; the table must then be discarded.
      */
     public boolean applyDelta(List<Batch> added, List<Batch> removed) {
-        added.forEach(table::mergeStates);
+        for (Batch states : added) {
+            table.mergeStates(states);
+            updateSummary(states, false);
+        }
         for (Batch states : removed) {
             table.subtractStates(states);
+updateSummary(states, true);
             int[] groups = table.getAssignedGroups();
             long[] rowCounts = getRowCounts();
             for (int row = 0; row < states.rowCount(); row++) {
@@ -56,9 +62,20 @@ public final class RetractableTable {
     /**
      * Returns the original aggregation's partial states of the groups that {@link #getStates} has, or only of those that {@code
      * limit} admits. The result is empty if a state depends on values that were not kept, such as the runner-up of many removed maximums.
-     * Such a group is known again after one delta removes all of its rows and the next adds them.
+     * Such a group is known again after one delta removes all of its rows and the next adds them. With a {@link ValueSummary}, it
+     * returns that summary's results.
      */
     public Optional<Batch> computeOriginalStates(FragmentOutput.@Nullable GroupLimit limit) {
+        return summary == null ? selectOriginalStates(limit) : summary.computeResults(() -> selectOriginalStates(null));
+    }
+
+    private void updateSummary(Batch states, boolean isRemoval) {
+        if (summary != null) {
+            summary.recordChanges(states, table.getAssignedGroups(), getRowCounts(), isRemoval);
+        }
+    }
+
+    private Optional<Batch> selectOriginalStates(FragmentOutput.@Nullable GroupLimit limit) {
         int[] groups = limit == null || isGlobal || limit.count() >= table.getGroupCount()
                 ? findNonemptyGroups()
                 : findFirstGroups(limit);
@@ -82,7 +99,7 @@ public final class RetractableTable {
     }
 
     public long getSizeInBytes() {
-        return table.getSizeInBytes();
+        return table.getSizeInBytes() + (summary == null ? 0 : summary.getSizeInBytes());
     }
 
     /** {@link #emptyGroupCount} includes groups that have gained rows again, so they are counted before the table is copied. */
@@ -99,6 +116,9 @@ public final class RetractableTable {
             table.setExpectedGroupCount(groups.length);
             table.mergeStates(states);
             emptyGroupCount = 0;
+            if (summary != null) {
+                summary.renumberPairs(groups.length);
+            }
         }
     }
 

@@ -1,5 +1,6 @@
 package com.sonmar.execution.explain;
 
+import java.util.Optional;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BatchStream;
 import com.sonmar.common.schema.ScanBounds;
@@ -58,6 +59,12 @@ public final class StageRecorder implements FragmentRunner {
                 yield retained;
             }
         };
+    }
+
+    @Override
+    public Optional<TracedOutput> readView(Fragment fragment) {
+        RecordedStream stage = new RecordedStream(fragment);
+        return runner.readView(fragment).map(output -> new TracedOutput(stage.recordOutput(output)));
     }
 
     @Override

@@ -1,5 +1,6 @@
 package com.sonmar.execution.fragment;
 
+import java.util.Optional;
 import com.sonmar.common.batch.BatchStream;
 import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.common.schema.TableDefinition;
@@ -38,6 +39,14 @@ public interface FragmentRunner {
     /** Like {@link #run}, and reports what was read and whether a cache answered. */
     default TracedOutput runTraced(Fragment fragment) {
         return new TracedOutput(run(fragment));
+    }
+
+    /**
+     * Returns the output of an aggregating fragment if a view has it. If {@link com.sonmar.execution.aggregate.ValueSummary}
+     * supports the aggregates, the output has their results instead of states.
+     */
+    default Optional<TracedOutput> readView(Fragment fragment) {
+        return Optional.empty();
     }
 
     record TracedOutput(BatchStream batches, CacheUse cacheUse, ReadCounts readCounts) {

@@ -1,0 +1,133 @@
+package com.sonmar.testing.refresh;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sonmar.testing.SqlClient;
+import com.sonmar.testing.TestCluster;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Panels that are more than a plain aggregation equal a scan, and their refreshes read or transfer few rows. */
+class RefreshCostTest {
+    private static final int ROW_COUNT = 60_000;
+    private static final int ROUND_COUNT = 3;
+    private static final String START = "timestamptz '2024-06-01 00:00+00'";
+
+    private static TestCluster cluster;
+    private RefreshChecker checker;
+    private SqlClient client;
+
+    @BeforeAll
+    static void startCluster() {
+        cluster = RefreshChecker.startCluster();
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        cluster.close();
+    }
+
+    @BeforeEach
+    void openClients() throws SQLException {
+        checker = new RefreshChecker(cluster, "UTC");
+        client = new SqlClient(cluster.openConnection());
+        client.execute("SET TIME ZONE 'UTC'");
+    }
+
+    @AfterEach
+    void dropTables() throws SQLException {
+        checker.close();
+        client.close();
+        cluster.execute("DROP TABLE facts", "DROP TABLE customers", "DROP TABLE stores");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void changeOfALargeDimensionKeepsTheViews(boolean isKeyed) throws SQLException {
+        createTables(isKeyed);
+        List<String> plans = refreshPanels(List.of(
+                "SELECT segment, count(*), sum(amount - cost * quantity), stddev(amount), max(amount), sum(score) FROM facts JOIN customers USING (customer) WHERE %s GROUP BY 1",
+                "SELECT segment, kind, avg(amount / quantity), sum(cost), sum(-(amount + cost) * cost) FILTER (WHERE store > 2) FROM facts LEFT JOIN customers USING (customer) WHERE %s GROUP BY 1, 2",
+                "SELECT area, sum(amount * cost), sum(CASE WHEN store = 1 THEN amount ELSE 0 END) FROM facts JOIN customers USING (customer) JOIN stores USING (store) WHERE %s AND segment = 's1' GROUP BY 1",
+                "SELECT count(*), min(t) FROM facts WHERE %s AND customer IN (SELECT customer FROM customers WHERE segment <> 's2')"));
+
+        assertThat(plans).allSatisfy(plan -> {
+            String stage = plan.substring(plan.indexOf("scan facts"));
+            assertThat(stage).contains("a view was refreshed");
+            assertThat(sumMatches("(\\d+) rows read", stage)).as(plan).isLessThan(ROW_COUNT / 3);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void distinctValuesStayWithTheirView(boolean isKeyed) throws SQLException {
+        createTables(isKeyed);
+        List<String> plans = refreshPanels(List.of(
+                "SELECT count(DISTINCT id), count(DISTINCT kind) FROM facts WHERE %s",
+                "SELECT kind, sum(amount) / count(DISTINCT customer), count(DISTINCT score) FILTER (WHERE store = 1) FROM facts WHERE %s GROUP BY 1",
+                "SELECT kind, percentile_cont(0.9) WITHIN GROUP (ORDER BY amount), percentile_disc(0.3) WITHIN GROUP (ORDER BY amount DESC) FROM facts WHERE %s GROUP BY 1",
+                "SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY score) FROM facts WHERE %s",
+                "SELECT count(DISTINCT customer), percentile_cont(0.5) WITHIN GROUP (ORDER BY score) FROM facts WHERE %s AND store = 99"));
+
+        assertThat(plans)
+                .allSatisfy(plan ->
+                        assertThat(sumMatches("Output: (\\d+) rows", plan)).as(plan).isBetween(1L, 9L));
+    }
+
+    /** Some facts have no customer, or one that the dimension lacks. */
+    private void createTables(boolean isKeyed) throws SQLException {
+        checker.execute(FactRow.writeCreateTable("facts", isKeyed));
+        insertFacts(0, ROW_COUNT);
+        checker.execute("CALL sonmar.tier('facts')");
+        checker.execute("CREATE TABLE customers (customer bigint PRIMARY KEY, segment text, cost numeric(12,2))");
+        checker.execute(
+                "INSERT INTO customers SELECT i, 's' || i % 5, nullif(i % 41, 0) / 4.0 FROM generate_series(1, 21000) i");
+        checker.execute("CREATE TABLE stores (store integer PRIMARY KEY, area text)");
+        checker.execute("INSERT INTO stores SELECT i, 'area' || i % 3 FROM generate_series(0, 7) i");
+    }
+
+    private void insertFacts(int firstId, int rowCount) throws SQLException {
+        checker.execute("""
+                INSERT INTO facts SELECT i, %s + i * interval '10 seconds', i %% 10, 'kind' || i %% 3, nullif(i %% 22000, 7),
+                  nullif(i %% 997, 5) + 0.25, nullif(1 + i %% 13, 4), 1.1 + i %% 701 FROM generate_series(%d, %d) i""".formatted(START, firstId, firstId + rowCount - 1));
+    }
+
+    /** Checks the panels while the tables change and the window moves, and returns the plans of one more refresh. */
+    private List<String> refreshPanels(List<String> panels) throws SQLException {
+        for (int round = 0; round < ROUND_COUNT; round++) {
+            for (String panel : panels) {
+                checker.checkRefresh(addWindow(panel, round));
+            }
+            insertFacts(ROW_COUNT + 20 * round, 20);
+            checker.execute("UPDATE customers SET cost = cost + 0.05, segment = 's1' WHERE customer % 5000 = " + round);
+            checker.execute("DELETE FROM customers WHERE customer = " + (101 + round));
+        }
+        List<String> plans = new ArrayList<>();
+        for (String panel : panels) {
+            String sql = addWindow(panel, ROUND_COUNT);
+            plans.add(client.queryRows("EXPLAIN ANALYZE " + sql).toString());
+            checker.checkRefresh(sql);
+        }
+        return plans;
+    }
+
+    private static String addWindow(String panel, int round) {
+        return panel.formatted("t >= %s + interval '%d seconds'".formatted(START, 20 * round));
+    }
+
+    private static long sumMatches(String pattern, String plan) {
+        return Pattern.compile(pattern)
+                .matcher(plan)
+                .results()
+                .mapToLong(match -> Long.parseLong(match.group(1)))
+                .sum();
+    }
+}
