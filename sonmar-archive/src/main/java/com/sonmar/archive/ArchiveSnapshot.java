@@ -68,9 +68,13 @@ public final class ArchiveSnapshot {
      * heap. It does no I/O once their manifests are indexed.
      */
     public List<ArchiveFile> planFiles(ScanBounds bounds) {
+        return planFiles(groups, bounds);
+    }
+
+    private List<ArchiveFile> planFiles(List<FileGroup> candidates, ScanBounds bounds) {
         List<ArchiveFile> files = new ArrayList<>();
         findFiles(
-                groups.stream().filter(group -> group.overlaps(table, bounds)).toList(),
+                candidates.stream().filter(group -> group.overlaps(table, bounds)).toList(),
                 bounds,
                 Long.MAX_VALUE,
                 (_, file) -> {
@@ -82,6 +86,11 @@ public final class ArchiveSnapshot {
                     files.add(file);
                 });
         return files;
+    }
+
+    /** Returns those of {@link #planFiles(ScanBounds)} that have no {@link ArchiveFile#day}. Only they can have a NULL time. */
+    public List<ArchiveFile> planUnpartitionedFiles(ScanBounds bounds) {
+        return planFiles(groupsBySpec.get(IcebergSchemas.UNPARTITIONED_SPEC_ID), bounds);
     }
 
     /** Returns the files that may have an imported row of {@code rowIdentities}. It reads every data manifest. */

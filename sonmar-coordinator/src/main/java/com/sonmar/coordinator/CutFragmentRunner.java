@@ -1,6 +1,14 @@
 package com.sonmar.coordinator;
 
 import java.util.Optional;
+import java.util.Set;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.HashMap;
+import com.sonmar.incremental.time.TimeRanges;
+import com.sonmar.incremental.time.TimeColumn;
+import com.sonmar.common.schema.ValueRange;
 import com.sonmar.archive.Archive;
 import com.sonmar.archive.ArchiveFile;
 import com.sonmar.archive.ArchiveSnapshot;
@@ -69,7 +77,7 @@ record CutFragmentRunner(
         CacheResult cached = runOnCache(table, fragment);
         TracedOutput output = cached.hasOutput()
                 ? toOutput(cached)
-                : workers.scan(table, fragment, admitScan(table, fragment), WorkerProtocol.ScanPurpose.QUERY, budget)
+                : scanTable(table, fragment)
                         .withCacheUse(cached.getOutcome().toCacheUse());
         call.recordStage(output.cacheUse(), output.readCounts());
         return output;
@@ -155,6 +163,38 @@ record CutFragmentRunner(
                         .mapToLong(ArchiveFile::getLiveRowCount)
                         .sum();
         return archivedRowCount + (archivedRowCount > LARGE_TABLE_ROW_COUNT ? 0 : estimateTailRowCount(table));
+    }
+
+    private TracedOutput scanTable(TableEntry table, Fragment fragment) {
+        if (options.cacheEnabled()
+                && fragment.output() instanceof FragmentOutput.TopN topN
+                && topN.orderedByTime()
+                && topN.count() <= LatestRows.MAX_ROW_COUNT) {
+            Set<Split> admitted = new HashSet<>();
+            return views.getLatestRows().findRows(fragment, topN, minTime -> {
+                List<Split> splits = planSplitsFrom(table, fragment.bounds(), minTime, topN.keys().getFirst().nullsFirst());
+                usage.addScannedBytes(Split.estimateArchiveBytes(
+                        splits.stream().filter(admitted::add).toList(), table.definition(), fragment.columns().size()));
+                Fragment bounded = new Fragment(fragment.table(), fragment.columns(), fragment.bounds(), fragment.context(), fragment.stages(),
+                        new FragmentOutput.TopN(topN.expressions(), topN.keys(), topN.count(), true, minTime));
+                return workers.scan(table, bounded, splits, WorkerProtocol.ScanPurpose.QUERY, budget);
+            });
+        }
+        return workers.scan(table, fragment, admitScan(table, fragment), WorkerProtocol.ScanPurpose.QUERY, budget);
+    }
+
+    /** Returns the splits that may have a row within {@code bounds} whose time is at least {@code minTime} or, if requested, NULL. */
+    private List<Split> planSplitsFrom(TableEntry table, ScanBounds bounds, long minTime, boolean includesNulls) {
+        TableDefinition definition = table.definition();
+        TimeRanges times = TimeColumn.toRanges(definition, bounds);
+        Map<Integer, List<ValueRange>> ranges = new HashMap<>(bounds.ranges());
+        ranges.putAll(TimeColumn.toBounds(definition, times.intersect(TimeRanges.of(minTime, TimeRanges.MAX_TIME))).ranges());
+        ArchiveSnapshot snapshot = archive.loadSnapshot(table);
+        Set<ArchiveFile> files = new LinkedHashSet<>(snapshot.planFiles(new ScanBounds(ranges)));
+        if (includesNulls && times.intersect(TimeColumn.getDomain(definition)).contains(TimeRanges.NULL_TIME)) {
+            files.addAll(snapshot.planUnpartitionedFiles(bounds));
+        }
+        return SplitPlanner.createSplits(definition, files, archive.loadCoverage(table), cut.getCut().positions(), bounds);
     }
 
     /** Returns the splits of an uncached scan, once the user's limits allow it. */

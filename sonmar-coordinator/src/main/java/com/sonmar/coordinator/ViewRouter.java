@@ -32,6 +32,7 @@ final class ViewRouter {
     private static final long MAX_SEED_BYTES = 32 << 20;
 
     private final CacheClient cache;
+    private final LatestRows latestRows = new LatestRows();
     private final Cache<ViewKey, SingleFlight> seedScans = Caffeine.newBuilder()
             .executor(Runnable::run)
             .expireAfterAccess(Duration.ofMinutes(10))
@@ -43,6 +44,10 @@ final class ViewRouter {
 
     ViewRouter(CacheClient cache) {
         this.cache = cache;
+    }
+
+    LatestRows getLatestRows() {
+        return latestRows;
     }
 
     CacheResult readSmallTable(TableCut cut, Fragment fragment, MemoryBudget budget) {

@@ -27,7 +27,7 @@ public final class JoinSideCache {
     /** For a query that neither reads nor fills a cache. */
     public static final Scope DISABLED = new JoinSideCache(0).createScope(_ -> Optional.empty(), "");
 
-    private static final int MAX_BUILD_BYTES = 2 << 20;
+    private static final int MAX_BUILD_BYTES = 8 << 20;
     private static final int NODE_BYTES = 128;
 
     private final Cache<RowsKey, Sized<Batch>> rowsCache;

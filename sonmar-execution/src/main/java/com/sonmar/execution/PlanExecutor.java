@@ -1,5 +1,8 @@
 package com.sonmar.execution;
 
+import com.sonmar.functions.resolve.FunctionResolver;
+import com.sonmar.execution.aggregate.AggregateFunction;
+import com.sonmar.execution.plan.ColumnMapping;
 import com.google.common.math.LongMath;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BatchStream;
@@ -245,16 +248,24 @@ public final class PlanExecutor {
 
     /** Executes a plan of which only the first {@code count} rows by {@code key}, or else by its own order, are needed. */
     private PipelineRelation executeFirstRows(PlanNode plan, @Nullable SortKey key, long count) {
+        Expression having = plan instanceof PlanNode.Filter filter ? filter.predicate() : Expressions.TRUE;
+        PlanNode unfiltered = plan instanceof PlanNode.Filter filter ? filter.input() : plan;
         if (key != null
-                && plan instanceof PlanNode.Aggregate(PlanNode input, List<Expression> keys, List<AggregateCall> calls)
+                && unfiltered instanceof PlanNode.Aggregate(PlanNode input, List<Expression> keys, List<AggregateCall> calls)
                 && key.column() >= keys.size()
                 && !randomCalls.hasCalls()
-                && calls.stream().noneMatch(CollectingAggregateExecutor::isCollecting)) {
-            return aggregateExecutor.executeLimitedAggregate(
+                && calls.stream().noneMatch(CollectingAggregateExecutor::isCollecting)
+                && !FunctionResolver.canFail(having)
+                && ColumnMapping.readsOnly(having, keys.size(), keys.size() + calls.size())
+                // The groups that nearly tie by an average need not be the next ones, so they must not be counted.
+                && (having.equals(Expressions.TRUE) || AggregateFunction.forCall(calls.get(key.column() - keys.size())) != AggregateFunction.AVG)) {
+            FragmentOutput.GroupFilter groupFilter = having.equals(Expressions.TRUE) ? null : new FragmentOutput.GroupFilter(ColumnMapping.shiftColumns(having, -keys.size()), context);
+            PipelineRelation groups = aggregateExecutor.executeLimitedAggregate(
                     executeNode(input),
                     keys,
                     calls,
-                    new FragmentOutput.GroupLimit(key.withColumn(key.column() - keys.size()), count));
+                    new FragmentOutput.GroupLimit(key.withColumn(key.column() - keys.size()), count, groupFilter));
+return executeNode(new PlanNode.Filter(new PlanNode.Evaluated(groups), having));
         }
         SortKey inputKey = switch (plan) {
             case PlanNode.Sort sort

@@ -5,7 +5,6 @@ import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.DataType;
 import com.sonmar.execution.fragment.FragmentOutput;
 import com.sonmar.execution.plan.ColumnMapping;
-import com.sonmar.execution.plan.Comparison;
 import com.sonmar.execution.plan.SortKey;
 import com.sonmar.execution.sort.TopNBuffer;
 import com.sonmar.functions.expression.Expression;
@@ -52,7 +51,7 @@ record RowLayout(Pipeline firstBranch, List<Integer> hiddenKeys, List<SortKey> k
                         branch,
                         varyingKeys.getFirst(),
                         expressions.get(varyingKeys.getFirst().column()));
-        return new FragmentOutput.TopN(expressions, varyingKeys, limit, orderedByTime);
+        return new FragmentOutput.TopN(expressions, varyingKeys, limit, orderedByTime, Long.MIN_VALUE);
     }
 
     /** Returns the relation's rows and order over a source whose columns have this layout. */
@@ -84,16 +83,10 @@ record RowLayout(Pipeline firstBranch, List<Integer> hiddenKeys, List<SortKey> k
     }
 
     private static boolean isNewestFirst(Pipeline branch, SortKey key, Expression value) {
-        if (!(branch.source() instanceof Source.Table(TableDefinition table, List<Integer> columns))
-                || !(value instanceof Expression.ColumnReference(int index, var _))
-                || index >= columns.size()
-                || !columns.get(index).equals(table.timeColumn())
-                || !key.descending()) {
-            return false;
-        }
-        return !key.nullsFirst()
-                || !table.columns().get(columns.get(index)).nullable()
-                || branch.getConjuncts().stream()
-                        .anyMatch(conjunct -> Comparison.match(conjunct, value::equals) != null);
+        return branch.source() instanceof Source.Table(TableDefinition table, List<Integer> columns)
+                && value instanceof Expression.ColumnReference(int index, var _)
+                && index < columns.size()
+                && columns.get(index).equals(table.timeColumn())
+                && key.descending();
     }
 }

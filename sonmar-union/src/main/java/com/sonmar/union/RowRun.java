@@ -7,7 +7,7 @@ import java.util.function.Consumer;
 
 /** Rows of a split that one thread reads: a tail chunk or a row group. */
 public interface RowRun {
-    /** Returns a value that no row's time exceeds; {@code Long.MAX_VALUE} if none is known. */
+    /** Returns a value that no row's time exceeds; {@code Long.MAX_VALUE} if none is known, or a time may be NULL. */
     long getMaxTime();
 
     /** Returns an upper bound of the number of rows that {@link #fetchRows} passes on. */

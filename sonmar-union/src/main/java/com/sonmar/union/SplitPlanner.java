@@ -27,6 +27,18 @@ public final class SplitPlanner {
             LogCoverage coverage,
             List<Long> positions,
             ScanBounds bounds) {
+        return createSplits(table, snapshot.planFiles(bounds), coverage, positions, bounds);
+    }
+
+    /** Returns the splits of the table's snapshot, and of the log from there to {@code positions}. */
+    public static List<Split> planSplits(Archive archive, TableEntry table, List<Long> positions, ScanBounds bounds) {
+        return planSplits(
+                table.definition(), archive.loadSnapshot(table), archive.loadCoverage(table), positions, bounds);
+    }
+
+    /** Like {@link #planSplits}, for {@code files} that the caller has selected from the snapshot. */
+    public static List<Split> createSplits(
+            TableDefinition table, Iterable<ArchiveFile> files, LogCoverage coverage, List<Long> positions, ScanBounds bounds) {
         List<LogRange> tails = getTailRanges(table, coverage, positions);
         BitSet shards = findShards(table, bounds, positions.size());
         List<Split> splits = new ArrayList<>();
@@ -35,7 +47,7 @@ public final class SplitPlanner {
                 splits.add(new Split.Tail(tail));
             }
         }
-        for (ArchiveFile file : snapshot.planFiles(bounds)) {
+        for (ArchiveFile file : files) {
             if (!table.isKeyed()) {
                 splits.add(new Split.File(file, null));
             } else if (shards.get(file.shard())) {
@@ -43,12 +55,6 @@ public final class SplitPlanner {
             }
         }
         return splits;
-    }
-
-    /** Returns the splits of the table's snapshot, and of the log from there to {@code positions}. */
-    public static List<Split> planSplits(Archive archive, TableEntry table, List<Long> positions, ScanBounds bounds) {
-        return planSplits(
-                table.definition(), archive.loadSnapshot(table), archive.loadCoverage(table), positions, bounds);
     }
 
     /** Returns, for each shard that holds a bucket of the table, the log from the coverage to the cut. */

@@ -1,5 +1,7 @@
 package com.sonmar.execution.aggregate;
 
+import com.sonmar.functions.evaluate.RowFilter;
+import com.sonmar.functions.evaluate.ExpressionCompiler;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.execution.fragment.FragmentOutput;
@@ -13,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 public final class RetractableTable {
     /** Empty groups are dropped once they are more than one in this many. */
     private static final int GROUPS_PER_EMPTY_GROUP = 4;
+
+    private static final int CANDIDATE_GROWTH_FACTOR = 4;
 
     private final RetractableAggregation aggregation;
     private final int rowCountIndex;
@@ -78,7 +82,7 @@ updateSummary(states, true);
     private Optional<Batch> selectOriginalStates(FragmentOutput.@Nullable GroupLimit limit) {
         int[] groups = limit == null || isGlobal || limit.count() >= table.getGroupCount()
                 ? findNonemptyGroups()
-                : findFirstGroups(limit);
+                : findPassingGroups(limit);
         if (groups == null) {
             return Optional.empty();
         }
@@ -136,6 +140,37 @@ updateSummary(states, true);
             }
         }
         return count == groups.length ? groups : Arrays.copyOf(groups, count);
+    }
+
+    /** Takes more and more of the first groups until enough of them pass the limit's filter. Returns null if a result is unknown. */
+    private int @Nullable [] findPassingGroups(FragmentOutput.GroupLimit limit) {
+        if (!(limit.filter() instanceof FragmentOutput.GroupFilter having)) {
+            return findFirstGroups(limit);
+        }
+        RowFilter filter = ExpressionCompiler.compileFilter(having.predicate(), having.context());
+        for (long count = CANDIDATE_GROWTH_FACTOR * limit.count(); count < table.getGroupCount(); count *= CANDIDATE_GROWTH_FACTOR) {
+            int[] groups = findFirstGroups(new FragmentOutput.GroupLimit(limit.key(), count));
+            Batch results = groups == null ? null : computeResults(groups);
+            if (results == null) {
+                return null;
+            }
+            if (filter.selectRows(results, null, results.rowCount(), new int[results.rowCount()]) >= limit.count()) {
+                return groups;
+            }
+        }
+        return findNonemptyGroups();
+    }
+
+    private @Nullable Batch computeResults(int[] groups) {
+        List<Vector> results = new ArrayList<>();
+        for (AggregateCall call : aggregation.getOriginalAggregates()) {
+            List<Vector> states = table.getAccumulator(results.size()).computeOriginalStates(groups);
+            if (states == null) {
+                return null;
+            }
+            results.add(StateRollup.computeResults(call, new Batch(states, groups.length), 0));
+        }
+        return new Batch(results, groups.length);
     }
 
     /** Returns null if a result that {@code limit} orders by is unknown. */

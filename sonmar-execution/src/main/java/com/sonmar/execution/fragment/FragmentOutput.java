@@ -15,9 +15,10 @@ public sealed interface FragmentOutput {
     /**
      * The first {@code count} rows by {@code keys}, which index {@code expressions} and order the rows totally.
      *
-     * @param orderedByTime the first key is the table's time column, descending, and no NULL sorts before a value
+     * @param orderedByTime the first key is the table's time column, descending
+     * @param minTime if {@code orderedByTime}, a scan may skip the rows whose time is earlier
      */
-    record TopN(List<Expression> expressions, List<SortKey> keys, long count, boolean orderedByTime)
+    record TopN(List<Expression> expressions, List<SortKey> keys, long count, boolean orderedByTime, long minTime)
             implements FragmentOutput {}
 
     /** At least the first {@code count} rows by {@code keys} of each partition, in any order. Both lists of columns index {@code expressions}. */
@@ -33,8 +34,17 @@ public sealed interface FragmentOutput {
     /**
      * The query needs only the first {@code count} groups by {@code key}, which indexes the aggregates' results, and the ties
      * of the last one. Whoever aggregates the whole input may omit the others.
+     *
+     * @param filter unless null, only the groups that pass it are counted
      */
-    record GroupLimit(SortKey key, long count) {}
+    record GroupLimit(SortKey key, long count, @Nullable GroupFilter filter) {
+        public GroupLimit(SortKey key, long count) {
+            this(key, count, null);
+        }
+    }
+
+    /** {@code predicate} reads the aggregates' results, and cannot fail. */
+    record GroupFilter(Expression predicate, EvaluationContext context) {}
 
     /**
      * Several aggregations of one scan, each separately for some of the disjoint, ordered time slices from {@code starts} to

@@ -18,12 +18,13 @@ final class TopNCollector implements OutputCollector {
     private final Projection projection;
     private final MemoryBudget budget;
     private final Queue<TopNBuffer> buffers = new ConcurrentLinkedQueue<>();
-    private final AtomicLong minRequiredTime = new AtomicLong(Long.MIN_VALUE);
+    private final AtomicLong minRequiredTime;
     private volatile boolean isLimitReached;
 
     TopNCollector(FragmentOutput.TopN output, EvaluationContext context, MemoryBudget budget) {
         this.output = output;
         this.budget = budget;
+minRequiredTime = new AtomicLong(output.minTime());
         projection = new Projection(output.expressions(), context);
     }
 

@@ -82,6 +82,45 @@ class RefreshCostTest {
                         assertThat(sumMatches("Output: (\\d+) rows", plan)).as(plan).isBetween(1L, 9L));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void topGroupsWithHavingAreSelectedByTheView(boolean isKeyed) throws SQLException {
+        createTables(isKeyed);
+        List<String> plans = refreshPanels(List.of(
+                "SELECT customer, sum(amount) FROM facts WHERE %s GROUP BY 1 HAVING count(*) >= 3 ORDER BY 2 DESC LIMIT 5",
+                "SELECT customer, sum(amount) FROM facts WHERE %s GROUP BY 1 HAVING max(store) = 3 ORDER BY 2, 1 LIMIT 5"));
+
+        assertThat(plans).allSatisfy(plan -> assertThat(sumMatches("Output: (\\d+) rows", plan)).as(plan).isBetween(5L, 500L));
+    }
+
+    /** NULL times sort first, and some are in a file and some in the tail. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void latestRowsSkipOlderFiles(boolean isKeyed) throws SQLException {
+        createTables(isKeyed);
+        String insert = "INSERT INTO facts (id, t, store) SELECT i, now() - nullif(i %% 500, 3) * interval '1 second', i %% 10 FROM generate_series(%d, %<d + 999) i";
+        checker.execute(insert.formatted(ROW_COUNT));
+        checker.execute("CALL sonmar.tier('facts')");
+        List<String> panels = List.of(
+                "SELECT t, id FROM facts ORDER BY %s DESC, id LIMIT 50",
+                "SELECT t, id FROM facts WHERE store = 3 ORDER BY %s DESC, id DESC LIMIT 50",
+                "SELECT t, id FROM facts WHERE store = 3 ORDER BY %s DESC NULLS LAST, id LIMIT 50",
+                "SELECT t, id FROM facts WHERE t > '2020-01-01' AND store < 2 ORDER BY %s DESC, id LIMIT 50");
+        for (int round = 1; round <= ROUND_COUNT; round++) {
+            checker.execute(insert.formatted(ROW_COUNT + 1000 * round));
+            for (String panel : panels) {
+                assertThat(checker.checkRefresh(panel.formatted("t")).rows())
+                        .isEqualTo(client.queryRows(panel.formatted("extract(epoch FROM t)")));
+            }
+        }
+        checker.checkRefresh("SELECT t, id FROM facts WHERE kind = 'kind1' ORDER BY t DESC LIMIT 50");
+
+        for (String panel : panels) {
+            String plan = client.queryRows("EXPLAIN ANALYZE " + panel.formatted("t")).toString();
+            assertThat(sumMatches("(\\d+) rows read", plan)).as(plan).isBetween(50L, 5000L);
+        }
+    }
+
     /** Some facts have no customer, or one that the dimension lacks. */
     private void createTables(boolean isKeyed) throws SQLException {
         checker.execute(FactRow.writeCreateTable("facts", isKeyed));

@@ -92,7 +92,8 @@ final class SealedChunk implements TailChunk {
 
     @Override
     public long getMax(int tableColumn) {
-        return summaries[FIRST_TABLE_COLUMN + tableColumn].max();
+        LongSummary summary = summaries[FIRST_TABLE_COLUMN + tableColumn];
+return summary.hasNulls() ? Long.MAX_VALUE : summary.max();
     }
 
     @Override

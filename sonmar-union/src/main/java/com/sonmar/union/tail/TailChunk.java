@@ -41,7 +41,7 @@ sealed interface TailChunk permits OpenChunk, SealedChunk {
     @Nullable
     SupersessionMarks marks();
 
-    /** Returns a value that no row exceeds in a table column of integers or times. */
+    /** Returns a value that no row exceeds in a table column of integers or times; {@code Long.MAX_VALUE} if one may be NULL. */
     long getMax(int tableColumn);
 
     /** Returns a new array of the ascending rows that may be within all {@code bounds}, or null if any row may be. */
