@@ -74,7 +74,9 @@ public final class ArchiveSnapshot {
     private List<ArchiveFile> planFiles(List<FileGroup> candidates, ScanBounds bounds) {
         List<ArchiveFile> files = new ArrayList<>();
         findFiles(
-                candidates.stream().filter(group -> group.overlaps(table, bounds)).toList(),
+                candidates.stream()
+                        .filter(group -> group.overlaps(table, bounds))
+                        .toList(),
                 bounds,
                 Long.MAX_VALUE,
                 (_, file) -> {

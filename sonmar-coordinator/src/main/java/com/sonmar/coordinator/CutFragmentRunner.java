@@ -1,14 +1,5 @@
 package com.sonmar.coordinator;
 
-import java.util.Optional;
-import java.util.Set;
-import java.util.HashSet;
-import java.util.LinkedHashSet;
-import java.util.Map;
-import java.util.HashMap;
-import com.sonmar.incremental.time.TimeRanges;
-import com.sonmar.incremental.time.TimeColumn;
-import com.sonmar.common.schema.ValueRange;
 import com.sonmar.archive.Archive;
 import com.sonmar.archive.ArchiveFile;
 import com.sonmar.archive.ArchiveSnapshot;
@@ -17,6 +8,7 @@ import com.sonmar.common.batch.BatchStream;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.common.schema.ValueRange;
 import com.sonmar.dispatch.WorkerClient;
 import com.sonmar.dispatch.WorkerProtocol;
 import com.sonmar.execution.exchange.Partitioning;
@@ -34,11 +26,19 @@ import com.sonmar.incremental.request.CacheOutcome;
 import com.sonmar.incremental.request.CacheResult;
 import com.sonmar.incremental.request.Positions;
 import com.sonmar.incremental.request.TableCut;
+import com.sonmar.incremental.time.TimeColumn;
+import com.sonmar.incremental.time.TimeRanges;
 import com.sonmar.metadata.TableEntry;
 import com.sonmar.union.LogRange;
 import com.sonmar.union.Split;
 import com.sonmar.union.SplitPlanner;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
@@ -77,8 +77,7 @@ record CutFragmentRunner(
         CacheResult cached = runOnCache(table, fragment);
         TracedOutput output = cached.hasOutput()
                 ? toOutput(cached)
-                : scanTable(table, fragment)
-                        .withCacheUse(cached.getOutcome().toCacheUse());
+                : scanTable(table, fragment).withCacheUse(cached.getOutcome().toCacheUse());
         call.recordStage(output.cacheUse(), output.readCounts());
         return output;
     }
@@ -172,10 +171,21 @@ record CutFragmentRunner(
                 && topN.count() <= LatestRows.MAX_ROW_COUNT) {
             Set<Split> admitted = new HashSet<>();
             return views.getLatestRows().findRows(fragment, topN, minTime -> {
-                List<Split> splits = planSplitsFrom(table, fragment.bounds(), minTime, topN.keys().getFirst().nullsFirst());
+                List<Split> splits = planSplitsFrom(
+                        table,
+                        fragment.bounds(),
+                        minTime,
+                        topN.keys().getFirst().nullsFirst());
                 usage.addScannedBytes(Split.estimateArchiveBytes(
-                        splits.stream().filter(admitted::add).toList(), table.definition(), fragment.columns().size()));
-                Fragment bounded = new Fragment(fragment.table(), fragment.columns(), fragment.bounds(), fragment.context(), fragment.stages(),
+                        splits.stream().filter(admitted::add).toList(),
+                        table.definition(),
+                        fragment.columns().size()));
+                Fragment bounded = new Fragment(
+                        fragment.table(),
+                        fragment.columns(),
+                        fragment.bounds(),
+                        fragment.context(),
+                        fragment.stages(),
                         new FragmentOutput.TopN(topN.expressions(), topN.keys(), topN.count(), true, minTime));
                 return workers.scan(table, bounded, splits, WorkerProtocol.ScanPurpose.QUERY, budget);
             });
@@ -188,13 +198,15 @@ record CutFragmentRunner(
         TableDefinition definition = table.definition();
         TimeRanges times = TimeColumn.toRanges(definition, bounds);
         Map<Integer, List<ValueRange>> ranges = new HashMap<>(bounds.ranges());
-        ranges.putAll(TimeColumn.toBounds(definition, times.intersect(TimeRanges.of(minTime, TimeRanges.MAX_TIME))).ranges());
+        ranges.putAll(TimeColumn.toBounds(definition, times.intersect(TimeRanges.of(minTime, TimeRanges.MAX_TIME)))
+                .ranges());
         ArchiveSnapshot snapshot = archive.loadSnapshot(table);
         Set<ArchiveFile> files = new LinkedHashSet<>(snapshot.planFiles(new ScanBounds(ranges)));
         if (includesNulls && times.intersect(TimeColumn.getDomain(definition)).contains(TimeRanges.NULL_TIME)) {
             files.addAll(snapshot.planUnpartitionedFiles(bounds));
         }
-        return SplitPlanner.createSplits(definition, files, archive.loadCoverage(table), cut.getCut().positions(), bounds);
+        return SplitPlanner.createSplits(
+                definition, files, archive.loadCoverage(table), cut.getCut().positions(), bounds);
     }
 
     /** Returns the splits of an uncached scan, once the user's limits allow it. */

@@ -29,6 +29,9 @@ final class LatestRows {
     static final long MAX_ROW_COUNT = 10_000;
 
     private static final Duration FIRST_SPAN = Duration.ofSeconds(1);
+    /** The age of the newest row varies by about this much. */
+    private static final Duration MIN_SPAN = Duration.ofMillis(50);
+
     private static final int SPAN_MARGIN_FACTOR = 2;
     private static final int SPAN_GROWTH_FACTOR = 64;
     private static final int MAX_BOUNDED_SCAN_COUNT = 2;
@@ -54,7 +57,9 @@ final class LatestRows {
                 fragment.columns(),
                 Maps.filterKeys(fragment.bounds().ranges(), column -> !column.equals(table.timeColumn())));
         long span = spansByQueryHash.get(queryHash, _ -> TimeColumn.fromDuration(table, FIRST_SPAN));
-        long start = span == Long.MAX_VALUE ? Long.MIN_VALUE : LongMath.saturatedSubtract(end, LongMath.saturatedMultiply(span, SPAN_MARGIN_FACTOR));
+        long start = span == Long.MAX_VALUE
+                ? Long.MIN_VALUE
+                : LongMath.saturatedSubtract(end, LongMath.saturatedMultiply(span, SPAN_MARGIN_FACTOR));
         ReadCounts readCounts = ReadCounts.NONE;
         for (int scanCount = 0; ; scanCount++) {
             long minTime = scanCount < MAX_BOUNDED_SCAN_COUNT && start > times.getStart(0) ? start : Long.MIN_VALUE;
@@ -63,7 +68,9 @@ final class LatestRows {
             readCounts = readCounts.add(output.readCounts());
             long lastTime = findLastTime(rows, topN);
             if (lastTime >= minTime) {
-                spansByQueryHash.put(queryHash, Math.max(1, LongMath.saturatedSubtract(end, lastTime)));
+                spansByQueryHash.put(
+                        queryHash,
+                        Math.max(TimeColumn.fromDuration(table, MIN_SPAN), LongMath.saturatedSubtract(end, lastTime)));
                 return new TracedOutput(BatchStream.of(rows), output.cacheUse(), readCounts);
             }
             start = lastTime > Long.MIN_VALUE

@@ -1,7 +1,5 @@
 package com.sonmar.execution;
 
-import java.util.Optional;
-import com.sonmar.execution.aggregate.ValueSummary;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.collect.Transforms;
@@ -11,6 +9,7 @@ import com.sonmar.common.type.Value;
 import com.sonmar.execution.aggregate.AggregateFunction;
 import com.sonmar.execution.aggregate.Percentiles;
 import com.sonmar.execution.aggregate.SpillingGroupTable;
+import com.sonmar.execution.aggregate.ValueSummary;
 import com.sonmar.execution.batch.Batches;
 import com.sonmar.execution.exchange.PartitionOperator;
 import com.sonmar.execution.exchange.Partitioning;
@@ -32,6 +31,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -71,7 +71,9 @@ final class AggregateExecutor {
                 List.copyOf(passes.entrySet()),
                 pass -> pass.getKey().isEmpty()
                         ? mergePartials(input, keys, pass.getValue(), null)
-                        : readValueSummary(input, keys, pass.getKey().getFirst(), pass.getValue()).orElseGet(() -> aggregateDistinctValues(input, keys, pass.getKey().getFirst(), pass.getValue())));
+                        : readValueSummary(input, keys, pass.getKey().getFirst(), pass.getValue())
+                                .orElseGet(() -> aggregateDistinctValues(
+                                        input, keys, pass.getKey().getFirst(), pass.getValue())));
         if (passResults.size() == 1) {
             return passResults.getFirst();
         }
@@ -261,7 +263,9 @@ final class AggregateExecutor {
     private Optional<PipelineRelation> readValueSummary(
             PipelineRelation input, List<Expression> keys, Expression argument, List<AggregateCall> calls) {
         Pipeline branch = input.branches().getFirst();
-        if (input.branches().size() > 1 || !(branch.source() instanceof Source.Table) || DeferredJoin.isCandidate(input)) {
+        if (input.branches().size() > 1
+                || !(branch.source() instanceof Source.Table)
+                || branch.steps().stream().anyMatch(DeferredJoin::isLargeJoin)) {
             return Optional.empty();
         }
         List<AggregateCall> unfiltered = Transforms.mapList(calls, call -> {
@@ -272,8 +276,11 @@ final class AggregateExecutor {
         FragmentOutput.PartialAggregate output = createPartialAggregate(branch, keys, unfiltered, null);
         List<DataType> types = getResultTypes(keys, calls);
         return ValueSummary.isSupported(output)
-                ? runner.readView(branch, output).map(results -> orderGroups(
-                        Source.Local.of(runner.retainRows(Batch.concatenate(types, results))), ColumnMapping.createReferences(types, 0), keys.size()))
+                ? runner.readView(branch, output)
+                        .map(results -> orderGroups(
+                                Source.Local.of(runner.retainRows(Batch.concatenate(types, results))),
+                                ColumnMapping.createReferences(types, 0),
+                                keys.size()))
                 : Optional.empty();
     }
 

@@ -15,7 +15,10 @@ import com.sonmar.execution.join.BroadcastJoin;
 import com.sonmar.execution.plan.AggregateCall;
 import com.sonmar.execution.plan.ColumnMapping;
 import com.sonmar.execution.plan.Comparison;
+import com.sonmar.execution.plan.JoinType;
 import com.sonmar.execution.plan.Plans;
+import com.sonmar.execution.plan.SortKey;
+import com.sonmar.execution.sort.RowSorter;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
 import java.util.ArrayList;
@@ -27,12 +30,15 @@ import java.util.Objects;
 import java.util.Optional;
 
 /**
- * Aggregates a table before its join to a large dimension. A view keeps the states of each join key, so it does not depend on
+ * Aggregates a table before its join to a large dimension, or to a small one of rates. A view keeps the states of each join key, so it does not depend on
  * the dimension's rows; the gateway joins those states and merges them. See journal/varied-panels.md.
  */
 final class DeferredJoin {
     /** A smaller build side is cheap to send, is unlikely to change between refreshes, and often prunes the scan. */
     private static final int MIN_BUILD_ROW_COUNT = 3000;
+
+    /** A join to so few rows adds few groups, so it is deferred if an aggregate reads them, as it does exchange rates. */
+    private static final int MAX_SMALL_BUILD_ROW_COUNT = 256;
 
     private final Pipeline branch;
     private final FragmentOutput.PartialAggregate output;
@@ -49,14 +55,21 @@ final class DeferredJoin {
     private DeferredJoin(Pipeline branch, FragmentOutput.PartialAggregate output) {
         this.branch = branch;
         this.output = output;
+        BitSet argumentColumns = new BitSet();
+        output.aggregates().forEach(call -> argumentColumns.or(ColumnMapping.findColumns(call.arguments())));
         for (Pipeline.Step step : branch.steps()) {
             boolean isDeferred = isLargeJoin(step) || readsDeferredColumn(step.predicate());
+            if (!isDeferred
+                    && step instanceof Pipeline.JoinStep join
+                    && isSmallJoin(join)
+                    && getBuildColumns(join).intersects(argumentColumns)) {
+                viewSteps.add(createKeyFilter(join));
+                isDeferred = true;
+            }
             (isDeferred ? deferredSteps : viewSteps).add(step);
             if (isDeferred && step instanceof Pipeline.JoinStep join) {
                 addJoinKeys(join);
-                deferredColumns.set(
-                        join.firstBuildColumn(),
-                        join.firstBuildColumn() + join.build().columns().size());
+                deferredColumns.or(getBuildColumns(join));
             }
         }
     }
@@ -65,7 +78,7 @@ final class DeferredJoin {
         Pipeline branch = input.branches().getFirst();
         return input.branches().size() == 1
                 && branch.source() instanceof Source.Table
-                && branch.steps().stream().anyMatch(DeferredJoin::isLargeJoin);
+                && branch.steps().stream().anyMatch(step -> isLargeJoin(step) || isSmallJoin(step));
     }
 
     /** Returns the groups of {@code output} over a candidate's {@code branch}, or nothing unless a view has their states. */
@@ -78,10 +91,38 @@ final class DeferredJoin {
                 : Optional.empty();
     }
 
-    private static boolean isLargeJoin(Pipeline.Step step) {
+    static boolean isLargeJoin(Pipeline.Step step) {
         return step instanceof Pipeline.JoinStep join
                 && join.build().rowCount() >= MIN_BUILD_ROW_COUNT
                 && join.build().rowCount() <= JoinExecutor.MAX_DIMENSION_ROW_COUNT;
+    }
+
+    private static boolean isSmallJoin(Pipeline.Step step) {
+        return step instanceof Pipeline.JoinStep join
+                && join.joinType() == JoinType.INNER
+                && join.build().rowCount() <= MAX_SMALL_BUILD_ROW_COUNT;
+    }
+
+    private static BitSet getBuildColumns(Pipeline.JoinStep join) {
+        BitSet columns = new BitSet();
+        columns.set(
+                join.firstBuildColumn(),
+                join.firstBuildColumn() + join.build().columns().size());
+        return columns;
+    }
+
+    /** Returns a semi-join that selects the same table rows, and stays equal while the keys of the build side do. */
+    private static Pipeline.JoinStep createKeyFilter(Pipeline.JoinStep join) {
+        List<SortKey> keys = Expressions.getReferencedColumns(join.predicate()).stream()
+                .filter(column -> column >= join.firstBuildColumn())
+                .mapToObj(column -> new SortKey(column - join.firstBuildColumn(), false, false))
+                .toList();
+        Batch build = join.build();
+        return new Pipeline.JoinStep(
+                JoinType.SEMI,
+                join.firstBuildColumn(),
+                build.select(RowSorter.sortRows(build, keys), build.rowCount()),
+                join.predicate());
     }
 
     /** Omits the types whose equal values an expression can tell apart, such as 1.0 and 1.00. */

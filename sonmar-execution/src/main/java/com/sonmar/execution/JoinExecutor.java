@@ -173,7 +173,8 @@ final class JoinExecutor {
         }
         long leftCount = runner.estimateRowCount(left);
         long rightCount = runner.estimateRowCount(right);
-        boolean isDimensionJoin = hasTimeColumn(leftCount < rightCount ? right : left) && !hasTimeColumn(leftCount < rightCount ? left : right);
+        boolean isDimensionJoin = hasTimeColumn(leftCount < rightCount ? right : left)
+                && !hasTimeColumn(leftCount < rightCount ? left : right);
         if (Math.min(leftCount, rightCount) <= (isDimensionJoin ? MAX_DIMENSION_ROW_COUNT : LARGE_SIDE_ROW_COUNT)) {
             return leftCount < rightCount;
         }
@@ -183,7 +184,8 @@ final class JoinExecutor {
     }
 
     private static boolean hasTimeColumn(PipelineRelation side) {
-        return side.branches().getFirst().source() instanceof Source.Table source && source.table().timeColumn() != null;
+        return side.branches().getFirst().source() instanceof Source.Table source
+                && source.table().timeColumn() != null;
     }
 
     /** The two sides of one join, after the build side has been evaluated. */

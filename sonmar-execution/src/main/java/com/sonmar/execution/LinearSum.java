@@ -4,9 +4,9 @@ import com.sonmar.common.collect.Transforms;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.TypeKind;
 import com.sonmar.common.type.Value;
-import com.sonmar.functions.resolve.FunctionResolver;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
+import com.sonmar.functions.resolve.FunctionResolver;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -29,8 +29,10 @@ record LinearSum(BitSet constantColumns) {
         List<Expression> operands = Expressions.getChildren(argument);
         boolean isLinear = switch (argument) {
             case Expression.Cast cast -> cast.type().equals(DataType.NUMERIC);
-            case Expression.Call call when call.function().equals("*") -> operands.stream().anyMatch(this::isCoefficient);
-            case Expression.Call call -> call.function().equals("+") || call.function().equals("-");
+            case Expression.Call call
+            when call.function().equals("*") -> operands.stream().anyMatch(this::isCoefficient);
+            case Expression.Call call ->
+                call.function().equals("+") || call.function().equals("-");
             default -> false;
         };
         return isLinear && operands.stream().allMatch(this::canFactor);

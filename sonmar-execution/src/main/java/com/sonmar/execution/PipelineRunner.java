@@ -1,6 +1,5 @@
 package com.sonmar.execution;
 
-import com.sonmar.common.error.SqlState;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BatchStream;
 import com.sonmar.common.batch.EncodedBatch;
@@ -8,6 +7,7 @@ import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.collect.Transforms;
 import com.sonmar.common.concurrent.TaskGroup;
 import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.execution.batch.Batches;
 import com.sonmar.execution.bounds.ScanBoundsBuilder;

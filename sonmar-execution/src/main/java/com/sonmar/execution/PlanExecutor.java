@@ -1,8 +1,5 @@
 package com.sonmar.execution;
 
-import com.sonmar.functions.resolve.FunctionResolver;
-import com.sonmar.execution.aggregate.AggregateFunction;
-import com.sonmar.execution.plan.ColumnMapping;
 import com.google.common.math.LongMath;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BatchStream;
@@ -11,6 +8,7 @@ import com.sonmar.common.batch.VectorBuilder;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.type.DataType;
+import com.sonmar.execution.aggregate.AggregateFunction;
 import com.sonmar.execution.exchange.PartitionOperator;
 import com.sonmar.execution.exchange.Partitioning;
 import com.sonmar.execution.exchange.Shuffle;
@@ -20,6 +18,7 @@ import com.sonmar.execution.fragment.FragmentRunner;
 import com.sonmar.execution.memory.MemoryBudget;
 import com.sonmar.execution.memory.SpillBuffer;
 import com.sonmar.execution.plan.AggregateCall;
+import com.sonmar.execution.plan.ColumnMapping;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.execution.plan.Plans;
 import com.sonmar.execution.plan.PredicatePushdown;
@@ -30,6 +29,7 @@ import com.sonmar.functions.evaluate.ConstantFolder;
 import com.sonmar.functions.expression.EvaluationContext;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
+import com.sonmar.functions.resolve.FunctionResolver;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -251,21 +251,25 @@ public final class PlanExecutor {
         Expression having = plan instanceof PlanNode.Filter filter ? filter.predicate() : Expressions.TRUE;
         PlanNode unfiltered = plan instanceof PlanNode.Filter filter ? filter.input() : plan;
         if (key != null
-                && unfiltered instanceof PlanNode.Aggregate(PlanNode input, List<Expression> keys, List<AggregateCall> calls)
+                && unfiltered
+                        instanceof PlanNode.Aggregate(PlanNode input, List<Expression> keys, List<AggregateCall> calls)
                 && key.column() >= keys.size()
                 && !randomCalls.hasCalls()
                 && calls.stream().noneMatch(CollectingAggregateExecutor::isCollecting)
                 && !FunctionResolver.canFail(having)
                 && ColumnMapping.readsOnly(having, keys.size(), keys.size() + calls.size())
                 // The groups that nearly tie by an average need not be the next ones, so they must not be counted.
-                && (having.equals(Expressions.TRUE) || AggregateFunction.forCall(calls.get(key.column() - keys.size())) != AggregateFunction.AVG)) {
-            FragmentOutput.GroupFilter groupFilter = having.equals(Expressions.TRUE) ? null : new FragmentOutput.GroupFilter(ColumnMapping.shiftColumns(having, -keys.size()), context);
+                && (having.equals(Expressions.TRUE)
+                        || AggregateFunction.forCall(calls.get(key.column() - keys.size())) != AggregateFunction.AVG)) {
+            FragmentOutput.GroupFilter groupFilter = having.equals(Expressions.TRUE)
+                    ? null
+                    : new FragmentOutput.GroupFilter(ColumnMapping.shiftColumns(having, -keys.size()), context);
             PipelineRelation groups = aggregateExecutor.executeLimitedAggregate(
                     executeNode(input),
                     keys,
                     calls,
                     new FragmentOutput.GroupLimit(key.withColumn(key.column() - keys.size()), count, groupFilter));
-return executeNode(new PlanNode.Filter(new PlanNode.Evaluated(groups), having));
+            return executeNode(new PlanNode.Filter(new PlanNode.Evaluated(groups), having));
         }
         SortKey inputKey = switch (plan) {
             case PlanNode.Sort sort

@@ -62,7 +62,8 @@ record PrunedPipeline(List<Integer> sourceColumns, List<Stage> stages, FragmentO
                         Plans.rewriteAll(topN.expressions(), rewriter),
                         topN.keys(),
                         topN.count(),
-                        topN.orderedByTime(), topN.minTime());
+                        topN.orderedByTime(),
+                        topN.minTime());
             case FragmentOutput.SlicedAggregates _ ->
                 throw new IllegalArgumentException("a plan has no sliced aggregates");
             case FragmentOutput.PartialAggregate aggregate ->

@@ -211,6 +211,7 @@ public class InMemoryFragmentRunner implements FragmentRunner {
     private static boolean hasRequiredTime(TableDefinition table, Batch split, long minRequiredTime) {
         return minRequiredTime == Long.MIN_VALUE
                 || IntStream.range(0, split.rowCount())
-                        .anyMatch(row -> !(split.getColumn(table.timeColumn()).getObject(row) instanceof Long time) || time >= minRequiredTime);
+                        .anyMatch(row -> !(split.getColumn(table.timeColumn()).getObject(row) instanceof Long time)
+                                || time >= minRequiredTime);
     }
 }

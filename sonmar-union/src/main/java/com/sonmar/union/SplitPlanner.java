@@ -38,7 +38,11 @@ public final class SplitPlanner {
 
     /** Like {@link #planSplits}, for {@code files} that the caller has selected from the snapshot. */
     public static List<Split> createSplits(
-            TableDefinition table, Iterable<ArchiveFile> files, LogCoverage coverage, List<Long> positions, ScanBounds bounds) {
+            TableDefinition table,
+            Iterable<ArchiveFile> files,
+            LogCoverage coverage,
+            List<Long> positions,
+            ScanBounds bounds) {
         List<LogRange> tails = getTailRanges(table, coverage, positions);
         BitSet shards = findShards(table, bounds, positions.size());
         List<Split> splits = new ArrayList<>();

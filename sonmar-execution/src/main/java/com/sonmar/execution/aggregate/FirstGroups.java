@@ -63,7 +63,7 @@ final class FirstGroups {
         if (limit.count() >= groups.length) {
             return groups;
         }
-Batch results = Batch.of(StateRollup.computeResults(call, states, 0));
+        Batch results = Batch.of(StateRollup.computeResults(call, states, 0));
         RowComparator comparator =
                 RowComparator.create(results, results, List.of(limit.key().withColumn(0)));
         int lastRow = IntStream.range(0, groups.length)

@@ -1,6 +1,5 @@
 package com.sonmar.execution.aggregate;
 
-import org.jspecify.annotations.Nullable;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Representation;
 import com.sonmar.common.type.TypeKind;
@@ -10,6 +9,7 @@ import com.sonmar.execution.plan.ColumnMapping;
 import com.sonmar.functions.expression.Expression;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The form of a partial aggregation whose states can be subtracted. It has the original's keys, then one aggregate for each of

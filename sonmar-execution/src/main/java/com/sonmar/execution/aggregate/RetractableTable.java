@@ -1,11 +1,12 @@
 package com.sonmar.execution.aggregate;
 
-import com.sonmar.functions.evaluate.RowFilter;
-import com.sonmar.functions.evaluate.ExpressionCompiler;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.execution.fragment.FragmentOutput;
 import com.sonmar.execution.plan.AggregateCall;
+import com.sonmar.functions.evaluate.ExpressionCompiler;
+import com.sonmar.functions.evaluate.RowFilter;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -44,7 +45,7 @@ public final class RetractableTable {
         }
         for (Batch states : removed) {
             table.subtractStates(states);
-updateSummary(states, true);
+            updateSummary(states, true);
             int[] groups = table.getAssignedGroups();
             long[] rowCounts = getRowCounts();
             for (int row = 0; row < states.rowCount(); row++) {
@@ -148,7 +149,9 @@ updateSummary(states, true);
             return findFirstGroups(limit);
         }
         RowFilter filter = ExpressionCompiler.compileFilter(having.predicate(), having.context());
-        for (long count = CANDIDATE_GROWTH_FACTOR * limit.count(); count < table.getGroupCount(); count *= CANDIDATE_GROWTH_FACTOR) {
+        for (long count = CANDIDATE_GROWTH_FACTOR * limit.count();
+                count < table.getGroupCount();
+                count *= CANDIDATE_GROWTH_FACTOR) {
             int[] groups = findFirstGroups(new FragmentOutput.GroupLimit(limit.key(), count));
             Batch results = groups == null ? null : computeResults(groups);
             if (results == null) {

@@ -51,7 +51,10 @@ public final class ValueSummary {
         List<AggregateCall> calls = output.aggregates();
         return !calls.isEmpty()
                 && calls.stream()
-                        .allMatch(calls.getFirst().distinct() ? ValueSummary::isDistinctCount : ValueSummary::isPercentile)
+                        .allMatch(
+                                calls.getFirst().distinct()
+                                        ? ValueSummary::isDistinctCount
+                                        : ValueSummary::isPercentile)
                 && output.groupKeys().stream().noneMatch(RetractableAggregation::isAmbiguous);
     }
 

@@ -60,6 +60,16 @@ public final class FragmentExecutor {
             EvaluationContext context,
             MemoryBudget budget,
             @Nullable Consumer<Batch> earlyOutput) {
+        this(PrecomputedKeys.create(stages, output, context), context, budget, earlyOutput);
+    }
+
+    private FragmentExecutor(
+            PrecomputedKeys plan,
+            EvaluationContext context,
+            MemoryBudget budget,
+            @Nullable Consumer<Batch> earlyOutput) {
+        List<Stage> stages = plan.stages();
+        FragmentOutput output = plan.output();
         indexMemory = budget.createReservation();
         List<Stage.Filter> firstFilters = stages.stream()
                 .takeWhile(Stage.Filter.class::isInstance)
@@ -113,7 +123,7 @@ public final class FragmentExecutor {
     }
 
     /**
-     * Returns a value of the time column such that no row with a lower or NULL time can be in the output, or {@code
+     * Returns a value of the time column such that no row with a lower time can be in the output, or {@code
      * Long.MIN_VALUE} if every row is still needed. The value only grows, and any thread may read it.
      */
     public long getMinRequiredTime() {

@@ -1,12 +1,12 @@
 package com.sonmar.execution.fragment;
 
-import java.util.Optional;
 import com.sonmar.common.batch.BatchStream;
 import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.execution.exchange.Partitioning;
 import com.sonmar.execution.exchange.ShuffleResult;
 import java.util.List;
+import java.util.Optional;
 
 /** Runs fragments at one cut. Several threads call it concurrently; interrupting a caller cancels its fragment. */
 public interface FragmentRunner {

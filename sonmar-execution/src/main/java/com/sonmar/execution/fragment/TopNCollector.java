@@ -24,7 +24,7 @@ final class TopNCollector implements OutputCollector {
     TopNCollector(FragmentOutput.TopN output, EvaluationContext context, MemoryBudget budget) {
         this.output = output;
         this.budget = budget;
-minRequiredTime = new AtomicLong(output.minTime());
+        minRequiredTime = new AtomicLong(output.minTime());
         projection = new Projection(output.expressions(), context);
     }
 

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -46,18 +47,20 @@ class RefreshCostTest {
     void dropTables() throws SQLException {
         checker.close();
         client.close();
-        cluster.execute("DROP TABLE facts", "DROP TABLE customers", "DROP TABLE stores");
+        cluster.execute("DROP TABLE facts", "DROP TABLE customers", "DROP TABLE stores", "DROP TABLE rates");
     }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void changeOfALargeDimensionKeepsTheViews(boolean isKeyed) throws SQLException {
+    void changeOfADimensionKeepsTheViews(boolean isKeyed) throws SQLException {
         createTables(isKeyed);
-        List<String> plans = refreshPanels(List.of(
-                "SELECT segment, count(*), sum(amount - cost * quantity), stddev(amount), max(amount), sum(score) FROM facts JOIN customers USING (customer) WHERE %s GROUP BY 1",
-                "SELECT segment, kind, avg(amount / quantity), sum(cost), sum(-(amount + cost) * cost) FILTER (WHERE store > 2) FROM facts LEFT JOIN customers USING (customer) WHERE %s GROUP BY 1, 2",
-                "SELECT area, sum(amount * cost), sum(CASE WHEN store = 1 THEN amount ELSE 0 END) FROM facts JOIN customers USING (customer) JOIN stores USING (store) WHERE %s AND segment = 's1' GROUP BY 1",
-                "SELECT count(*), min(t) FROM facts WHERE %s AND customer IN (SELECT customer FROM customers WHERE segment <> 's2')"));
+        List<String> plans = refreshPanels(
+                List.of(
+                        "SELECT segment, count(*), sum(amount - cost * quantity), stddev(amount), max(amount), sum(score) FROM facts JOIN customers USING (customer) WHERE %s GROUP BY 1",
+                        "SELECT segment, store > 4, avg(amount / quantity), sum(cost), sum(-(amount + cost) * cost) FILTER (WHERE store > 2) FROM facts LEFT JOIN customers USING (customer) WHERE %s GROUP BY 1, 2",
+                        "SELECT area, sum(amount * cost), sum(CASE WHEN store = 1 THEN amount ELSE 0 END) FROM facts JOIN customers USING (customer) JOIN stores USING (store) WHERE %s AND segment = 's1' GROUP BY 1",
+                        "SELECT kind, sum(amount * rate), count(*) FROM facts JOIN rates USING (store) WHERE %s GROUP BY 1",
+                        "SELECT count(*), min(t) FROM facts WHERE %s AND customer IN (SELECT customer FROM customers WHERE segment <> 's2')"));
 
         assertThat(plans).allSatisfy(plan -> {
             String stage = plan.substring(plan.indexOf("scan facts"));
@@ -70,27 +73,33 @@ class RefreshCostTest {
     @ValueSource(booleans = {false, true})
     void distinctValuesStayWithTheirView(boolean isKeyed) throws SQLException {
         createTables(isKeyed);
-        List<String> plans = refreshPanels(List.of(
-                "SELECT count(DISTINCT id), count(DISTINCT kind) FROM facts WHERE %s",
-                "SELECT kind, sum(amount) / count(DISTINCT customer), count(DISTINCT score) FILTER (WHERE store = 1) FROM facts WHERE %s GROUP BY 1",
-                "SELECT kind, percentile_cont(0.9) WITHIN GROUP (ORDER BY amount), percentile_disc(0.3) WITHIN GROUP (ORDER BY amount DESC) FROM facts WHERE %s GROUP BY 1",
-                "SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY score) FROM facts WHERE %s",
-                "SELECT count(DISTINCT customer), percentile_cont(0.5) WITHIN GROUP (ORDER BY score) FROM facts WHERE %s AND store = 99"));
+        List<String> plans = refreshPanels(
+                List.of(
+                        "SELECT count(DISTINCT id), count(DISTINCT kind) FROM facts WHERE %s",
+                        "SELECT kind, sum(amount) / count(DISTINCT customer), count(DISTINCT score) FILTER (WHERE store = 1) FROM facts WHERE %s GROUP BY 1",
+                        "SELECT kind, percentile_cont(0.9) WITHIN GROUP (ORDER BY amount), percentile_disc(0.3) WITHIN GROUP (ORDER BY amount DESC) FROM facts WHERE %s GROUP BY 1",
+                        "SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY score) FROM facts WHERE %s",
+                        "SELECT count(DISTINCT customer), percentile_cont(0.5) WITHIN GROUP (ORDER BY score) FROM facts WHERE %s AND store = 99"));
 
         assertThat(plans)
-                .allSatisfy(plan ->
-                        assertThat(sumMatches("Output: (\\d+) rows", plan)).as(plan).isBetween(1L, 9L));
+                .allSatisfy(plan -> assertThat(sumMatches("Output: (\\d+) rows", plan))
+                        .as(plan)
+                        .isBetween(1L, 9L));
     }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void topGroupsWithHavingAreSelectedByTheView(boolean isKeyed) throws SQLException {
         createTables(isKeyed);
-        List<String> plans = refreshPanels(List.of(
-                "SELECT customer, sum(amount) FROM facts WHERE %s GROUP BY 1 HAVING count(*) >= 3 ORDER BY 2 DESC LIMIT 5",
-                "SELECT customer, sum(amount) FROM facts WHERE %s GROUP BY 1 HAVING max(store) = 3 ORDER BY 2, 1 LIMIT 5"));
+        List<String> plans = refreshPanels(
+                List.of(
+                        "SELECT customer, sum(amount) FROM facts WHERE %s GROUP BY 1 HAVING count(*) >= 3 ORDER BY 2 DESC LIMIT 5",
+                        "SELECT customer, sum(amount) FROM facts WHERE %s GROUP BY 1 HAVING max(store) = 3 ORDER BY 2, 1 LIMIT 5"));
 
-        assertThat(plans).allSatisfy(plan -> assertThat(sumMatches("Output: (\\d+) rows", plan)).as(plan).isBetween(5L, 500L));
+        assertThat(plans)
+                .allSatisfy(plan -> assertThat(sumMatches("Output: (\\d+) rows", plan))
+                        .as(plan)
+                        .isBetween(5L, 500L));
     }
 
     /** NULL times sort first, and some are in a file and some in the tail. */
@@ -98,7 +107,8 @@ class RefreshCostTest {
     @ValueSource(booleans = {false, true})
     void latestRowsSkipOlderFiles(boolean isKeyed) throws SQLException {
         createTables(isKeyed);
-        String insert = "INSERT INTO facts (id, t, store) SELECT i, now() - nullif(i %% 500, 3) * interval '1 second', i %% 10 FROM generate_series(%d, %<d + 999) i";
+        String insert =
+                "INSERT INTO facts (id, t, store) SELECT i, now() - nullif(i %% 500, 3) * interval '1 second', i %% 10 FROM generate_series(%d, %<d + 999) i";
         checker.execute(insert.formatted(ROW_COUNT));
         checker.execute("CALL sonmar.tier('facts')");
         List<String> panels = List.of(
@@ -116,9 +126,23 @@ class RefreshCostTest {
         checker.checkRefresh("SELECT t, id FROM facts WHERE kind = 'kind1' ORDER BY t DESC LIMIT 50");
 
         for (String panel : panels) {
-            String plan = client.queryRows("EXPLAIN ANALYZE " + panel.formatted("t")).toString();
+            String plan =
+                    client.queryRows("EXPLAIN ANALYZE " + panel.formatted("t")).toString();
             assertThat(sumMatches("(\\d+) rows read", plan)).as(plan).isBetween(50L, 5000L);
         }
+    }
+
+    @Test
+    void groupKeyOfABuildSideFailsOnlyForAMatchedRow() throws SQLException {
+        createTables(false);
+        String panel =
+                "SELECT (12 / s.store)::text, count(*) FROM facts f JOIN stores s USING (store) WHERE f.id IN (%s) GROUP BY 1";
+        List<List<String>> expected = List.of(List.of("12", "2"), List.of("6", "1"));
+
+        assertThat(client.queryRows(panel.formatted("1, 2, 11"))).isEqualTo(expected);
+        assertThat(client.queryRows(panel.formatted("1, 2, 11) AND s.area IN ('area1', 'area2'")))
+                .isEqualTo(expected);
+        checker.checkFailure("22012", panel.formatted("1, 10"));
     }
 
     /** Some facts have no customer, or one that the dimension lacks. */
@@ -131,6 +155,8 @@ class RefreshCostTest {
                 "INSERT INTO customers SELECT i, 's' || i % 5, nullif(i % 41, 0) / 4.0 FROM generate_series(1, 21000) i");
         checker.execute("CREATE TABLE stores (store integer PRIMARY KEY, area text)");
         checker.execute("INSERT INTO stores SELECT i, 'area' || i % 3 FROM generate_series(0, 7) i");
+        checker.execute("CREATE TABLE rates (store integer PRIMARY KEY, rate numeric(8,4)) WITH (buckets = 1)");
+        checker.execute("INSERT INTO rates SELECT i, 1 FROM generate_series(0, 7) i");
     }
 
     private void insertFacts(int firstId, int rowCount) throws SQLException {
@@ -147,6 +173,7 @@ class RefreshCostTest {
             }
             insertFacts(ROW_COUNT + 20 * round, 20);
             checker.execute("UPDATE customers SET cost = cost + 0.05, segment = 's1' WHERE customer % 5000 = " + round);
+            checker.execute("UPDATE rates SET rate = rate + 0.01 WHERE store = " + round);
             checker.execute("DELETE FROM customers WHERE customer = " + (101 + round));
         }
         List<String> plans = new ArrayList<>();

@@ -93,7 +93,7 @@ final class SealedChunk implements TailChunk {
     @Override
     public long getMax(int tableColumn) {
         LongSummary summary = summaries[FIRST_TABLE_COLUMN + tableColumn];
-return summary.hasNulls() ? Long.MAX_VALUE : summary.max();
+        return summary.hasNulls() ? Long.MAX_VALUE : summary.max();
     }
 
     @Override
