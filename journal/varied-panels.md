@@ -13,8 +13,14 @@ still cost their whole window. The shares follow from the grammar's weights.
 | Latest 50 rows | 2% | Every file was planned; on a nullable time column without a window, every row was read |
 | Top-N with `HAVING` | 1.2% | Every group went to the gateway |
 
-The host was saturated, so the measure is rows, from `EXPLAIN ANALYZE` in `RefreshCostTest` (60,000 facts). No time was compared,
-and the workload itself was not run.
+The host was saturated, so the measure is rows, from `EXPLAIN ANALYZE` in `RefreshCostTest` (60,000 facts). No time was compared.
+
+| Panel | Before | After |
+| --- | --- | --- |
+| Join, after a change of the dimension | 60,060 fact rows read | 22 |
+| Distinct counts; percentiles | 60,057; 5,982 rows sent | At most 9 |
+| Latest 50 rows, without a window | 64,000 rows read | At most 5,000 |
+| Top 5 with `HAVING` | 22,000 rows sent | At most 500 |
 
 ## One entry point: `FragmentRunner.readView`
 
@@ -38,6 +44,7 @@ independent check. The price is one more call on a first execution, and `EXPLAIN
   so prevent any view. A table without a time column of up to 200,000 rows is now built without sampling.
 - Still not what changed: each refresh transfers and joins one state for each join key in the window (22,000 in the test), and the gateway
   reads the dimension again after each change. A second view over those states, kept beside a copy of the dimension, would remove both.
+- The finer groups can exceed a view's limit: 60,000 groups of six aggregates took 25 MB, a test worker's limit. Such a panel scans.
 
 ## Distinct counts and percentiles: `ValueSummary`
 

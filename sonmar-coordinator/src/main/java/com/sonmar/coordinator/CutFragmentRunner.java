@@ -111,9 +111,11 @@ record CutFragmentRunner(
 
     @Override
     public Optional<TracedOutput> readView(Fragment fragment) {
-        return Optional.of(runOnCache(getPlannedTable(fragment.table()), fragment))
+        Optional<TracedOutput> view = Optional.of(runOnCache(getPlannedTable(fragment.table()), fragment))
                 .filter(CacheResult::hasOutput)
                 .map(CutFragmentRunner::toOutput);
+        view.ifPresent(output -> call.recordStage(output.cacheUse(), output.readCounts()));
+        return view;
     }
 
     @Override
