@@ -1,5 +1,9 @@
 package com.sonmar.incremental.view;
 
+import java.util.concurrent.CompletableFuture;
+import com.sonmar.common.concurrent.Futures;
+import java.util.concurrent.TimeUnit;
+
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.math.LongMath;
@@ -17,6 +21,7 @@ final class TableDemand {
     private static final int MIN_SHARED_REQUEST_COUNT = 4;
 
     private static final Duration BURST_PERIOD = Duration.ofSeconds(1);
+    private static final Duration OPENING_PERIOD = Duration.ofSeconds(5);
     private static final Duration SHARING_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration STATISTICS_PERIOD = Duration.ofMinutes(5);
 
@@ -32,15 +37,16 @@ final class TableDemand {
 
     /** Once requests have come in a burst, their times stay shared: waiting for the rows holds further requests back. */
     private static final class Burst {
-        private long startNanos = System.nanoTime();
+        private final long createdNanos = System.nanoTime();
+        private long startNanos = createdNanos;
         private int requestCount;
-        private volatile boolean isShared;
+        private final CompletableFuture<Boolean> sharing = new CompletableFuture<>();
 
         boolean addRequest() {
-            if (!isShared) {
+            if (!sharing.isDone()) {
                 countRequest();
             }
-            return isShared;
+            return sharing.isDone();
         }
 
         private synchronized void countRequest() {
@@ -48,7 +54,9 @@ final class TableDemand {
                 startNanos = System.nanoTime();
                 requestCount = 0;
             }
-            isShared = isShared || ++requestCount >= MIN_SHARED_REQUEST_COUNT;
+            if (++requestCount == MIN_SHARED_REQUEST_COUNT) {
+                sharing.complete(true);
+            }
         }
     }
 
@@ -56,8 +64,21 @@ final class TableDemand {
     boolean recordRequest(ViewPlan plan) {
         TableDefinition table = plan.getFragment().table();
         getFilters(table).recordFilters(plan.getFragment());
+        getTableBurst(plan).addRequest();
         return bursts.get(classifyTimes(plan), _ -> new Burst()).addRequest()
                 || plan.findHistory().isEmpty();
+    }
+
+    /**
+     * Returns whether a burst of requests has asked for the past times of {@code plan}. While a table's dashboards open, it
+     * waits for one; otherwise the first few panels would each scan those times.
+     */
+    boolean isSharedHistory(ViewPlan plan) {
+        List<Long> times = classifyTimes(plan);
+        Burst table = getTableBurst(plan);
+        long waitNanos = table.sharing.isDone() ? table.createdNanos + OPENING_PERIOD.toNanos() - System.nanoTime() : 0;
+        CompletableFuture<Boolean> sharing = bursts.get(times, _ -> new Burst()).sharing;
+        return times.size() > 1 && Futures.getResult(sharing.copy().completeOnTimeout(false, waitNanos, TimeUnit.NANOSECONDS));
     }
 
     List<Integer> listVaryingColumns(TableDefinition table) {
@@ -70,6 +91,10 @@ final class TableDemand {
             periodStartNanos = System.nanoTime();
             filters.asMap().values().forEach(FilterStatistics::startPeriod);
         }
+    }
+
+    private Burst getTableBurst(ViewPlan plan) {
+        return bursts.get(List.of(plan.getFragment().table().id(), 0L), _ -> new Burst());
     }
 
     private FilterStatistics getFilters(TableDefinition table) {

@@ -71,7 +71,7 @@ public final class Views {
         }
         boolean isShared = demand.recordRequest(target.plan());
         IncrementalView view = existing.orElseGet(() -> registry.getOrCreateView(key, target));
-        if (existing.isPresent()) {
+        if (existing.isPresent() || demand.isSharedHistory(target.plan())) {
             view.recordUse(IncrementalView.Usage.REFRESHED);
         } else if (!isShared && registry.findNearestView(key, target.plan()).isEmpty()) {
             // A query that is never repeated costs least as a scan, which can spill and obeys its user's limits.
