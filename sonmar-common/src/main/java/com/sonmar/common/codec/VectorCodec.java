@@ -32,6 +32,9 @@ public final class VectorCodec {
     private static final int MIN_COMPRESSED_SIZE = 2048;
     private static final int COMPRESSION_LEVEL = 1;
 
+    /** A dictionary this small is written as it is, with any unused entries. */
+    private static final int MIN_ROWS_PER_DICTIONARY_BYTE = 16;
+
     private VectorCodec() {}
 
     public enum Layout {
@@ -176,7 +179,28 @@ public final class VectorCodec {
         return nulls;
     }
 
+    /** Writes a column in the transient layout from its rows' {@code indexes} into the nonempty {@code dictionary}. */
+    public static void writeIndexes(BytesVector dictionary, LongVector indexes, ByteSink sink) {
+        writeNulls(indexes, sink);
+        writeDictionary(dictionary, indexes, sink);
+    }
+
+    private static void writeDictionary(BinaryVector dictionary, LongVector indexes, ByteSink sink) {
+        sink.putByte(DICTIONARY);
+        sink.putInt(dictionary.size());
+        writePlainBytes(dictionary, sink);
+        PackedLongs.write(indexes.values(), indexes.nulls(), indexes.size(), sink);
+    }
+
     private static void writeBinary(BinaryVector vector, Layout layout, ByteSink sink) {
+        if (layout == Layout.TRANSIENT && vector instanceof DictionaryVector encoded && encoded.dictionary().getSizeInBytes() * MIN_ROWS_PER_DICTIONARY_BYTE <= vector.size()) {
+            long[] indexes = new long[vector.size()];
+            for (int row = 0; row < indexes.length; row++) {
+                indexes[row] = encoded.indexes()[row];
+            }
+            writeDictionary(encoded.dictionary(), LongVector.of(indexes), sink);
+            return;
+        }
         DictionaryEncoder.Encoding encoding =
                 layout == Layout.TRANSIENT && vector.size() == 1 ? null : DictionaryEncoder.encode(vector);
         if (encoding == null && layout == Layout.TRANSIENT) {
@@ -195,10 +219,7 @@ public final class VectorCodec {
             writePlainBytes(vector, sink);
             return;
         }
-        sink.putByte(DICTIONARY);
-        sink.putInt(encoding.dictionary().size());
-        writePlainBytes(encoding.dictionary(), sink);
-        PackedLongs.write(encoding.indexes(), null, vector.size(), sink);
+        writeDictionary(encoding.dictionary(), new LongVector(encoding.indexes(), null, vector.size()), sink);
     }
 
     private static void writePlainBytes(BinaryVector vector, ByteSink sink) {

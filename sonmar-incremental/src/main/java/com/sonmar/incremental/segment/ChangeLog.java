@@ -20,7 +20,7 @@ import java.util.function.Consumer;
 /** A table's recent changes in some shards, as a chain of {@link ChangeSet}s that is read from the tails on demand. Thread-safe. */
 final class ChangeLog {
     /** A refresh filters the set in which it starts by position, so sets stop growing at about this size. */
-    private static final int FINAL_ROW_COUNT = SegmentWriter.MAX_ROW_COUNT / 4;
+    private static final int FINAL_ROW_COUNT = SegmentWriter.MAX_ROW_COUNT / 8;
 
     private static final Duration RETENTION = Duration.ofMinutes(15);
 

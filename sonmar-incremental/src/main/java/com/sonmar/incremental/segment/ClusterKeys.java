@@ -20,8 +20,8 @@ import java.util.Set;
  * @param lows with {@code highs}, ascending inclusive ranges
  */
 record ClusterKeys(long[] lows, long[] highs) {
-    /** Two passes of the radix sort. */
-    private static final int HASH_BIT_COUNT = 22;
+    /** Few enough for a counting sort. */
+    private static final int HASH_BIT_COUNT = 16;
 
     static boolean isSupported(DataType type) {
         return type.getRepresentation() == Representation.LONG
@@ -30,6 +30,9 @@ record ClusterKeys(long[] lows, long[] highs) {
 
     /** Returns the key of each row. That of a NULL is arbitrary, because bounds admit no NULL. */
     static long[] computeKeys(Vector column) {
+        if (column instanceof LongVector longs && longs.nulls() == null && longs.values().length == longs.size()) {
+            return longs.values();
+        }
         if (column instanceof LongVector longs) {
             long[] keys = Arrays.copyOf(longs.values(), longs.size());
             for (int row = 0; longs.nulls() != null && row < keys.length; row++) {

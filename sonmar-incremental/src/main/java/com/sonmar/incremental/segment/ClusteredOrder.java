@@ -1,54 +1,77 @@
 package com.sonmar.incremental.segment;
 
-import com.sonmar.common.batch.BinarySearch;
-import com.sonmar.common.batch.LongVector;
-import com.sonmar.common.batch.RadixSorter;
 import java.util.Arrays;
-import java.util.List;
 import java.util.stream.IntStream;
+import java.util.List;
 import java.util.stream.LongStream;
+import com.sonmar.common.batch.LongSummary;
+import com.sonmar.common.batch.LongVector;
 import org.jspecify.annotations.Nullable;
-
+import com.sonmar.common.batch.RadixSorter;
 /**
- * The order of a segment's rows: in runs of the first cluster column. If another column is constant within most runs, as a
+ * The order of a segment's rows: in runs of the cluster column. If another column is constant within most runs, as a
  * store's region is, the runs are ordered by that one, so that its values are contiguous too.
  */
 final class ClusteredOrder {
-    /** Neighboring shorter runs share a directory entry, which bounds the directory's size. */
+    /** Neighboring keys with fewer rows share a run, which bounds the directory's size. */
     private static final int MIN_RUN_ROW_COUNT = 32;
+
+    /** Keys within this range are counted in an array, and others are sorted first. */
+    private static final int MAX_COUNTED_RANGE = 1 << 16;
 
     /** The key of a run in which the secondary column varies. */
     private static final long MIXED = Long.MAX_VALUE;
 
     private final int column;
+    private final int[] runsByRow;
+
+    /** The first and the last key of each run. */
     private final long[] runKeys;
+
+    /** The start and the end of each run, and then an empty range. */
     private final int[] runRows;
-    private int[] rows;
+
     private @Nullable RunDirectory secondary;
 
     ClusteredOrder(int column, long[] keys) {
         this.column = column;
-        int[] sorted = RadixSorter.sortRows(LongVector.of(keys));
-        LongStream.Builder bounds = LongStream.builder();
-        IntStream.Builder ranges = IntStream.builder();
-        for (int start = 0; start < keys.length; ) {
-            int last = Math.min(start + MIN_RUN_ROW_COUNT, keys.length) - 1;
-            long lastKey = keys[sorted[last]];
-            int keyStart = BinarySearch.findPartitionPoint(start, last, index -> keys[sorted[index]] < lastKey);
-            int keyEnd = BinarySearch.findPartitionPoint(last, keys.length, index -> keys[sorted[index]] == lastKey);
-            int end = keyStart > start && keyEnd - keyStart >= MIN_RUN_ROW_COUNT ? keyStart : keyEnd;
-            bounds.add(keys[sorted[start]]).add(keys[sorted[end - 1]]);
-            ranges.add(start).add(end);
-            start = end;
+        runsByRow = new int[keys.length];
+        long[] keysByRank = rankKeys(keys, runsByRow);
+        int[] counts = new int[keysByRank.length];
+        for (int rank : runsByRow) {
+            counts[rank]++;
         }
-        rows = sorted;
-        runKeys = bounds.build().toArray();
-        runRows = ranges.add(0).add(0).build().toArray();
+        int[] runsByRank = new int[counts.length];
+        long[] bounds = new long[2 * Math.min(counts.length, 2 * keys.length / MIN_RUN_ROW_COUNT + 1)];
+        int[] ranges = new int[bounds.length];
+        int run = -1;
+        for (int rank = 0, end = 0; rank < counts.length; rank++) {
+            if (counts[rank] > 0) {
+                if (run < 0 || Math.max(counts[rank], end - ranges[2 * run]) >= MIN_RUN_ROW_COUNT) {
+                    bounds[2 * ++run] = keysByRank[rank];
+                    ranges[2 * run] = end;
+                }
+                end += counts[rank];
+                bounds[2 * run + 1] = keysByRank[rank];
+                ranges[2 * run + 1] = end;
+                runsByRank[rank] = run;
+            }
+        }
+        for (int row = 0; row < keys.length; row++) {
+            runsByRow[row] = runsByRank[runsByRow[row]];
+        }
+        runKeys = Arrays.copyOf(bounds, 2 * run + 2);
+        runRows = Arrays.copyOf(ranges, 2 * run + 4);
     }
 
-    /** Returns the input's row for each row of the segment. */
-    int[] getRows() {
-        return rows;
+    /** Returns the segment's row for each row of the input. */
+    int[] computeTargetRows() {
+        int[] nextRows = runRows.clone();
+        int[] targetRows = new int[runsByRow.length];
+        for (int row = 0; row < targetRows.length; row++) {
+            targetRows[row] = nextRows[2 * runsByRow[row]]++;
+        }
+        return targetRows;
     }
 
     /** Returns the directories, the more selective one first. */
@@ -59,24 +82,17 @@ final class ClusteredOrder {
 
     /** Orders the runs by {@code keys}, those of another column, unless they vary within most runs. Returns whether it did. */
     boolean tryOrderRuns(int secondaryColumn, long[] keys) {
-        long[] keysByRun = new long[runKeys.length / 2];
-        Arrays.setAll(keysByRun, run -> findCommonKey(run, keys));
-        int mixedCount = IntStream.range(0, keysByRun.length)
-                .filter(run -> keysByRun[run] == MIXED)
-                .map(run -> runRows[2 * run + 1] - runRows[2 * run])
-                .sum();
-        if (mixedCount > rows.length / 2) {
+        long[] keysByRun = findCommonKeys(keys);
+        if (IntStream.range(0, keysByRun.length).filter(run -> keysByRun[run] == MIXED).map(this::getRowCount).sum() > keys.length / 2) {
             return false;
         }
-        int[] reordered = new int[rows.length];
         LongStream.Builder bounds = LongStream.builder();
         IntStream.Builder ranges = IntStream.builder().add(0);
         int[] runs = RadixSorter.sortRows(LongVector.of(keysByRun));
         int end = 0;
         for (int index = 0; index < runs.length; index++) {
             int run = runs[index];
-            int rowCount = runRows[2 * run + 1] - runRows[2 * run];
-            System.arraycopy(rows, runRows[2 * run], reordered, end, rowCount);
+            int rowCount = getRowCount(run);
             runRows[2 * run] = end;
             end += rowCount;
             runRows[2 * run + 1] = end;
@@ -85,21 +101,44 @@ final class ClusteredOrder {
                 ranges.add(end).add(end);
             }
         }
-        rows = reordered;
-        secondary = new RunDirectory(
-                secondaryColumn,
-                bounds.build().toArray(),
-                ranges.add(end).build().toArray());
+        secondary = new RunDirectory(secondaryColumn, bounds.build().toArray(), ranges.add(end).build().toArray());
         return true;
     }
 
-    private long findCommonKey(int run, long[] keys) {
-        long key = keys[rows[runRows[2 * run]]];
-        for (int index = runRows[2 * run]; index < runRows[2 * run + 1]; index++) {
-            if (keys[rows[index]] != key) {
-                return MIXED;
-            }
+    private int getRowCount(int run) {
+        return runRows[2 * run + 1] - runRows[2 * run];
+    }
+
+    private long[] findCommonKeys(long[] keys) {
+        long[] keysByRun = new long[runKeys.length / 2];
+        for (int row = 0; row < keys.length; row++) {
+            keysByRun[runsByRow[row]] = keys[row];
         }
-        return key;
+        long[] differences = new long[keysByRun.length];
+        for (int row = 0; row < keys.length; row++) {
+            differences[runsByRow[row]] |= keysByRun[runsByRow[row]] ^ keys[row];
+        }
+        Arrays.setAll(keysByRun, run -> differences[run] == 0 ? keysByRun[run] : MIXED);
+        return keysByRun;
+    }
+
+    /** Returns ascending values that include all {@code keys}, and writes each key's index among them to {@code ranks}. */
+    private static long[] rankKeys(long[] keys, int[] ranks) {
+        LongSummary range = LongSummary.of(LongVector.of(keys));
+        if (Long.compareUnsigned(range.max() - range.min(), Math.min(MAX_COUNTED_RANGE, 8L * keys.length)) < 0) {
+            for (int row = 0; row < keys.length; row++) {
+                ranks[row] = (int) (keys[row] - range.min());
+            }
+            return LongStream.rangeClosed(range.min(), range.max()).toArray();
+        }
+        long[] distinct = new long[keys.length];
+        int count = 0;
+        for (int row : RadixSorter.sortRows(LongVector.of(keys))) {
+            if (count == 0 || keys[row] != distinct[count - 1]) {
+                distinct[count++] = keys[row];
+            }
+            ranks[row] = count - 1;
+        }
+        return Arrays.copyOf(distinct, count);
     }
 }

@@ -1,5 +1,7 @@
 package com.sonmar.incremental.segment;
 
+import com.sonmar.common.type.DataType;
+
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.ColumnConcatenator;
 import com.sonmar.common.batch.EncodedBatch;
@@ -43,38 +45,15 @@ public record SegmentWriter(SegmentLayout layout, SpillableMemory memory) {
 
     Segment writeSegment(List<EncodedBatch> batches, boolean isRemoval) {
         int rowCount = Math.toIntExact(EncodedBatch.countRows(batches));
-        ColumnConcatenator concatenator = new ColumnConcatenator();
-        ClusteredOrder clustered =
-                layout.clusterColumn() == SegmentLayout.NONE ? null : sortRows(batches, concatenator);
-        int[] order = clustered == null ? IntStream.range(0, rowCount).toArray() : clustered.getRows();
-        int[][] blockRows = new int[Math.ceilDiv(rowCount, Batch.TARGET_ROW_COUNT)][];
-        Arrays.setAll(
-                blockRows,
-                block -> Arrays.copyOfRange(
-                        order,
-                        block * Batch.TARGET_ROW_COUNT,
-                        Math.min(rowCount, (block + 1) * Batch.TARGET_ROW_COUNT)));
-
-        int columnCount = layout.columns().size();
-        ByteSink sink = new ByteSink(columnCount * (64 + 2 * rowCount));
-        int[] blockOffsets = new int[columnCount * blockRows.length];
-        List<LongSummary> summaries = new ArrayList<>(columnCount);
-        long[] blockValues = new long[blockRows[0].length];
-        for (int index = 0; index < columnCount; index++) {
+        ClusteredOrder clustered = layout.clusterColumn() == SegmentLayout.NONE ? null : sortRows(batches);
+        int[] targetRows = clustered == null ? IntStream.range(0, rowCount).toArray() : clustered.computeTargetRows();
+        ByteSink sink = new ByteSink(layout.columns().size() * (64 + rowCount * 5 / 4));
+        IntStream.Builder blockOffsets = IntStream.builder();
+        ColumnReorderer reorderer = new ColumnReorderer(batches, targetRows, sink, blockOffsets);
+        List<LongSummary> summaries = new ArrayList<>();
+        for (DataType type : layout.types()) {
             Futures.checkInterrupted();
-            Vector column =
-                    concatenator.readColumn(batches, index, layout.types().get(index));
-            summaries.add(LongSummary.of(column));
-            for (int block = 0; block < blockRows.length; block++) {
-                int[] rows = blockRows[block];
-                blockOffsets[index * blockRows.length + block] = sink.size();
-                VectorCodec.write(
-                        column instanceof LongVector longs
-                                ? longs.selectInto(rows, rows.length, blockValues)
-                                : column.select(rows, rows.length),
-                        VectorCodec.Layout.TRANSIENT,
-                        sink);
-            }
+            summaries.add(reorderer.writeColumn(summaries.size(), type));
         }
         LongSummary times = layout.timeColumn() == SegmentLayout.NONE
                 ? new LongSummary(TimeRanges.NULL_TIME, TimeRanges.NULL_TIME, true)
@@ -86,16 +65,14 @@ public record SegmentWriter(SegmentLayout layout, SpillableMemory memory) {
                 times.hasNulls() ? TimeRanges.NULL_TIME : times.min(),
                 times.max(),
                 storeBytes(sink),
-                blockOffsets,
-                summaries,
+                blockOffsets.build().toArray(), summaries,
                 clustered == null ? List.of() : clustered.getDirectories());
     }
 
-    private ClusteredOrder sortRows(List<EncodedBatch> batches, ColumnConcatenator concatenator) {
+    private ClusteredOrder sortRows(List<EncodedBatch> batches) {
         IntFunction<long[]> keyReader = column -> {
             int index = layout.columns().indexOf(column);
-            return ClusterKeys.computeKeys(
-                    concatenator.readColumn(batches, index, layout.types().get(index)));
+            return ClusterKeys.computeKeys(new ColumnConcatenator().readColumn(batches, index, layout.types().get(index)));
         };
         ClusteredOrder order = new ClusteredOrder(layout.clusterColumn(), keyReader.apply(layout.clusterColumn()));
         for (int column : layout.secondaryColumns()) {

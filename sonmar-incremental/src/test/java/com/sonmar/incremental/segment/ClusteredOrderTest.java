@@ -25,7 +25,7 @@ class ClusteredOrderTest {
 
         assertThat(order.tryOrderRuns(REGION, regions)).isTrue();
 
-        assertThat(Arrays.stream(order.getRows()).sorted().toArray())
+        assertThat(Arrays.stream(order.computeTargetRows()).sorted().toArray())
                 .isEqualTo(IntStream.range(0, stores.length).toArray());
         for (long key = 0; key < 1000; key += 1 + key / 10) {
             checkLookup(order.getDirectories().getFirst(), stores, key, key + key / 100, 128);
@@ -44,9 +44,12 @@ class ClusteredOrderTest {
 
     private void checkLookup(RunDirectory directory, long[] keys, long low, long high, int maxExtraCount) {
         int[] ranges = directory.findRowRanges(new ClusterKeys(new long[] {low}, new long[] {high}));
+        int[] targetRows = order.computeTargetRows();
+        long[] reordered = new long[keys.length];
+        IntStream.range(0, keys.length).forEach(row -> reordered[targetRows[row]] = keys[row]);
         long[] found = IntStream.range(0, ranges.length / 2)
                 .flatMap(range -> IntStream.range(ranges[2 * range], ranges[2 * range + 1]))
-                .mapToLong(row -> keys[order.getRows()[row]])
+                .mapToLong(row -> reordered[row])
                 .toArray();
         long expectedCount =
                 Arrays.stream(keys).filter(key -> key >= low && key <= high).count();
