@@ -42,7 +42,7 @@ final class ScanScheduler implements AutoCloseable {
     /** A thread's fetched chunks and decoded pages, a few MiB, are outside the query memory budget. */
     private static final long HEAP_BYTES_PER_THREAD = 32 << 20;
 
-    private static final long HIT_PERIOD_NANOS = Duration.ofMillis(100).toNanos();
+    private static final long HIT_PERIOD_NANOS = Duration.ofMillis(500).toNanos();
     private static final long MAX_BACKLOG_NANOS = Duration.ofSeconds(2).toNanos();
     private static final int CORES_PER_THREAD_BESIDE_HITS = 6;
     private static final int MIN_THREAD_COUNT = 3;

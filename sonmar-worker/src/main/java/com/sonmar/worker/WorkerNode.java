@@ -204,7 +204,7 @@ public final class WorkerNode implements RoleService {
 
     private CacheResult callCache(CacheRequest request) {
         CacheResult result = cache.handleRequest(request);
-        if (result.getOutcome() == CacheOutcome.REFRESHED) {
+        if (result.hasOutput() || result.getOutcome() == CacheOutcome.COLD) {
             scheduler.recordCacheHit();
         }
         return result;

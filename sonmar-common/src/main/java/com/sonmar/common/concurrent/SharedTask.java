@@ -1,15 +1,22 @@
 package com.sonmar.common.concurrent;
 
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+
 import java.util.concurrent.FutureTask;
 import java.util.function.Supplier;
 
-/** A computation that runs on a thread of its own for as long as any caller waits for it. Thread-safe. */
+/** A computation that runs on a thread of its own until no caller has waited for it for a timeout. Thread-safe. */
 public final class SharedTask<T> {
     private final FutureTask<T> task;
+    private final Duration idleTimeout;
     private int waiterCount = 1;
+    private int arrivalCount;
 
     /** Starts {@code computation}. The creator is its first waiter, and must call {@link #awaitResult}. */
-    public SharedTask(Supplier<T> computation) {
+    public SharedTask(Supplier<T> computation, Duration idleTimeout) {
+        this.idleTimeout = idleTimeout;
         task = new FutureTask<>(computation::get);
         Thread.startVirtualThread(task);
     }
@@ -20,6 +27,7 @@ public final class SharedTask<T> {
             return false;
         }
         waiterCount++;
+arrivalCount++;
         return true;
     }
 
@@ -32,7 +40,14 @@ public final class SharedTask<T> {
     }
 
     private synchronized void removeWaiter() {
-        if (--waiterCount == 0) {
+        if (--waiterCount == 0 && !task.isDone()) {
+            int expectedCount = arrivalCount;
+            CompletableFuture.delayedExecutor(idleTimeout.toMillis(), TimeUnit.MILLISECONDS, Runnable::run).execute(() -> cancelIfIdle(expectedCount));
+        }
+    }
+
+    private synchronized void cancelIfIdle(int expectedArrivalCount) {
+        if (arrivalCount == expectedArrivalCount) {
             task.cancel(true);
         }
     }

@@ -76,7 +76,7 @@ public record SegmentWriter(SegmentLayout layout, SpillableMemory memory) {
         };
         ClusteredOrder order = new ClusteredOrder(layout.clusterColumn(), keyReader.apply(layout.clusterColumn()));
         for (int column : layout.secondaryColumns()) {
-            if (order.getRows().length < MIN_SECONDARY_ORDER_ROW_COUNT
+            if (EncodedBatch.countRows(batches) < MIN_SECONDARY_ORDER_ROW_COUNT
                     || order.tryOrderRuns(column, keyReader.apply(column))) {
                 break;
             }

@@ -1,5 +1,7 @@
 package com.sonmar.incremental.view;
 
+import java.time.Duration;
+
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -23,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 final class IncrementalView {
     /** The fragment, its plan and the key. */
     private static final long FIXED_BYTES = 8 << 10;
+
+    /** A panel that has timed out is refreshed again. If each attempt started over, an overloaded worker would never recover. */
+    private static final Duration ABANDONED_START_TIMEOUT = Duration.ofSeconds(10);
 
     private final ViewKey key;
     private final int placementKey;
@@ -119,7 +124,7 @@ final class IncrementalView {
             boolean isOwn;
             synchronized (this) {
                 isOwn = start == null || !start.tryAddWaiter();
-                task = isOwn ? new SharedTask<>(starter) : requireNonNull(start);
+                task = isOwn ? new SharedTask<>(starter, usage == Usage.EXECUTED_ONCE ? Duration.ZERO : ABANDONED_START_TIMEOUT) : requireNonNull(start);
                 start = task;
             }
             try {
