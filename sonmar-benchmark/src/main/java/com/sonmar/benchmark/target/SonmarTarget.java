@@ -49,7 +49,7 @@ public final class SonmarTarget implements Target, AutoCloseable {
     private final HistoryImport historyImport;
     private final GatewayAccess access;
     private final HttpClient http;
-    private final Semaphore connectionPermits = new Semaphore(MAX_CONNECTION_COUNT, true);
+    private final NewestFirstPermits connectionPermits = new NewestFirstPermits(MAX_CONNECTION_COUNT);
     private final Deque<SonmarSession> idleSessions = new ConcurrentLinkedDeque<>();
     private final AtomicInteger gatewayCounter = new AtomicInteger();
 
