@@ -1,5 +1,7 @@
 package com.sonmar.localcluster;
 
+import com.sonmar.metadata.Role;
+
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Splitter;
@@ -27,6 +29,9 @@ final class NodeProcess {
     private static final String MAIN_CLASS = "com.sonmar.cli.Sonmar";
     private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
     private static final int REPORTED_LOG_LINES = 20;
+
+    /** Keeps off-heap segments in huge pages, and reuses freed ones instead of unmapping them. */
+    private static final String WORKER_MALLOC_TUNABLES = "glibc.malloc.hugetlb=1:glibc.malloc.mmap_threshold=33554432:glibc.malloc.top_pad=33554432:glibc.malloc.arena_max=8";
 
     /** Keeps each owned child's standard input open, which garbage collection would otherwise close. */
     private static final Set<Process> CHILDREN = ConcurrentHashMap.newKeySet();
@@ -89,6 +94,9 @@ final class NodeProcess {
                 .redirectOutput(Redirect.appendTo(logFile.toFile()));
         // ProcessHandle reads only the first 4 KiB of a command line, so the class path stays out of it.
         builder.environment().put("CLASSPATH", getAbsoluteClassPath());
+        if (node.role() == Role.WORKER) {
+            builder.environment().putIfAbsent("GLIBC_TUNABLES", WORKER_MALLOC_TUNABLES);
+        }
         if (lifetime == Lifetime.OWNED) {
             builder.command().add("--exit-on-eof");
         }
