@@ -1,13 +1,12 @@
 package com.sonmar.localcluster;
 
-import com.sonmar.metadata.Role;
-
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Splitter;
 import com.google.common.primitives.Longs;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.metadata.Role;
 import java.io.File;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
@@ -31,7 +30,8 @@ final class NodeProcess {
     private static final int REPORTED_LOG_LINES = 20;
 
     /** Keeps off-heap segments in huge pages, and reuses freed ones instead of unmapping them. */
-    private static final String WORKER_MALLOC_TUNABLES = "glibc.malloc.hugetlb=1:glibc.malloc.mmap_threshold=33554432:glibc.malloc.top_pad=33554432:glibc.malloc.arena_max=8";
+    private static final String WORKER_MALLOC_TUNABLES =
+            "glibc.malloc.hugetlb=1:glibc.malloc.mmap_threshold=33554432:glibc.malloc.top_pad=33554432:glibc.malloc.arena_max=8";
 
     /** Keeps each owned child's standard input open, which garbage collection would otherwise close. */
     private static final Set<Process> CHILDREN = ConcurrentHashMap.newKeySet();

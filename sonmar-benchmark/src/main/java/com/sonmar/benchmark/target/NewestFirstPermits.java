@@ -1,9 +1,10 @@
 package com.sonmar.benchmark.target;
 
-import java.util.concurrent.CountDownLatch;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+
 /**
  * A semaphore that serves its newest waiter first. In order of arrival, a backlog would give each query a connection just
  * before its deadline; the timeout closes that connection, and reconnecting then keeps the backlog from ever ending. Thread-safe.

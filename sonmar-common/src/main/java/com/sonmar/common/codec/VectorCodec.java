@@ -193,7 +193,9 @@ public final class VectorCodec {
     }
 
     private static void writeBinary(BinaryVector vector, Layout layout, ByteSink sink) {
-        if (layout == Layout.TRANSIENT && vector instanceof DictionaryVector encoded && encoded.dictionary().getSizeInBytes() * MIN_ROWS_PER_DICTIONARY_BYTE <= vector.size()) {
+        if (layout == Layout.TRANSIENT
+                && vector instanceof DictionaryVector encoded
+                && encoded.dictionary().getSizeInBytes() * MIN_ROWS_PER_DICTIONARY_BYTE <= vector.size()) {
             long[] indexes = new long[vector.size()];
             for (int row = 0; row < indexes.length; row++) {
                 indexes[row] = encoded.indexes()[row];

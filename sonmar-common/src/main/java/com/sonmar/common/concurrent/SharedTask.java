@@ -1,10 +1,9 @@
 package com.sonmar.common.concurrent;
 
-import java.util.concurrent.CompletableFuture;
 import java.time.Duration;
-import java.util.concurrent.TimeUnit;
-
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /** A computation that runs on a thread of its own until no caller has waited for it for a timeout. Thread-safe. */
@@ -27,7 +26,7 @@ public final class SharedTask<T> {
             return false;
         }
         waiterCount++;
-arrivalCount++;
+        arrivalCount++;
         return true;
     }
 
@@ -42,7 +41,8 @@ arrivalCount++;
     private synchronized void removeWaiter() {
         if (--waiterCount == 0 && !task.isDone()) {
             int expectedCount = arrivalCount;
-            CompletableFuture.delayedExecutor(idleTimeout.toMillis(), TimeUnit.MILLISECONDS, Runnable::run).execute(() -> cancelIfIdle(expectedCount));
+            CompletableFuture.delayedExecutor(idleTimeout.toMillis(), TimeUnit.MILLISECONDS, Runnable::run)
+                    .execute(() -> cancelIfIdle(expectedCount));
         }
     }
 

@@ -1,6 +1,7 @@
 package com.sonmar.common.concurrent;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
@@ -10,6 +11,15 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SingleFlight {
     private final AtomicReference<@Nullable CompletableFuture<Boolean>> running = new AtomicReference<>();
+
+    /** Like {@link #runOrAwait}, on a thread of its own, so that canceling this caller does not waste the others' wait. */
+    public void startOrAwait(Runnable action) {
+        Future<?> other = running.get();
+        Future<?> awaited = other != null
+                ? other
+                : CompletableFuture.runAsync(() -> runOrAwait(action), Thread::startVirtualThread);
+        Futures.getResult(awaited);
+    }
 
     /** Runs {@code action}, or instead waits for the end of another caller's, whether or not that succeeds. */
     public void runOrAwait(Runnable action) {

@@ -62,7 +62,7 @@ final class ChangeLog {
     void readUpTo(Positions positions) {
         while (!positions.isAtOrBefore(getEnd())) {
             requestedEnd.accumulateAndGet(positions, Positions::max);
-            appends.runOrAwait(() -> {
+            appends.startOrAwait(() -> {
                 ChangeSet set = readSet(source.getCut(), new LogWindow(getEnd(), requireNonNull(requestedEnd.get())));
                 updateSets(chain -> chain.add(set));
             });
@@ -86,7 +86,7 @@ final class ChangeLog {
             if (!isInTails(cut, span.start())) {
                 return false;
             }
-            repairs.runOrAwait(() -> repairSets(cut, span, columns));
+            repairs.startOrAwait(() -> repairSets(cut, span, columns));
             chain = sets;
         }
         LogWindow forward = new LogWindow(from.positions(), to);

@@ -49,7 +49,7 @@ record ChangeSet(
         }
         SegmentWriter.divideBatches(rows.removed(), SegmentWriter.MAX_ROW_COUNT)
                 .forEach(part -> tasks.add(() -> writer.writeSegment(part, true)));
-        return scheduler.runInForeground(RowScheduler.WRITE_COST * rows.countRows(), tasks);
+        return scheduler.runFirst(RowScheduler.WRITE_COST * rows.countRows(), tasks);
     }
 
     long getRowCount() {

@@ -1,13 +1,14 @@
 package com.sonmar.incremental.segment;
 
-import java.util.Arrays;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.stream.LongStream;
 import com.sonmar.common.batch.LongSummary;
 import com.sonmar.common.batch.LongVector;
-import org.jspecify.annotations.Nullable;
 import com.sonmar.common.batch.RadixSorter;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The order of a segment's rows: in runs of the cluster column. If another column is constant within most runs, as a
  * store's region is, the runs are ordered by that one, so that its values are contiguous too.
@@ -83,7 +84,11 @@ final class ClusteredOrder {
     /** Orders the runs by {@code keys}, those of another column, unless they vary within most runs. Returns whether it did. */
     boolean tryOrderRuns(int secondaryColumn, long[] keys) {
         long[] keysByRun = findCommonKeys(keys);
-        if (IntStream.range(0, keysByRun.length).filter(run -> keysByRun[run] == MIXED).map(this::getRowCount).sum() > keys.length / 2) {
+        if (IntStream.range(0, keysByRun.length)
+                        .filter(run -> keysByRun[run] == MIXED)
+                        .map(this::getRowCount)
+                        .sum()
+                > keys.length / 2) {
             return false;
         }
         LongStream.Builder bounds = LongStream.builder();
@@ -101,7 +106,10 @@ final class ClusteredOrder {
                 ranges.add(end).add(end);
             }
         }
-        secondary = new RunDirectory(secondaryColumn, bounds.build().toArray(), ranges.add(end).build().toArray());
+        secondary = new RunDirectory(
+                secondaryColumn,
+                bounds.build().toArray(),
+                ranges.add(end).build().toArray());
         return true;
     }
 

@@ -1,25 +1,26 @@
 package com.sonmar.incremental.segment;
 
 import com.sonmar.common.batch.ArrayPool;
-import java.util.Arrays;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BinaryVector;
-import com.sonmar.common.codec.ByteSink;
 import com.sonmar.common.batch.BytesVector;
 import com.sonmar.common.batch.ColumnConcatenator;
-import java.util.function.Consumer;
-import com.sonmar.common.type.DataType;
 import com.sonmar.common.batch.DictionaryBuilder;
 import com.sonmar.common.batch.DictionaryVector;
 import com.sonmar.common.batch.EncodedBatch;
-import java.util.function.IntConsumer;
-import java.util.List;
 import com.sonmar.common.batch.LongSummary;
 import com.sonmar.common.batch.LongVector;
-import org.jspecify.annotations.Nullable;
-import com.sonmar.common.type.Representation;
 import com.sonmar.common.batch.Vector;
+import com.sonmar.common.codec.ByteSink;
 import com.sonmar.common.codec.VectorCodec;
+import com.sonmar.common.type.DataType;
+import com.sonmar.common.type.Representation;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Writes the columns of some batches in another row order, as blocks. It scatters each decoded batch to its rows' targets,
  * which keeps one cache line a run in use, whereas gathering would miss the cache for most rows. Used by one thread.
@@ -53,7 +54,8 @@ final class ColumnReorderer {
             writeBlocks(block -> VectorCodec.write(block, VectorCodec.Layout.TRANSIENT, sink));
             return LongSummary.of(new LongVector(values, nulls, values.length));
         }
-        if (type.getRepresentation() == Representation.BYTES && scatterIndexes(column) instanceof BytesVector dictionary) {
+        if (type.getRepresentation() == Representation.BYTES
+                && scatterIndexes(column) instanceof BytesVector dictionary) {
             writeBlocks(block -> VectorCodec.writeIndexes(dictionary, block, sink));
         } else {
             gatherColumn(column, type);
@@ -82,11 +84,16 @@ final class ColumnReorderer {
         int start = 0;
         for (EncodedBatch batch : batches) {
             BinaryVector part = (BinaryVector) batch.decodeColumn(column, pool);
-            int[] indexes = part instanceof DictionaryVector encoded && encoded.dictionary().size() <= part.size() ? encoded.indexes() : null;
+            int[] indexes = part instanceof DictionaryVector encoded
+                            && encoded.dictionary().size() <= part.size()
+                    ? encoded.indexes()
+                    : null;
             BinaryVector entries = indexes == null ? part : ((DictionaryVector) part).dictionary();
             long[] newIndexes = new long[entries.size()];
             for (int entry = 0; entry < newIndexes.length; entry++) {
-                newIndexes[entry] = entries.isNull(entry) ? 0 : dictionary.findOrAddEntry(entries.data(), entries.getStart(entry), entries.getEnd(entry));
+                newIndexes[entry] = entries.isNull(entry)
+                        ? 0
+                        : dictionary.findOrAddEntry(entries.data(), entries.getStart(entry), entries.getEnd(entry));
                 if (newIndexes[entry] == DictionaryBuilder.FULL) {
                     return null;
                 }
@@ -124,7 +131,8 @@ final class ColumnReorderer {
             int count = Math.min(blockValues.length, values.length - start);
             System.arraycopy(values, start, blockValues, 0, count);
             blockListener.accept(sink.size());
-            encoder.accept(new LongVector(blockValues, nulls == null ? null : Arrays.copyOfRange(nulls, start, start + count), count));
+            encoder.accept(new LongVector(
+                    blockValues, nulls == null ? null : Arrays.copyOfRange(nulls, start, start + count), count));
         }
     }
 

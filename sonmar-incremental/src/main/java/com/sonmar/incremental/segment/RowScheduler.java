@@ -49,14 +49,18 @@ public final class RowScheduler implements AutoCloseable {
      * @param cost of all tasks together, in scanned rows
      */
     <T> List<T> runTasks(long cost, List<Supplier<T>> tasks) {
-        return cost > MAX_FOREGROUND_COST ? runInPool(background, cost, tasks) : runInForeground(cost, tasks);
+        return cost > MAX_FOREGROUND_COST ? runInPool(background, cost, tasks) : runInForeground(cost, cost, tasks);
     }
 
     /** Like {@link #runTasks}, for work that every refresh of a table waits for. */
-    <T> List<T> runInForeground(long cost, List<Supplier<T>> tasks) {
+    <T> List<T> runFirst(long cost, List<Supplier<T>> tasks) {
+        return runInForeground(cost, 0, tasks);
+    }
+
+    private <T> List<T> runInForeground(long cost, long rank, List<Supplier<T>> tasks) {
         return cost <= MAX_INLINE_COST
                 ? tasks.stream().map(Supplier::get).toList()
-                : runInPool(foreground, cost, tasks);
+                : runInPool(foreground, rank, tasks);
     }
 
     /** Like {@link #runTasks}, for loads and upkeep, which come before the long jobs of single views. */

@@ -1,21 +1,16 @@
 package com.sonmar.incremental.segment;
 
-import com.sonmar.common.type.DataType;
-
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.ColumnConcatenator;
 import com.sonmar.common.batch.EncodedBatch;
 import com.sonmar.common.batch.LongSummary;
-import com.sonmar.common.batch.LongVector;
-import com.sonmar.common.batch.Vector;
 import com.sonmar.common.codec.ByteSink;
-import com.sonmar.common.codec.VectorCodec;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.memory.SpillableMemory;
+import com.sonmar.common.type.DataType;
 import com.sonmar.incremental.time.TimeRanges;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -65,14 +60,16 @@ public record SegmentWriter(SegmentLayout layout, SpillableMemory memory) {
                 times.hasNulls() ? TimeRanges.NULL_TIME : times.min(),
                 times.max(),
                 storeBytes(sink),
-                blockOffsets.build().toArray(), summaries,
+                blockOffsets.build().toArray(),
+                summaries,
                 clustered == null ? List.of() : clustered.getDirectories());
     }
 
     private ClusteredOrder sortRows(List<EncodedBatch> batches) {
         IntFunction<long[]> keyReader = column -> {
             int index = layout.columns().indexOf(column);
-            return ClusterKeys.computeKeys(new ColumnConcatenator().readColumn(batches, index, layout.types().get(index)));
+            return ClusterKeys.computeKeys(new ColumnConcatenator()
+                    .readColumn(batches, index, layout.types().get(index)));
         };
         ClusteredOrder order = new ClusteredOrder(layout.clusterColumn(), keyReader.apply(layout.clusterColumn()));
         for (int column : layout.secondaryColumns()) {

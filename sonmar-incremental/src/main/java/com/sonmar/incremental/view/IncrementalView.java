@@ -1,7 +1,5 @@
 package com.sonmar.incremental.view;
 
-import java.time.Duration;
-
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -15,6 +13,7 @@ import com.sonmar.incremental.plan.ViewKey;
 import com.sonmar.incremental.plan.ViewPlan;
 import com.sonmar.incremental.request.CacheResult;
 import com.sonmar.incremental.request.TableCut;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.locks.ReentrantLock;
@@ -124,7 +123,10 @@ final class IncrementalView {
             boolean isOwn;
             synchronized (this) {
                 isOwn = start == null || !start.tryAddWaiter();
-                task = isOwn ? new SharedTask<>(starter, usage == Usage.EXECUTED_ONCE ? Duration.ZERO : ABANDONED_START_TIMEOUT) : requireNonNull(start);
+                task = isOwn
+                        ? new SharedTask<>(
+                                starter, usage == Usage.EXECUTED_ONCE ? Duration.ZERO : ABANDONED_START_TIMEOUT)
+                        : requireNonNull(start);
                 start = task;
             }
             try {

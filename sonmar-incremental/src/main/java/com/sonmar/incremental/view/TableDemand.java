@@ -1,12 +1,9 @@
 package com.sonmar.incremental.view;
 
-import java.util.concurrent.CompletableFuture;
-import com.sonmar.common.concurrent.Futures;
-import java.util.concurrent.TimeUnit;
-
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.math.LongMath;
+import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.incremental.plan.FilterStatistics;
 import com.sonmar.incremental.plan.ViewPlan;
@@ -14,6 +11,8 @@ import com.sonmar.incremental.time.TimeColumn;
 import com.sonmar.incremental.time.TimeRanges;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /** What the recent aggregations of each table have asked for. Thread-safe. */
 final class TableDemand {
@@ -78,7 +77,8 @@ final class TableDemand {
         Burst table = getTableBurst(plan);
         long waitNanos = table.sharing.isDone() ? table.createdNanos + OPENING_PERIOD.toNanos() - System.nanoTime() : 0;
         CompletableFuture<Boolean> sharing = bursts.get(times, _ -> new Burst()).sharing;
-        return times.size() > 1 && Futures.getResult(sharing.copy().completeOnTimeout(false, waitNanos, TimeUnit.NANOSECONDS));
+        return times.size() > 1
+                && Futures.getResult(sharing.copy().completeOnTimeout(false, waitNanos, TimeUnit.NANOSECONDS));
     }
 
     List<Integer> listVaryingColumns(TableDefinition table) {
