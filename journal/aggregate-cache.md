@@ -3,7 +3,7 @@
 ## Problem
 
 The baseline used about 0.4 core-seconds for each panel at 1% of the data, so 2,400 queries/s need shared, incremental work.
-[The architecture](../docs/architecture.md#the-aggregate-cache) describes what was built.
+`docs/architecture.md` at commit 859f47e describes what was built. [Views](views.md) have replaced it.
 
 ## Designs
 
