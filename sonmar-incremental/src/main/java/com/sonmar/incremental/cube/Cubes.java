@@ -25,6 +25,8 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.StampedLock;
 import java.util.stream.Collectors;
 
 /** Computes the history of new views from cubes, which all panels of a shape share whatever their literals. Thread-safe. */
@@ -41,7 +43,7 @@ public final class Cubes {
     private final ConcurrentMap<TableKey, TableCubes> tables = new ConcurrentHashMap<>();
 
     /** Excludes the eviction of a table while a slice is being requested of it. */
-    private final Object requestLock = new Object();
+    private final ReadWriteLock evictionLock = new StampedLock().asReadWriteLock();
 
     public Cubes(CubeContext context) {
         this.context = context;
@@ -58,7 +60,8 @@ public final class Cubes {
         boolean isReadAhead = request.purpose() == CacheRequest.CubePurpose.READ_AHEAD;
         List<Cube.Entry> requested = new ArrayList<>();
         Cube cube;
-        synchronized (requestLock) {
+        evictionLock.readLock().lock();
+        try {
             TableCubes table =
                     tables.computeIfAbsent(request.cut().createKey(), _ -> new TableCubes(context, request.cut()));
             // A definition may have a literal that moves with the clock, so only a repeated one is read ahead.
@@ -87,6 +90,8 @@ public final class Cubes {
             if (requested.stream().anyMatch(entry -> entry.findStates().isEmpty())) {
                 table.requestScans(request.cut());
             }
+        } finally {
+            evictionLock.readLock().unlock();
         }
         try {
             return isReadAhead
@@ -105,9 +110,12 @@ public final class Cubes {
     /** Frees idle slices, and rejects the largest cubes beyond {@code maxBytes}. Returns the remaining size. */
     public long evictSlices(long maxBytes) {
         long minUseNanos = System.nanoTime() - IDLE_TIMEOUT.toNanos();
-        synchronized (requestLock) {
+        evictionLock.writeLock().lock();
+        try {
             tables.values().forEach(table -> table.getCubes().values().removeIf(cube -> cube.evictSlices(minUseNanos)));
             tables.values().removeIf(table -> table.getCubes().isEmpty());
+        } finally {
+            evictionLock.writeLock().unlock();
         }
         long byteCount = 0;
         for (Map.Entry<Cube, Long> size : tables.values().stream()

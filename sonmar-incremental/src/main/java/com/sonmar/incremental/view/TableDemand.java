@@ -5,6 +5,9 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.math.LongMath;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.incremental.plan.CubeDefinition;
+import com.sonmar.incremental.plan.CubePlan;
+import com.sonmar.incremental.plan.CubePlanner;
 import com.sonmar.incremental.plan.FilterStatistics;
 import com.sonmar.incremental.plan.ViewPlan;
 import com.sonmar.incremental.time.TimeColumn;
@@ -22,6 +25,7 @@ final class TableDemand {
     private static final Duration BURST_PERIOD = Duration.ofSeconds(1);
     private static final Duration OPENING_PERIOD = Duration.ofSeconds(5);
     private static final Duration SHARING_TIMEOUT = Duration.ofSeconds(30);
+    private static final Duration READ_AHEAD_INTERVAL = Duration.ofSeconds(10);
     private static final Duration STATISTICS_PERIOD = Duration.ofMinutes(5);
 
     private final Cache<List<Long>, Burst> bursts = Caffeine.newBuilder()
@@ -32,7 +36,13 @@ final class TableDemand {
             .executor(Runnable::run)
             .expireAfterAccess(ViewRegistry.IDLE_TIMEOUT)
             .build();
+    private final Cache<ReadAhead, Boolean> readAheads = Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .expireAfterWrite(READ_AHEAD_INTERVAL)
+            .build();
     private long periodStartNanos = System.nanoTime();
+
+    private record ReadAhead(CubeDefinition cube, TimeRanges minutes) {}
 
     /** Once requests have come in a burst, their times stay shared: waiting for the rows holds further requests back. */
     private static final class Burst {
@@ -79,6 +89,15 @@ final class TableDemand {
         CompletableFuture<Boolean> sharing = bursts.get(times, _ -> new Burst()).sharing;
         return times.size() > 1
                 && Futures.getResult(sharing.copy().completeOnTimeout(false, waitNanos, TimeUnit.NANOSECONDS));
+    }
+
+    /** Returns whether {@code plan} is to read its cube ahead. One view does that for all that have the same cube and times. */
+    boolean takeReadAheadTurn(ViewPlan plan) {
+        CubePlan cubePlan = CubePlanner.planCube(
+                plan.body(), listVaryingColumns(plan.getFragment().table()));
+        TimeRanges minutes = plan.findHistory().alignOutward(TimeUnit.MINUTES.toMicros(1));
+        return cubePlan != null
+                && readAheads.asMap().putIfAbsent(new ReadAhead(cubePlan.cube(), minutes), true) == null;
     }
 
     List<Integer> listVaryingColumns(TableDefinition table) {

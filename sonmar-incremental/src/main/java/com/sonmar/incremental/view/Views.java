@@ -226,6 +226,7 @@ public final class Views {
                     sendCheckpoint(view, standbys);
                 }
                 return view.isFromCube()
+                                && demand.takeReadAheadTurn(view.getVersion().plan())
                         ? starter.readCube(view.getVersion(), CacheRequest.CubePurpose.READ_AHEAD)
                         : CacheResult.of(CacheOutcome.REFRESHED);
             });

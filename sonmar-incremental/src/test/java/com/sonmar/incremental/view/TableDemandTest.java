@@ -1,0 +1,31 @@
+package com.sonmar.incremental.view;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sonmar.incremental.TableFixture;
+import com.sonmar.incremental.plan.ViewPlan;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class TableDemandTest {
+    private static final String PANEL = "SELECT %s FROM events WHERE t > now() - interval '%d days' AND store = %d";
+
+    @Test
+    void oneViewReadsAheadForAllWithItsCubeAndTimes(@TempDir Path directory) throws IOException {
+        try (TableFixture tables = new TableFixture(directory, 1 << 28)) {
+            TableDemand demand = new TableDemand();
+            List<ViewPlan> plans = IntStream.range(0, 50)
+                    .mapToObj(store -> tables.planView(PANEL.formatted("count(*)", 2, store), TableFixture.NOW))
+                    .toList();
+            plans.forEach(demand::recordRequest);
+
+            assertThat(plans.stream().filter(demand::takeReadAheadTurn)).hasSize(1);
+            assertThat(List.of(PANEL.formatted("count(*)", 3, 1), PANEL.formatted("sum(amount)", 2, 1)))
+                    .allMatch(panel -> demand.takeReadAheadTurn(tables.planView(panel, TableFixture.NOW)));
+        }
+    }
+}
