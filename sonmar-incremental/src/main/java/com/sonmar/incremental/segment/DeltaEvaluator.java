@@ -1,6 +1,5 @@
 package com.sonmar.incremental.segment;
 
-import com.sonmar.common.batch.ArrayPool;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.execution.fragment.Fragment;
 import com.sonmar.execution.fragment.FragmentExecutor;
@@ -107,10 +106,8 @@ final class DeltaEvaluator {
         List<Supplier<Long>> tasks = Batching.divideByWeight(scans, Scan::getCost, TASK_COST).stream()
                 .<Supplier<Long>>map(part -> () -> scanRows(part))
                 .toList();
-        List<Long> rowCounts = store.getSource()
-                .getContext()
-                .scheduler()
-                .runTasks(scans.stream().mapToLong(Scan::getCost).sum(), tasks);
+        List<Long> rowCounts =
+                getScheduler().runTasks(scans.stream().mapToLong(Scan::getCost).sum(), tasks);
         return CacheResult.ofDelta(
                 CacheOutcome.REFRESHED,
                 rowCounts.stream().mapToLong(Long::longValue).sum(),
@@ -118,16 +115,21 @@ final class DeltaEvaluator {
                 finishAll(removingExecutors));
     }
 
-    private static long scanRows(List<Scan> part) {
-        ArrayPool pool = ArrayPool.createRecycling();
+    private long scanRows(List<Scan> part) {
         long[] rowCount = {0};
-        for (Scan scan : part) {
-            scan.executor.borrowSink(sink -> scan.read.scanRows(scan.columns, scan.rowRanges, pool, rows -> {
-                rowCount[0] += rows.rowCount();
-                sink.accept(rows);
-            }));
-        }
+        getScheduler().borrowArrays(pool -> {
+            for (Scan scan : part) {
+                scan.executor.borrowSink(sink -> scan.read.scanRows(scan.columns, scan.rowRanges, pool, rows -> {
+                    rowCount[0] += rows.rowCount();
+                    sink.accept(rows);
+                }));
+            }
+        });
         return rowCount[0];
+    }
+
+    private RowScheduler getScheduler() {
+        return store.getSource().getContext().scheduler();
     }
 
     private static List<Batch> finishAll(List<FragmentExecutor> executors) {

@@ -1,10 +1,14 @@
 package com.sonmar.incremental.segment;
 
+import com.sonmar.common.batch.ArrayPool;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
+import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.PriorityBlockingQueue;
@@ -12,6 +16,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
@@ -25,6 +30,9 @@ public final class RowScheduler implements AutoCloseable {
     /** Handing a job to other threads costs about as much as scanning a tenth of this many rows. */
     private static final long MAX_INLINE_COST = 500_000;
 
+    /** Work that every refresh waits for must not queue behind their scans, unless other threads can share it. */
+    private static final long MAX_INLINE_SHARED_COST = (long) WRITE_COST * SegmentWriter.MAX_ROW_COUNT / 2;
+
     private static final long MAX_FOREGROUND_COST = 32_000_000;
 
     /** A thread's vectors and states take up to about this much heap. */
@@ -33,6 +41,7 @@ public final class RowScheduler implements AutoCloseable {
     private final ThreadPoolExecutor foreground;
     private final ThreadPoolExecutor background;
     private final AtomicLong nextSequence = new AtomicLong();
+    private final Deque<ArrayPool> idlePools = new ConcurrentLinkedDeque<>();
 
     public RowScheduler() {
         int threadCount = Math.clamp(
@@ -49,18 +58,25 @@ public final class RowScheduler implements AutoCloseable {
      * @param cost of all tasks together, in scanned rows
      */
     <T> List<T> runTasks(long cost, List<Supplier<T>> tasks) {
-        return cost > MAX_FOREGROUND_COST ? runInPool(background, cost, tasks) : runInForeground(cost, cost, tasks);
+        return cost <= MAX_INLINE_COST
+                ? runInline(tasks)
+                : runInPool(cost > MAX_FOREGROUND_COST ? background : foreground, cost, tasks);
     }
 
     /** Like {@link #runTasks}, for work that every refresh of a table waits for. */
     <T> List<T> runFirst(long cost, List<Supplier<T>> tasks) {
-        return runInForeground(cost, 0, tasks);
+        return cost <= MAX_INLINE_SHARED_COST ? runInline(tasks) : runInPool(foreground, 0, tasks);
     }
 
-    private <T> List<T> runInForeground(long cost, long rank, List<Supplier<T>> tasks) {
-        return cost <= MAX_INLINE_COST
-                ? tasks.stream().map(Supplier::get).toList()
-                : runInPool(foreground, rank, tasks);
+    /** Runs {@code scan}, which does not block, with the arrays of an earlier one. */
+    void borrowArrays(Consumer<ArrayPool> scan) {
+        ArrayPool pool = Objects.requireNonNullElseGet(idlePools.pollFirst(), ArrayPool::createRecycling);
+        scan.accept(pool);
+        idlePools.addFirst(pool);
+    }
+
+    private static <T> List<T> runInline(List<Supplier<T>> tasks) {
+        return tasks.stream().map(Supplier::get).toList();
     }
 
     /** Like {@link #runTasks}, for loads and upkeep, which come before the long jobs of single views. */
