@@ -84,6 +84,11 @@ final class NodeProcess {
         List<String> command = new ArrayList<>();
         // A session of its own keeps the terminal's signals from the node. Both programs exec, so the pid is the JVM's.
         command.add(isOnPath("setsid") ? "setsid" : "nohup");
+        if (node.role() == Role.TIERING && command.contains("setsid")) {
+            // Linux divides the cores among sessions first, so the priorities of threads count only within their
+            // session.
+            command.addAll(List.of("sh", "-c", "echo 5 2>/dev/null >/proc/self/autogroup; exec \"$@\"", "sh"));
+        }
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(JvmOptions.createOptions(cluster, node.role()));
         command.addAll(List.of(
