@@ -7,7 +7,7 @@ import java.util.List;
 public final class MemorySettings {
     public static final Setting<Double> OFF_HEAP_FRACTION = Setting.ofFraction(
             "memory.off-heap-fraction",
-            0.7,
+            0.8,
             "Native memory for log tails, key indexes and the rows that views read, as a fraction of the JVM's direct memory limit, which by default equals its maximum heap. The rest spills to files.");
 
     public static final List<Setting<?>> ALL = List.of(OFF_HEAP_FRACTION);

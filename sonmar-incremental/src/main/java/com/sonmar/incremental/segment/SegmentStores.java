@@ -30,7 +30,7 @@ public final class SegmentStores implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(SegmentStores.class);
 
     /** Of the off-heap budget. The rest is for tails, key indexes and segments that await collection. */
-    private static final double MEMORY_FRACTION = 0.7;
+    private static final double MEMORY_FRACTION = 0.62;
 
     /** Of the segments' budget, for each table's changes. */
     private static final double CHANGES_FRACTION = 0.12;
