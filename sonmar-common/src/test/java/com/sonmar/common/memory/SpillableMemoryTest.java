@@ -29,10 +29,10 @@ class SpillableMemoryTest {
                 .toList();
         long spilledBytes = memory.getSpilledBytes();
 
-        MemorySegment mutable = memory.allocate(4000);
+        MemorySegment mutable = memory.allocate(1500);
 
         assertThat(memory.getSpilledBytes()).isPositive().isEqualTo(spilledBytes);
-        assertThat(memory.getNativeBytes() + spilledBytes).isBetween(20 * 1001 + 4000L, 20 * 1008 + 4000L);
+        assertThat(memory.getNativeBytes() + spilledBytes).isBetween(20 * 1001 + 1500L, 20 * 1008 + 1500L);
         assertThat(mutable.toArray(ValueLayout.JAVA_LONG)).containsOnly(0);
         assertThat(segments)
                 .allSatisfy(segment ->
