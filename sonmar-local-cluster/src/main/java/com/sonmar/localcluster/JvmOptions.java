@@ -17,6 +17,9 @@ final class JvmOptions {
     /** The rest is for off-heap memory, the page cache and clients. */
     private static final double HEAP_SHARE_OF_MEMORY = 0.55;
 
+    /** Smaller, because a worker's off-heap budget is nearly as large as its heap, and both must fit its host. */
+    private static final double WORKER_HEAP_SHARE_OF_HOST = 0.44;
+
     private static final List<String> COMMON = List.of(
             "--enable-native-access=ALL-UNNAMED",
             "--add-modules=jdk.incubator.vector",
@@ -69,7 +72,8 @@ final class JvmOptions {
                 .mapToInt(other -> getProfile(other).heapWeight())
                 .sum();
         Profile profile = getProfile(role);
-        double heapPercent = 100 * HEAP_SHARE_OF_MEMORY * profile.heapWeight() / totalWeight;
+        double heapShare = role == Role.WORKER ? WORKER_HEAP_SHARE_OF_HOST : HEAP_SHARE_OF_MEMORY;
+        double heapPercent = 100 * heapShare * profile.heapWeight() / totalWeight;
         List<String> options = new ArrayList<>(COMMON);
         options.add(String.format(Locale.ROOT, "-XX:MaxRAMPercentage=%.3f", heapPercent));
         options.add("-XX:ErgoHeapSizeLimit=" + profile.maxHeapMib() + "m");
