@@ -27,6 +27,7 @@ public final class WorkerAssignment {
     private static final int DAYS_PER_AFFINITY_KEY = 32;
 
     private final List<Member> workers;
+    private final SlowStart slowStart;
     private final int groupCount;
     private final NavigableMap<Integer, ServingGroup> groupsByNumber = new TreeMap<>();
     private final List<Member> servingWorkers;
@@ -34,7 +35,12 @@ public final class WorkerAssignment {
 
     /** @param workers in order of name; at least one */
     public WorkerAssignment(List<Member> workers, Settings settings) {
+        this(workers, settings, new SlowStart(System::nanoTime));
+    }
+
+    WorkerAssignment(List<Member> workers, Settings settings, SlowStart slowStart) {
         this.workers = workers;
+        this.slowStart = slowStart;
         groupCount = settings.get(DispatchSettings.GROUP_COUNT);
         workers.stream()
                 .collect(Collectors.groupingBy(this::getGroupNumber))
@@ -70,11 +76,12 @@ public final class WorkerAssignment {
     /** Returns the worker that scans a shard: one that follows its tails or, if none is available, a substitute. */
     Member findShardOwner(int shard, Predicate<Member> isAvailable) {
         Member owner = scanOwners.get(shard % ServingGroup.MAX_SIZE);
-        return isAvailable.test(owner)
+        return isAvailable.test(owner) && slowStart.isWarm(owner, shard)
                 ? owner
                 : listShardOwners(shard).stream()
                         .filter(isAvailable)
-                        .findFirst()
+                        .max(Comparator.comparing((Member worker) -> slowStart.isWarm(worker, shard))
+                                .thenComparing(owner::equals))
                         .orElseGet(() -> RendezvousHash.findOwner(shard, servingWorkers, isAvailable));
     }
 
@@ -141,13 +148,18 @@ public final class WorkerAssignment {
         List<Member> owners = getGroups().stream()
                 .filter(group -> group.isComplete(isAvailable))
                 .map(group -> group.findViewOwner(placementKey, _ -> true))
-                .sorted(Comparator.comparingLong(owner -> -RendezvousHash.computeWeight(placementKey, owner)))
+                .sorted(Comparator.comparing((Member owner) -> !isGroupWarm(owner, placementKey))
+                        .thenComparingLong(owner -> -RendezvousHash.computeWeight(placementKey, owner)))
                 .toList();
         return owners.isEmpty() ? List.of(RendezvousHash.findOwner(placementKey, servingWorkers, isAvailable)) : owners;
     }
 
     Member findCubeOwner(long tableId, Predicate<Member> isAvailable) {
         return RendezvousHash.findOwner((int) tableId, servingWorkers, isAvailable);
+    }
+
+    private boolean isGroupWarm(Member worker, int placementKey) {
+        return findGroup(worker).isComplete(member -> slowStart.isWarm(member, placementKey));
     }
 
     private List<Member> listShardOwners(int shard) {

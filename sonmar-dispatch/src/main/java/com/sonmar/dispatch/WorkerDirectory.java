@@ -21,6 +21,7 @@ final class WorkerDirectory {
     private final Membership membership;
     private final Settings settings;
     private final Duration timeout;
+    private final SlowStart slowStart = new SlowStart(System::nanoTime);
     private volatile @Nullable WorkerAssignment assignment;
     private final Cache<Member, Boolean> suspects =
             Caffeine.newBuilder().expireAfterWrite(SUSPICION_PERIOD).build();
@@ -49,7 +50,8 @@ final class WorkerDirectory {
         }
         WorkerAssignment current = assignment;
         if (current == null || !current.hasWorkers(workers)) {
-            current = new WorkerAssignment(workers, settings);
+            slowStart.updateWorkers(workers);
+            current = new WorkerAssignment(workers, settings, slowStart);
             assignment = current;
         }
         return current;

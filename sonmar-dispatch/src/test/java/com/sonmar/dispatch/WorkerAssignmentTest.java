@@ -12,6 +12,7 @@ import com.sonmar.union.Split;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -82,6 +83,36 @@ class WorkerAssignmentTest {
                         .isEqualTo(otherGroup.getShardOwner(key));
             }
         }
+    }
+
+    @Test
+    void returnedWorkerTakesItsViewsAndScansGradually() {
+        List<Member> workers = createWorkers(4);
+        Member returned = workers.getFirst();
+        AtomicLong nowNanos = new AtomicLong();
+        SlowStart slowStart = new SlowStart(nowNanos::get);
+        slowStart.updateWorkers(workers.subList(1, 4));
+        slowStart.updateWorkers(workers);
+        WorkerAssignment assignment = new WorkerAssignment(workers, DEFAULTS, slowStart);
+        long finalViewCount = countGroupViews(new WorkerAssignment(workers, DEFAULTS), returned);
+
+        nowNanos.set(SlowStart.MIN_DELAY.toNanos() - 1);
+        assertThat(countGroupViews(assignment, returned)).isZero();
+        for (int shard = 0; shard < ServingGroup.MAX_SIZE; shard++) {
+            assertThat(assignment.findShardOwner(shard, _ -> true)).isNotEqualTo(returned);
+        }
+        nowNanos.addAndGet(SlowStart.RAMP_PERIOD.toNanos() / 2);
+        assertThat(countGroupViews(assignment, returned)).isBetween(finalViewCount / 3, finalViewCount * 2 / 3);
+        nowNanos.addAndGet(SlowStart.RAMP_PERIOD.toNanos() / 2);
+        assertThat(countGroupViews(assignment, returned)).isEqualTo(finalViewCount);
+    }
+
+    private static long countGroupViews(WorkerAssignment assignment, Member worker) {
+        List<Member> group = assignment.findGroup(worker).getMembers();
+        return IntStream.range(0, 1000)
+                .mapToObj(key -> assignment.listViewOwners(key, _ -> true))
+                .filter(owners -> group.contains(owners.getFirst()))
+                .count();
     }
 
     private static List<Member> createWorkers(int count) {
