@@ -46,7 +46,11 @@ final class ViewRouter {
         this.cache = cache;
     }
 
-    LatestRows getLatestRows() {
+    static boolean isKeyLookup(Fragment fragment) {
+        return KeyRanges.listPoints(fragment.table(), fragment.table().primaryKey(), fragment.bounds()) != null;
+    }
+
+LatestRows getLatestRows() {
         return latestRows;
     }
 
@@ -61,7 +65,7 @@ final class ViewRouter {
             Fragment fragment,
             MemoryBudget budget,
             BiFunction<Fragment, Partitioning, ShuffleResult> scanner) {
-        if (KeyRanges.listPoints(fragment.table(), fragment.table().primaryKey(), fragment.bounds()) != null) {
+        if (isKeyLookup(fragment)) {
             return CacheResult.of(CacheOutcome.KEY_LOOKUP);
         }
         if (!(ViewPlan.create(fragment).orElse(null) instanceof ViewPlan plan)) {

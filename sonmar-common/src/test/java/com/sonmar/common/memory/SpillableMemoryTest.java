@@ -29,10 +29,10 @@ class SpillableMemoryTest {
                 .toList();
         long spilledBytes = memory.getSpilledBytes();
 
-        MemorySegment mutable = memory.allocate(1500);
+        MemorySegment mutable = memory.allocate(1600);
 
         assertThat(memory.getSpilledBytes()).isPositive().isEqualTo(spilledBytes);
-        assertThat(memory.getNativeBytes() + spilledBytes).isBetween(20 * 1001 + 1500L, 20 * 1008 + 1500L);
+        assertThat(memory.getNativeBytes() + spilledBytes).isBetween(20 * 1001 + 1600L, 20 * 1008 + 1600L);
         assertThat(mutable.toArray(ValueLayout.JAVA_LONG)).containsOnly(0);
         assertThat(segments)
                 .allSatisfy(segment ->

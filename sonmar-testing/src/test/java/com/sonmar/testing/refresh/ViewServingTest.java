@@ -145,9 +145,24 @@ class ViewServingTest {
                 "CALL sonmar.tier('orders')",
                 "DELETE FROM orders WHERE id BETWEEN 1400 AND 1900");
         assertRefreshed(panels);
+        assertThat(explainOutcomes("SELECT * FROM orders WHERE id = 7")).containsExactly(CacheOutcome.KEY_LOOKUP);
     }
 
     @Test
+    void viewSurvivesAChangeOfALargeDimension() throws SQLException {
+        createArchivedTable("events", false, 20_000);
+        cluster.execute(
+                "CREATE TABLE dimension (customer bigint PRIMARY KEY, rate numeric(6, 2))",
+                "INSERT INTO dimension SELECT i, i % 7 FROM generate_series(0, 4999) i");
+        String panel = "SELECT sum(e.amount * d.rate) FROM events e JOIN dimension d USING (customer)";
+        startView(panel);
+
+        checker.execute("UPDATE dimension SET rate = 9 WHERE customer < 100");
+
+        assertRefreshed(List.of(panel));
+    }
+
+@Test
     void shardOwnersCountEachImportedRowOnce(@TempDir Path directory) throws SQLException, IOException {
         createArchivedTable("events", false, 5000);
         Random random = new Random(1);
