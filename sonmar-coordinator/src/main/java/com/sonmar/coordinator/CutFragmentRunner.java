@@ -239,7 +239,8 @@ record CutFragmentRunner(
         }
         return archive.loadSnapshot(table).getRowCount() > SMALL_TABLE_ROW_COUNT
                         || estimateTailRowCount(table) > SMALL_TABLE_ROW_COUNT
-                ? CacheResult.of(ViewRouter.isKeyLookup(fragment) ? CacheOutcome.KEY_LOOKUP : CacheOutcome.NOT_AGGREGATE)
+                ? CacheResult.of(
+                        ViewRouter.isKeyLookup(fragment) ? CacheOutcome.KEY_LOOKUP : CacheOutcome.NOT_AGGREGATE)
                 : views.readSmallTable(tableCut, fragment, budget);
     }
 

@@ -50,7 +50,7 @@ final class ViewRouter {
         return KeyRanges.listPoints(fragment.table(), fragment.table().primaryKey(), fragment.bounds()) != null;
     }
 
-LatestRows getLatestRows() {
+    LatestRows getLatestRows() {
         return latestRows;
     }
 

@@ -43,8 +43,8 @@ final class JvmOptions {
         List<String> options = new ArrayList<>(COMMON);
         long heapMib = computeHeapMib(cluster, role);
         options.add("-Xmx" + heapMib + "m");
-        if (role == Role.WORKER) {
-            // The rows that views read are off heap.
+        if (role == Role.WORKER && overrides.stream().noneMatch(option -> option.startsWith("-Xmx"))) {
+            // The rows that views read are off heap. A user's own heap size also limits those, as the JVM's default.
             options.add("-XX:MaxDirectMemorySize=" + heapMib * 7 / 4 + "m");
         }
         options.addAll(getProfile(role).options());

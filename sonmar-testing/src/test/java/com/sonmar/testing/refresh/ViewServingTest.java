@@ -162,7 +162,7 @@ class ViewServingTest {
         assertRefreshed(List.of(panel));
     }
 
-@Test
+    @Test
     void shardOwnersCountEachImportedRowOnce(@TempDir Path directory) throws SQLException, IOException {
         createArchivedTable("events", false, 5000);
         Random random = new Random(1);
