@@ -120,3 +120,149 @@ for new shapes. It held for all 11 minutes, and missed the target with p99 572 m
 cubes are assigned by hash. On a busy one, queries took 40% of the CPU, a third of it to aggregate rows that no node held yet; maintenance took 14%, the
 edges' seconds 11% and the collector 8%. Key lookups had p99 348 ms too, which suggests queueing for cores rather than one slow class. The generator also
 moved 5,900 requests after a gateway's health check had failed; the cause was not found.
+
+## Figures of the aggregate cache
+
+These runs preceded the views. They had the hosts and the network of [docs/performance-scale.md](../docs/performance-scale.md).
+
+### Dashboards at 750,000 changes a second
+
+```sh
+bin/sonmar bench prepare $cluster --history-scale 0.1 --change-rate 750000
+bin/sonmar bench load $cluster --parts 2 --part 1 --warm-up 600s --duration 60s      # and --part 2
+```
+
+The load was 2,400 queries a second and 40 analysts on 94M rows of history. All 274 checked answers were right. One of 144,000 panels, a new
+shape, timed out. Tiering lag was at most 30 s. Over 3.5 minutes late in the warm-up, the p99 of a 10 s period ranged from 74 ms to 2.7 s.
+
+| Latency in ms | p50 | p99 | p99.9 |
+| --- | --- | --- | --- |
+| All panels | 44 | 572 | 1,720 |
+| Top-N, the slowest class | 57 | 878 | 2,613 |
+| Whole dashboard | 82 | 1,227 | 3,176 |
+| First run of a new shape (6) | 6,967 | Timeout | Timeout |
+| Acknowledgement | 84 | 411 | 660 |
+| Ad hoc query (691) | 751 | 23,151 | 42,041 |
+
+| Hosts | Cores a host | Roles | CPU cores a host | Resident GB |
+| --- | --- | --- | --- | --- |
+| 3 | 3 | `metadata`, `log` | 0.8 to 0.9 | 2.5 to 3.1 |
+| 2 | 6 | `gateway` | 1.9 to 2.4 | 8 to 9 |
+| 4 | 8 | `worker` | 3.0 to 5.8 | 25 to 27 |
+| 2 | 8 | `scanner` | 4.5 to 5.5 | 13 to 17 |
+| 2 | 3 | `tiering`, `object-store` | 0.5 to 0.7 | 1.9 to 4.0 |
+
+The settings were `cache.replica-count=1`, `query.worker-timeout=5s`, `query.user-max-large-queries=0` and `log.cache-size=512MiB`. Workers had
+`cache.heap-fraction=0.55`, `archive.heap-cache-fraction=0.03` and `memory.off-heap-fraction=0.3`. Workers, scanners and gateways pre-touched 21, 10 and 4 GiB of heap.
+
+### Dashboards at high change rates
+
+These runs had 188M rows of history. In the first two, the streams started together with 1,500 dashboards (2,400 queries a second) and 40 analysts
+on their own gateway. The others continued the second without analysts, the last with 375 dashboards. Tiering of `orders` was paused in the second and third.
+**None reached its measured interval, so no panel's answer was checked.** The latencies are from the generators' 10 s progress lines, which omit
+queries that are still running. The first two runs got up to one new shape a second, ten times the workload's rate.
+
+| Changes a second | Cores | Scanners | Cache replicas | Result |
+| --- | --- | --- | --- | --- |
+| 3M | 190 | 3 | 2 | The eight workers for `events` were saturated within 70 s, with 15 to 17 GB of live heap. One object-store node had stopped answering, which also stalled tiering. |
+| 1.5M | 184 | 3 | 2 | For 140 s: no errors, p50 39 to 65 ms, p99 0.2 to 2.5 s, acknowledgement p99 0.14 to 0.69 s. Then the cache's scans saturated the scanners, and panels timed out. |
+| 1.5M, cold cache and full window | 208 | 6 | 1 | Not warm after 290 s, during which the scanners were restarted. It was warm 45 s after writes stopped; the next 30 s, without writes, had p50 32 ms and p99 97 to 189 ms. |
+| About 3M, one to two minutes late | 203 | 6 | 1 | Producers caught up after that outage. Two workers died of `OutOfMemoryError` within 100 s. The cache did not yet count recent changes in its budget. |
+
+The cores exclude the load generators and the object store. The usage below is of one process, averaged over 110 s of the second run.
+
+| Role | Processes | Cores a host | CPU cores | Resident GB | Network, MB/s |
+| --- | --- | --- | --- | --- | --- |
+| `metadata` | 3 | 2 | 0.04 to 0.07 | 0.2 | |
+| `log` | 6 | 4 | 1.0 to 1.1 | 1.6 to 2.5 | 69 to 104 out |
+| `gateway` | 6 | 5 | 1.1 to 1.4 | 3.8 | 34 in |
+| `gateway` for analysts | 1 | 5 | 0.2 | 0.8 | 2 |
+| `worker` that caches `events` | 8 | 8 | 2.5 to 5.2 | 25 | 47 to 66 in |
+| `worker` that caches `orders` | 2 | 8 | 2.2 to 2.8 | 13 | 42 to 47 in |
+| `tiering` | 3 | 5 | 0.4 to 0.6 | 2.5 to 5.5 | 12 to 16 in |
+| `scanner` | 3 | 8 | 5.5 to 6.4 | 11 to 14 | 22 out |
+
+| Nodes | Settings beyond those of `configure` |
+| --- | --- |
+| All | `query.worker-timeout=5s`, `query.user-max-large-queries=0`, `log.cache-size=512MiB`, `tiering.offload-interval=90s`, `cache.max-keyed-rows=400000000` |
+| Workers for `events` | A pre-touched heap of 22 GiB, `cache.heap-fraction=0.66`, `archive.heap-cache-fraction=0.03`, `memory.off-heap-fraction=0.22` |
+| Workers for `orders` | A pre-touched heap of 10 GiB; those fractions were 0.55, 0.05 and 1.0 |
+| Gateways | 3 GiB of heap pre-touched |
+
+A hash of `node.name` assigns a table's cache, and the names were chosen to give the two tables different workers.
+
+### Faults at 1.5M changes a second
+
+These faults hit the same cluster of about 40 processes, while its cache was cold or its dashboards were off. Query latency during a fault is
+therefore not measured. The acknowledgement p99 is that of the worst generator and 10 s period.
+
+| Fault | Result |
+| --- | --- |
+| A log node paused for 10 s; another killed | Acknowledgement p99 2.3 s; 1.4 s |
+| A metadata node paused for 10 s; another killed | Acknowledgement p99 2.0 s; 1.0 s |
+| All gateways killed, a zone at a time, and 8 of 10 workers at once | Writes continued. `sonmar.tiering` counted a tail of 80M order changes again after 21 s. |
+| A zone cut off for 15 s | Acknowledgement p99 2.6 s, and under 1 s from 15 s after the end. Tiering lag peaked at 96 s. |
+| A query that scans 40 s after its cut, while tiering and expiry run | Its count of 1,249,018,961 events equaled the history plus the cut's offsets. |
+| The same after 150 s, which exceeds `cut.retention` | It completed; its count was not checked. |
+| A log node added and drained, with writes stopped | It led three shards after 26 s, and was drained in 21 s. |
+| Tiering of `orders` paused for 15 minutes | The tail reached 131M changes. Archiving it took 99 s, of which the log was down for about 30 s and writes were stopped for 80 s. |
+
+Of the 16 closing queries for the tables' totals, 5 were right, 3 were still being checked when the hosts were released, and 8 failed.
+`bench chaos` ran beside the faults, but had not finished either, so the promises were not checked in this run.
+
+They were checked on the 75-core cluster: `bench chaos --rate 20` found no violation in 2,720 operations, beside about 750,000 changes a second and no
+dashboards. Within 75 s, a node of each role but the object store was paused and one was killed, a worker was added and drained, a zone was cut off for 12 s,
+and two workers and both scanners were lost. The longest times without a successful write and read were 3.9 s and 14 s, and 21 s for the cache probe.
+
+### Dashboards against cache replicas
+
+This was measured with an earlier design of the cache and of the tails.
+
+The load is 2,400 queries a second, but only **100,000 changes a second**, 19M rows of history and no analysts. There are 3 gateways,
+4 workers and 2 scanners of 8 cores each. The figures are from the generator that sent 2,160 of those queries, over 30 s. The ten-minute
+window held five minutes of changes in the first run and nine in the second.
+
+| `cache.replica-count` | p50 | p99 | Answers checked, wrong |
+| --- | --- | --- | --- |
+| 1 | 47 ms | 279 ms | 240, 0 |
+| 4 | 25 ms | 170 ms | 240, 0 |
+
+A third run, with two replicas, had not reported when the hosts were released. After a cold start of this cluster, panels waited for about 200 s.
+
+## Third attempt: views
+
+Views served 3M changes/s at the first try. The docs have the final runs; these came before them.
+
+**500,000 changes/s on groups of two (775efbe)** was the rehearsal: p50 34 ms, p99 316 ms, and 274 right answers.
+
+**3M changes/s (775efbe)** had a median of 45 to 70 ms, which rose to 300 to 800 ms for about 7 s in every 20 to 25 s. Deltas queued in
+`ChangeLog.readUpTo`, and hundreds of read-aheads at the cube owner's lock. With c79a338, which changes both, the worst medians were about 200 ms.
+`jcmd Thread.dump_to_file` ended that run: on Temurin 25.0.3, it crashed 4 of 22 busy JVMs within 14 dumps each, in
+`ThreadSnapshotClosure::do_thread`. Three were workers, of both groups, and almost no panel was answered in the 30 s that were then observed.
+
+**What remains at 3M changes/s was not found.** Most slow periods are slow for acknowledgements too, and key lookups have p99 301 ms, so the suspects are
+the log hosts and the tunneled network. No log, gateway or worker host exceeded 85% CPU over 5 s, and some lost up to 17% to other guests. One generator moved 27,000
+requests after failed health checks of gateways.
+
+**A worker's return was worse than its loss (775efbe, groups of two, 500,000 changes/s).** These figures are from one generator's progress lines, which omit queries
+still running. After a SIGKILL, the p99 was 1.3 to 4.5 s for 25 s. After the restart, 80 and 469 of 6,000 panels ended in time in two periods, and the p99 was over 1.4 s for 65 s. A SIGSTOP
+failed 96 panels. The new worker got its group's views at once. It should answer that it lacks the rows, but first samples a file and reads its tails.
+
+| Option | Result |
+| --- | --- |
+| Answer before reading the tails | Not tried: it leaves the scans of tails, and the worker's uncompiled code |
+| Prefer other groups for 40 s, then return the views over 60 s (`SlowStart`, chosen) | See the docs. That run also had groups of four and other changes, so this gain is not measured alone. |
+
+**The kernel killed two workers** of that cluster at 32.5 GB resident, minutes after the second fault. `configure` gave the heap 55% of the host, and the off-heap budget
+added 39%, later 44%. A worker's heap is now 44%. The budget fills because a segment store is keyed by its set of shards: a worker that stands in for another loads its own
+shards again, and keeps both stores for 12 minutes. One held 9.1 GB of segments instead of 3.5 GB. That is not solved.
+
+**A cold start on a full window failed (775efbe, groups of four, one object-store host).** After 60 s, 1% of the panels were answered. Two workers held 6.7 and 8.3 GB of segments
+instead of 1.9 GB, which suggests that they stood in for slow ones. The run was abandoned.
+
+**`bench load` reports false wrong answers when it continues an earlier run.** Its producers count from zero while they skip the stored changes, so an early sample fails with "the cut ends bucket 0 at
+offset 73301, but 4066 changes had been sent". The earlier run had sent about 73,300. The ten printed reports of the run with the faults were all of this kind; its other answers count as unchecked. That is not solved.
+
+**A loss hurts only once the worker's session expires (e6d6f6e).** The first 5 s after a SIGKILL or a SIGSTOP had a p99 under 400 ms, and the next 5 s had 6 s and 16 s. After
+`metadata.session-timeout`, 8 s, the smaller group counts as complete again. It gets its views back while each of its workers loads a store for a new set of shards. Applying
+`SlowStart` to the workers that remain in such a group is the next option, and stores for single shards the one after it.
