@@ -266,3 +266,6 @@ offset 73301, but 4066 changes had been sent". The earlier run had sent about 73
 **A loss hurts only once the worker's session expires (e6d6f6e).** The first 5 s after a SIGKILL or a SIGSTOP had a p99 under 400 ms, and the next 5 s had 6 s and 16 s. After
 `metadata.session-timeout`, 8 s, the smaller group counts as complete again. It gets its views back while each of its workers loads a store for a new set of shards. Applying
 `SlowStart` to the workers that remain in such a group is the next option, and stores for single shards the one after it.
+
+**All 13 failed panels of those faults were a `ConcurrentModificationException`** in `TaskGroup.close`, called by `CacheClient.callWithHedge`, on one of the two gateways.
+Every access to that set is synchronized, and the cause was not found. A lock that the JIT compiler removed is an untested guess.
