@@ -264,8 +264,7 @@ instead of 1.9 GB, which suggests that they stood in for slow ones. The run was 
 offset 73301, but 4066 changes had been sent". The earlier run had sent about 73,300. The ten printed reports of the run with the faults were all of this kind; its other answers count as unchecked. That is not solved.
 
 **A loss hurts only once the worker's session expires (e6d6f6e).** The first 5 s after a SIGKILL or a SIGSTOP had a p99 under 400 ms, and the next 5 s had 6 s and 16 s. After
-`metadata.session-timeout`, 8 s, the smaller group counts as complete again. It gets its views back while each of its workers loads a store for a new set of shards. Applying
-`SlowStart` to the workers that remain in such a group is the next option, and stores for single shards the one after it.
+`metadata.session-timeout`, 8 s, the smaller group counts as complete again. It gets its views back while each of its workers loads a store for a new set of shards. `SlowStart` now also delays the workers that remain in such a group; its effect is not measured. Stores for single shards are the next option.
 
 **All 13 failed panels of those faults were a `ConcurrentModificationException`** in `TaskGroup.close`, called by `CacheClient.callWithHedge`, on one of the two gateways.
-Every access to that set is synchronized, and the cause was not found. A lock that the JIT compiler removed is an untested guess.
+Every access to that set is synchronized, and the cause was not found. A lock that the JIT compiler removed is an untested guess. The set is now a concurrent one, which cannot throw that exception.

@@ -7,8 +7,9 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 
-/** Delays the work of a worker that has joined the cluster, while checkpoints make it load its rows. Thread-safe. */
+/** Delays the work of a worker that has joined the cluster or inherited shards, while checkpoints make it load its rows. Thread-safe. */
 final class SlowStart {
     static final Duration MIN_DELAY = Duration.ofSeconds(40);
 
@@ -24,9 +25,16 @@ final class SlowStart {
     }
 
     /** The workers of the first call count as warm, since they may be older than this node. */
-    synchronized void updateWorkers(List<Member> workers) {
+    synchronized void updateWorkers(List<Member> workers, int groupCount) {
+        Set<Integer> reducedGroups = knownWorkers.stream()
+                .filter(worker -> !workers.contains(worker))
+                .map(worker -> WorkerAssignment.getGroupNumber(worker, groupCount))
+                .collect(Collectors.toSet());
         if (!knownWorkers.isEmpty()) {
-            workers.stream().filter(worker -> !knownWorkers.contains(worker)).forEach(this::restartDelay);
+            workers.stream()
+                    .filter(worker -> !knownWorkers.contains(worker)
+                            || reducedGroups.contains(WorkerAssignment.getGroupNumber(worker, groupCount)))
+                    .forEach(this::restartDelay);
         }
         knownWorkers = Set.copyOf(workers);
         startNanosByWorker.keySet().retainAll(knownWorkers);

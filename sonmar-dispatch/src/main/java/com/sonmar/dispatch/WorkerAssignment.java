@@ -43,7 +43,7 @@ public final class WorkerAssignment {
         this.slowStart = slowStart;
         groupCount = settings.get(DispatchSettings.GROUP_COUNT);
         workers.stream()
-                .collect(Collectors.groupingBy(this::getGroupNumber))
+                .collect(Collectors.groupingBy(worker -> getGroupNumber(worker, groupCount)))
                 .forEach((number, members) -> groupsByNumber.put(
                         number,
                         new ServingGroup(members.stream()
@@ -66,7 +66,7 @@ public final class WorkerAssignment {
     /** Returns the group that {@code worker} belongs to, or any group if that has no member. */
     public ServingGroup findGroup(Member worker) {
         return groupsByNumber.getOrDefault(
-                getGroupNumber(worker), groupsByNumber.firstEntry().getValue());
+                getGroupNumber(worker, groupCount), groupsByNumber.firstEntry().getValue());
     }
 
     Collection<ServingGroup> getGroups() {
@@ -167,7 +167,7 @@ public final class WorkerAssignment {
     }
 
     /** It depends on no other worker, so that the loss of one leaves every other group as it is. */
-    private int getGroupNumber(Member worker) {
+    static int getGroupNumber(Member worker, int groupCount) {
         return Math.floorMod(
                 worker.servingGroup() != 0
                         ? worker.servingGroup()

@@ -50,7 +50,7 @@ final class WorkerDirectory {
         }
         WorkerAssignment current = assignment;
         if (current == null || !current.hasWorkers(workers)) {
-            slowStart.updateWorkers(workers);
+            slowStart.updateWorkers(workers, settings.get(DispatchSettings.GROUP_COUNT));
             current = new WorkerAssignment(workers, settings, slowStart);
             assignment = current;
         }

@@ -86,13 +86,32 @@ class WorkerAssignmentTest {
     }
 
     @Test
+    void groupThatLostAWorkerGetsNoViewsWhileItLoadsTheShards() {
+        List<Member> workers = createWorkers(4);
+        List<Member> remaining = workers.subList(1, 4);
+        Member survivor = new WorkerAssignment(workers, DEFAULTS)
+                .findGroup(workers.getFirst())
+                .getMembers()
+                .getLast();
+        AtomicLong nowNanos = new AtomicLong();
+        SlowStart slowStart = new SlowStart(nowNanos::get);
+        slowStart.updateWorkers(workers, 2);
+        slowStart.updateWorkers(remaining, 2);
+        WorkerAssignment assignment = new WorkerAssignment(remaining, DEFAULTS, slowStart);
+
+        assertThat(countGroupViews(assignment, survivor)).isZero();
+        nowNanos.set(SlowStart.MIN_DELAY.plus(SlowStart.RAMP_PERIOD).toNanos());
+        assertThat(countGroupViews(assignment, survivor)).isPositive();
+    }
+
+    @Test
     void returnedWorkerTakesItsViewsAndScansGradually() {
         List<Member> workers = createWorkers(4);
         Member returned = workers.getFirst();
         AtomicLong nowNanos = new AtomicLong();
         SlowStart slowStart = new SlowStart(nowNanos::get);
-        slowStart.updateWorkers(workers.subList(1, 4));
-        slowStart.updateWorkers(workers);
+        slowStart.updateWorkers(workers.subList(1, 4), 2);
+        slowStart.updateWorkers(workers, 2);
         WorkerAssignment assignment = new WorkerAssignment(workers, DEFAULTS, slowStart);
         long finalViewCount = countGroupViews(new WorkerAssignment(workers, DEFAULTS), returned);
 

@@ -3,10 +3,10 @@ package com.sonmar.common.concurrent;
 import com.sonmar.common.error.SonmarException;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -19,7 +19,9 @@ import org.jspecify.annotations.Nullable;
 public final class TaskGroup implements AutoCloseable {
     private final int maxThreadCount;
     private final Deque<Runnable> queue = new ArrayDeque<>();
-    private final Set<Thread> threads = new LinkedHashSet<>();
+    /** Concurrent, because {@link #close} has seen it change despite the monitor. See journal/scale.md. */
+    private final Set<Thread> threads = ConcurrentHashMap.newKeySet();
+
     private @Nullable Throwable failure;
     private boolean isClosed;
 
