@@ -121,3 +121,37 @@ a join with 2M users (228 ms), a filter that compares with a joined column (146 
 - Cubes are assigned by a hash of their columns, not by size: one worker had 7.7 GB and the other 2.5.
 - A keyed table's cache needs a copy of all its rows on one worker. Loading 60M rows took over five minutes on 8 cores.
 - A hit costs about 1.3 ms on the worker and 1.1 ms on the gateway, spread over parsing, planning, encoding and merging.
+
+## Figures at commit 859f47e
+
+Beside ClickHouse with rollups, on 8 cores with seeds 77 to 79: 550, 506 and 1,309 queries/s against 350, 270 and 294. With the first two seeds, the cache exceeded
+the p99 of 500 ms at 600 queries/s just after its cold start.
+
+### After a node fails
+
+One run for each row, on 20 cores of a busy machine, with 50,000 changes/s:
+
+```sh
+bin/sonmar bench failover --scale 0.05 --query-rate 1200 --analysts 1 --workers 3 --heap 32GiB --warm-up 20s --timeout 10s
+```
+
+| Fault | p99 of the next 30 s | Longest write stall |
+| --- | --- | --- |
+| A worker killed | 102 ms | 101 ms |
+| A worker paused | 1,536 ms | 105 ms |
+| A log node killed | 526 ms | 759 ms |
+| A log node paused | 988 ms | 1,354 ms |
+| One of two gateways killed | 55 ms | 258 ms |
+
+No panel failed. With two workers the cache has no second copy, and panels time out while it is rebuilt.
+Failures of the other roles are not measured with this workload.
+
+### Beside the baseline
+
+Three runs, alternating with [the baseline](baseline.md), at a load that it can hold:
+
+```sh
+bin/sonmar bench dashboards --scale 0.02 --query-rate 16 --analysts 0 --warm-up 12s --duration 20s
+```
+
+The p50 was 13, 16 and 12 ms, and the p99 72, 70 and 59 ms. The baseline's p99 was 570, 343 and 2,857 ms, so its median is about 8 times as long.

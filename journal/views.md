@@ -32,6 +32,22 @@ replacement were not measured one by one. Figures below are single runs on a mac
 | A first execution over history | A scan, unless several requests share the times | Always a view: a query that is never repeated would evict others, and could not spill. |
 | Regions | Stores' runs are ordered by region within a segment (after bc5cfd5) | A second sorted copy doubles memory and writing. |
 
+## Beside the aggregate cache
+
+Alternating runs on an idle machine, at 200,000 changes/s with the command of [the performance page](../docs/performance.md#dashboards-on-one-machine):
+
+| Seed | b255cc8: p99 | Failed, of 360,000 | Ad hoc queries | f329220: p99 | Failed | Ad hoc queries |
+| --- | --- | --- | --- | --- | --- | --- |
+| 301 | Infinite | 203,364 | 203 | 77 ms | 31,869 | 702 |
+| 302 | 3,795 ms | 180,029 | 536 | 230 ms | 34,773 | 413 |
+| 303 | Infinite | 210,768 | 10 | 161 ms | 45,936 | 475 |
+
+This compares cold starts more than steady states: the old cache had not settled after the 110 s of warm-up. Its load generator also still served the oldest
+query first, so a part of the gain is the client's.
+
+In the search beside ClickHouse, commit 775efbe held 550 to 1,200 queries/s in six runs. Commit c79a338, with the changes from the read-ahead on
+that the next section describes, held 1,178 to 1,666.
+
 ## At 1M events/s
 
 The ten-minute window is 540M rows and about 11 GB of segments on each of two workers. The first runs never served the load. The causes, in the
@@ -73,6 +89,9 @@ Most waiting refreshes wait for the shared read of the changes, which passes thr
 
 A cold start spends about 65 s loading segments, on both workers, while the JIT compiler takes a fifth of their CPU. Then each view without a store or region
 reads the whole window: about 180 passes over 540M rows.
+
+The varied workload has run correctly only at a small size ([varied panels](varied-panels.md)). At 2,400 queries/s it did not finish its cold start within 90 s, and it has
+not been profiled there. The suspects are views with a state for each product, exact distinct counts, and the scans for the latest rows.
 
 ## Not tried
 
