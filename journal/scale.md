@@ -261,7 +261,7 @@ shards again, and keeps both stores for 12 minutes. One held 9.1 GB of segments 
 instead of 1.9 GB, which suggests that they stood in for slow ones. The run was abandoned.
 
 **`bench load` reports false wrong answers when it continues an earlier run.** Its producers count from zero while they skip the stored changes, so an early sample fails with "the cut ends bucket 0 at
-offset 73301, but 4066 changes had been sent". The earlier run had sent about 73,300. The ten printed reports of the run with the faults were all of this kind; its other answers count as unchecked. That is not solved.
+offset 73301, but 4066 changes had been sent". The earlier run had sent about 73,300. The ten printed reports of the run with the faults were all of this kind; its other answers count as unchecked. All that was due at the launch now counts as sent.
 
 **A loss hurts only once the worker's session expires (e6d6f6e).** The first 5 s after a SIGKILL or a SIGSTOP had a p99 under 400 ms, and the next 5 s had 6 s and 16 s. After
 `metadata.session-timeout`, 8 s, the smaller group counts as complete again. It gets its views back while each of its workers loads a store for a new set of shards. `SlowStart` now also delays the workers that remain in such a group; its effect is not measured. Stores for single shards are the next option.

@@ -9,6 +9,7 @@ import com.sonmar.benchmark.model.StreamProgress;
 import com.sonmar.common.concurrent.Futures;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
@@ -129,7 +130,7 @@ public final class LiveIngest implements AutoCloseable {
     }
 
     public StreamProgress getSent(Table table) {
-        long dueTick = Math.max(0, (Micros.readClock() + MAX_CLOCK_OFFSET_MICROS - startMicros) / TICK_MICROS);
+        long dueTick = findDueTick(Micros.readClock());
         return new StreamProgress(listProducers(table)
                 .mapToLong(producer -> producer.getIndex(producers.contains(producer) ? producer.sentTick : dueTick))
                 .toArray());
@@ -150,6 +151,10 @@ public final class LiveIngest implements AutoCloseable {
         threads.close();
     }
 
+    private long findDueTick(long timeMicros) {
+        return Math.max(0, (timeMicros + MAX_CLOCK_OFFSET_MICROS - startMicros) / TICK_MICROS);
+    }
+
     private long getAcknowledgedTime() {
         return producers.stream()
                 .mapToLong(producer -> producer.getDueTime(producer.acknowledgedTick))
@@ -167,11 +172,16 @@ public final class LiveIngest implements AutoCloseable {
         private final int number;
         private final int producerCount;
         private final long[] remainingStoredCounts;
+        /** An earlier run may have sent all that was due at this one's launch. */
+        private final long initialSentTick;
+
         private volatile long sentTick;
         private volatile long acknowledgedTick;
 
         Producer(ChangeStream stream, int number, int producerCount, long[] storedOffsets) {
             remainingStoredCounts = storedOffsets.clone();
+            initialSentTick = Arrays.stream(storedOffsets).sum() > 0 ? findDueTick(launchMicros) : 0;
+            sentTick = initialSentTick;
             this.stream = stream;
             this.number = number;
             this.producerCount = producerCount;
@@ -186,7 +196,7 @@ public final class LiveIngest implements AutoCloseable {
                 long endTick = startTick
                         + Math.clamp((Micros.readClock() - getDueTime(startTick)) / TICK_MICROS + 1, 1, maxTickCount);
                 Rows rows = generateRows(getIndex(startTick), getIndex(endTick));
-                sentTick = endTick;
+                sentTick = Math.max(initialSentTick, endTick);
                 if (rows.getRowCount() > 0) {
                     writeWithRetry(
                             rows, stream.getTable().getSqlName() + "-" + launchMicros + "-" + number + "-" + startTick);
