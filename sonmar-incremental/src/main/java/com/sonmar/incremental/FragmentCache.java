@@ -14,6 +14,7 @@ import com.sonmar.incremental.cube.HistoryScanner;
 import com.sonmar.incremental.request.CachePeers;
 import com.sonmar.incremental.request.CacheRequest;
 import com.sonmar.incremental.request.CacheResult;
+import com.sonmar.incremental.request.Medium;
 import com.sonmar.incremental.request.Positions;
 import com.sonmar.incremental.segment.RowScheduler;
 import com.sonmar.incremental.segment.SegmentStores;
@@ -105,7 +106,7 @@ public final class FragmentCache implements AutoCloseable {
     }
 
     public long getSegmentBytes() {
-        return stores.getSizeInBytes();
+        return stores.getSizeInBytes(Medium.MEMORY);
     }
 
     @Override

@@ -17,7 +17,11 @@ public final class IncrementalSettings {
             Integer.MAX_VALUE,
             "How many of a keyed table's newest archived rows a worker indexes ahead for its views. The first change of a key in an older file waits for the object store.");
 
-    public static final List<Setting<?>> ALL = List.of(HEAP_FRACTION, MAX_KEYED_ROWS);
+    public static final Setting<Long> DISK_SIZE = Setting.ofByteSize(
+            "cache.disk-size",
+            "64GiB",
+            "Space in a worker's data directory for the history that many different panels read; at most a third of the space that is free when the worker starts.");
+    public static final List<Setting<?>> ALL = List.of(HEAP_FRACTION, MAX_KEYED_ROWS, DISK_SIZE);
 
     private IncrementalSettings() {}
 }

@@ -11,6 +11,7 @@ import com.sonmar.common.codec.BatchCodec;
 import com.sonmar.common.concurrent.TaskGroup;
 import com.sonmar.common.settings.Settings;
 import com.sonmar.execution.aggregate.RetractableTable;
+import com.sonmar.functions.expression.Expressions;
 import com.sonmar.incremental.plan.ViewPlan;
 import com.sonmar.incremental.request.CacheOutcome;
 import com.sonmar.incremental.request.CachePeers;
@@ -62,6 +63,8 @@ class FragmentCacheTest {
             "SELECT channel, min(amount), max(t), bool_or(store = 3), max(amount) FILTER (WHERE store = #) FROM @ WHERE t > now() - interval '1 hour' GROUP BY 1",
             "SELECT count(*) FROM @ WHERE extract(minute FROM t) = 59 AND store = # AND t > ? - interval '4 minutes'",
             "SELECT count(DISTINCT store) FROM @ WHERE t > now() - interval '3 seconds'",
+            "SELECT count(*) FROM @ WHERE extract(epoch FROM t) > extract(epoch FROM now()) - 30 AND t AT TIME ZONE 'Asia/Kolkata' <= ? AT TIME ZONE 'Asia/Kolkata'",
+            "SELECT count(*) FROM @ WHERE t::date = now()::date AND t <> date_trunc('second', now())",
             "SELECT t > now() - interval '5 seconds', count(*) FROM @ WHERE now() - t < interval '1 minute' OR store = # GROUP BY 1",
             "SELECT approx_count_distinct(id), approx_percentile(amount, 0.9), stddev(amount) FROM @ WHERE t > ? - interval '40 seconds' AND store = #");
 
@@ -144,6 +147,29 @@ class FragmentCacheTest {
                     NOW,
                     tables.getPositions());
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "t >= now()",
+                "now() - t < interval '1 minute'",
+                "t + interval '1 minute' > now()",
+                "extract(epoch FROM t) > extract(epoch FROM now()) - 60",
+                "extract(epoch FROM t) BETWEEN 1799409251 AND 1799409311",
+                "t AT TIME ZONE 'America/Chicago' >= (now() AT TIME ZONE 'America/Chicago') - interval '1 hour'",
+                "t::date = CURRENT_DATE",
+                "t + interval '7 days' > now()",
+                "now() - t < interval '7 days'",
+                "date_trunc('month', t AT TIME ZONE 'Europe/London') = date_trunc('month', now() AT TIME ZONE 'Europe/London')"
+            })
+    void deltaEvaluatesNoTimeComparison(String window) {
+        assertThat(tables.planView("SELECT count(*) FROM events WHERE " + window, NOW)
+                        .createDeltaFragment()
+                        .stages())
+                .singleElement()
+                .extracting("predicate")
+                .isEqualTo(Expressions.TRUE);
     }
 
     @Test

@@ -118,7 +118,8 @@ public final class TableFixture implements AutoCloseable {
                 new ChangeReader(archive, tails, reader, columnCache, locator),
                 memory,
                 new RowScheduler(),
-                0);
+                0,
+                offHeapBytes);
         List<TableEntry> entries = new ArrayList<>();
         for (String definition : List.of(
                 "events (id bigint, %s) WITH (bucket_key = 'id', time_column = 't')",

@@ -139,7 +139,10 @@ public final class WorkerNode implements RoleService {
                         new ChangeReader(archive, tails, archiveReader, columnCache, locator),
                         memory,
                         new RowScheduler(),
-                        settings.get(IncrementalSettings.MAX_KEYED_ROWS)),
+                        settings.get(IncrementalSettings.MAX_KEYED_ROWS),
+                        Math.min(
+                                settings.get(IncrementalSettings.DISK_SIZE),
+                                context.dataDirectory().toFile().getUsableSpace() / 3)),
                 log,
                 tails,
                 new WorkerPeers(workers, context.self(), resources.memory(), this::callCache),

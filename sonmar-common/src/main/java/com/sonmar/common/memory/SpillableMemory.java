@@ -62,6 +62,12 @@ public final class SpillableMemory {
                 : immutableFiles.allocateCopy(bytes, byteCount);
     }
 
+    /** Like {@link #allocateImmutable}, but always in a file. */
+    public MemorySegment allocateInFile(byte[] bytes, int byteCount) {
+        requestCollectionIfDue(byteCount);
+        return immutableFiles.allocateCopy(bytes, byteCount);
+    }
+
     public long getNativeBytes() {
         return nativeBytes.get();
     }

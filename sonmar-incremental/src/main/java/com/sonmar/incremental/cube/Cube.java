@@ -9,6 +9,7 @@ import com.sonmar.common.type.DataType;
 import com.sonmar.execution.aggregate.GroupTable;
 import com.sonmar.execution.plan.ColumnMapping;
 import com.sonmar.incremental.plan.CubeDefinition;
+import com.sonmar.incremental.request.Medium;
 import com.sonmar.incremental.request.Positions;
 import com.sonmar.incremental.segment.Segment;
 import com.sonmar.incremental.segment.SegmentLayout;
@@ -78,7 +79,8 @@ final class Cube {
                         SegmentLayout.NONE,
                         clusterDimension,
                         List.of()),
-                memory);
+                memory,
+                Medium.MEMORY);
     }
 
     CubeDefinition getDefinition() {

@@ -28,6 +28,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.StampedLock;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Computes the history of new views from cubes, which all panels of a shape share whatever their literals. Thread-safe. */
 public final class Cubes {
@@ -40,6 +41,7 @@ public final class Cubes {
     private static final int MAX_BREAKPOINT_COUNT = 1000;
 
     private final CubeContext context;
+    private final DiskHistory diskHistory;
     private final ConcurrentMap<TableKey, TableCubes> tables = new ConcurrentHashMap<>();
 
     /** Excludes the eviction of a table while a slice is being requested of it. */
@@ -47,11 +49,30 @@ public final class Cubes {
 
     public Cubes(CubeContext context) {
         this.context = context;
+        diskHistory = new DiskHistory(context.peers());
     }
 
     public CacheResult readCube(CacheRequest.CubeRead request, MemoryBudget memory) {
         ViewPlan view = ViewPlan.create(request.fragment()).orElseThrow();
         CubePlan plan = CubePlanner.planCube(view.body(), request.liftedColumns());
+        boolean wasInUse = diskHistory.isInUse(request.cut());
+        if (diskHistory.recordShape(request, view, plan)) {
+            dropCubes(request.cut());
+        }
+        try {
+            return diskHistory.readRows(request, view, plan).orElseGet(() -> readSlices(request, view, plan, memory));
+        } catch (SonmarException e) {
+            if (wasInUse
+                    || !diskHistory.isInUse(request.cut())
+                    || Thread.currentThread().isInterrupted()) {
+                throw e;
+            }
+            return readCube(request, memory);
+        }
+    }
+
+    private CacheResult readSlices(
+            CacheRequest.CubeRead request, ViewPlan view, @Nullable CubePlan plan, MemoryBudget memory) {
         if (plan == null || plan.breakpoints().size() > MAX_BREAKPOINT_COUNT) {
             return CacheResult.of(CacheOutcome.TOO_MANY_ROWS);
         }
@@ -64,6 +85,11 @@ public final class Cubes {
         try {
             TableCubes table =
                     tables.computeIfAbsent(request.cut().createKey(), _ -> new TableCubes(context, request.cut()));
+            if (isReadAhead
+                    && diskHistory.isInUse(request.cut())
+                    && !table.getCubes().containsKey(plan.cube())) {
+                return CacheResult.of(CacheOutcome.FROM_DISK);
+            }
             // A definition may have a literal that moves with the clock, so only a repeated one is read ahead.
             boolean isShared = table.getCubes().containsKey(plan.cube())
                     || (!isReadAhead
@@ -100,6 +126,21 @@ public final class Cubes {
         } catch (SonmarException e) {
             requested.forEach(Cube.Entry::withdrawRequest);
             throw e;
+        }
+    }
+
+    /** Fails the requests that wait for the table's cubes. */
+    private void dropCubes(TableCut cut) {
+        SonmarException failure = SqlState.QUERY_CANCELED.toException(
+                "the history of table %s is loaded to disk instead",
+                cut.getDefinition().name());
+        evictionLock.writeLock().lock();
+        try {
+            if (tables.remove(cut.createKey()) instanceof TableCubes table) {
+                table.getCubes().values().forEach(cube -> cube.failSlices(failure, false));
+            }
+        } finally {
+            evictionLock.writeLock().unlock();
         }
     }
 
@@ -153,7 +194,7 @@ public final class Cubes {
         for (int range = 0; range < times.getRangeCount(); range++) {
             long start = times.getStart(range);
             long end = times.getEnd(range);
-            boolean isPeriod = times.getRangeCount() > 2;
+            boolean isPeriod = DiskHistory.isPeriodic(times);
             for (long shift : isPeriod ? List.of(end - start) : List.of(READ_AHEAD_MICROS / 2, READ_AHEAD_MICROS)) {
                 NavigableSet<Long> breakpoints = plan.breakpoints().subSet(start, end).stream()
                         .map(time -> time + shift)

@@ -10,6 +10,7 @@ import com.sonmar.incremental.request.CacheOutcome;
 import com.sonmar.incremental.request.CacheRequest;
 import com.sonmar.incremental.request.CacheResult;
 import com.sonmar.incremental.request.ChangeWindow;
+import com.sonmar.incremental.request.Medium;
 import com.sonmar.incremental.request.Positions;
 import com.sonmar.incremental.request.TableCut;
 import com.sonmar.incremental.time.TimeRanges;
@@ -81,7 +82,8 @@ final class TableCubes {
                             TimeRanges.NONE,
                             null,
                             TimeRanges.NONE,
-                            true)));
+                            true,
+                            Medium.MEMORY)));
             checkState(
                     delta.getRemoved().isEmpty(),
                     "the log went backwards from %s to %s",

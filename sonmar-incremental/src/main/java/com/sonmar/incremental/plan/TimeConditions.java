@@ -80,6 +80,16 @@ public record TimeConditions(TimeRanges times, List<Condition> window, List<Cond
         return retainPassingTimes(times, List.of());
     }
 
+    /** Returns whether {@code conjunct} is a part of the window that every row within {@link #times} passes. */
+    boolean isImplied(Expression conjunct) {
+        for (Condition condition : window) {
+            if (condition.predicate.equals(conjunct)) {
+                return condition.retainTrueTimes(times).equals(times);
+            }
+        }
+        return false;
+    }
+
     /** Returns the times that the conditions' bounds reach next, if they move with the clock. */
     public TimeRanges findUpcomingTimes(TableDefinition table) {
         long lookahead = TimeColumn.fromDuration(table, LOOKAHEAD);

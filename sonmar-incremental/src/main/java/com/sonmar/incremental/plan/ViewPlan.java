@@ -7,6 +7,7 @@ import com.sonmar.common.type.DataType;
 import com.sonmar.execution.aggregate.RetractableAggregation;
 import com.sonmar.execution.fragment.Fragment;
 import com.sonmar.execution.fragment.FragmentOutput;
+import com.sonmar.execution.fragment.Stage;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
 import com.sonmar.incremental.request.TableKey;
@@ -92,6 +93,25 @@ public record ViewPlan(FlatFragment body, FlatFragment shape, TimeConditions con
                 fragment.context(),
                 fragment.stages(),
                 createAggregation().getOutput());
+    }
+
+    /** Returns the state fragment for a reader that passes only rows within {@link TimeConditions#times}. */
+    public Fragment createDeltaFragment() {
+        return omitWindow(createStateFragment());
+    }
+
+    /** Returns {@code fragment}, which has this plan's stages, without the time comparisons that all rows within {@link TimeConditions#times} pass. */
+    public Fragment omitWindow(Fragment fragment) {
+        if (fragment.stages().isEmpty() || !(fragment.stages().getFirst() instanceof Stage.Filter filter)) {
+            return fragment;
+        }
+        List<Expression> conjuncts = new ArrayList<>(Expressions.splitConjuncts(filter.predicate()));
+        conjuncts.removeIf(
+                conjunct -> conditions.isImplied(Expressions.remapColumns(conjunct, fragment.columns()::get)));
+        List<Stage> stages = new ArrayList<>(fragment.stages());
+        stages.set(0, new Stage.Filter(Expressions.and(conjuncts), filter.outputColumns()));
+        return new Fragment(
+                fragment.table(), fragment.columns(), fragment.bounds(), fragment.context(), stages, fragment.output());
     }
 
     public ViewKey createKey(TableKey table) {

@@ -9,6 +9,7 @@ public enum CacheOutcome {
     REFRESHED(true, "a view was refreshed"),
     FROM_SEGMENTS(true, "a new view was computed from rows in memory"),
     FROM_CUBE(true, "a new view was computed from a cube"),
+    FROM_DISK(true, "a new view was computed from rows on a worker's disk"),
     SMALL_TABLE(true, "a copy of a small table"),
     SEEDED(true, "a new view was computed by a scan"),
     DISABLED(false, "sonmar.cache is off"),

@@ -42,6 +42,7 @@ public sealed interface CacheRequest {
      * @param windows the parts of the earlier state that need only the log's changes
      * @param addedTimes the rows that the earlier state lacks
      * @param upcomingTimes the rows that later requests are expected to read
+     * @param medium where missing rows are loaded
      */
     record Delta(
             TableCut cut,
@@ -51,10 +52,12 @@ public sealed interface CacheRequest {
             TimeRanges addedTimes,
             @Nullable Removal removal,
             TimeRanges upcomingTimes,
-            boolean waitsForRows)
+            boolean waitsForRows,
+            Medium medium)
             implements CacheRequest {
         public Delta withShards(List<Integer> newShards) {
-            return new Delta(cut, newShards, fragment, windows, addedTimes, removal, upcomingTimes, waitsForRows);
+            return new Delta(
+                    cut, newShards, fragment, windows, addedTimes, removal, upcomingTimes, waitsForRows, medium);
         }
     }
 
@@ -62,7 +65,8 @@ public sealed interface CacheRequest {
     record Removal(Fragment fragment, ChangeWindow rows) {}
 
     /**
-     * To the owner of a table's cubes: the states of {@code fragment} for as much of its history as a cube can cover.
+     * To the owner of a table's cubes: the states of {@code fragment} for as much of its history as a cube or
+     * segments on disk can cover.
      *
      * @param liftedColumns those whose equalities become dimensions
      */

@@ -9,6 +9,7 @@ import com.sonmar.incremental.request.CacheRequest;
 import com.sonmar.incremental.request.CacheResult;
 import com.sonmar.incremental.request.ChangeWindow;
 import com.sonmar.incremental.request.Positions;
+import com.sonmar.incremental.time.TimeRanges;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -49,11 +50,7 @@ final class DeltaEvaluator {
         store.recordUse(fragment);
         Optional<CacheOutcome> miss = planAdditions().or(this::planRemoval);
         if (miss.isEmpty() || miss.get() == CacheOutcome.COLD) {
-            store.getLoader()
-                    .prefetchTimes(
-                            request.upcomingTimes(),
-                            fragment.columns(),
-                            fragment.context().nowMicros());
+            store.getLoader().prefetchTimes(describeRows(request.upcomingTimes(), fragment));
         }
         return miss.map(CacheResult::of).orElseGet(this::runScans);
     }
@@ -67,8 +64,8 @@ final class DeltaEvaluator {
                 return Optional.of(CacheOutcome.CHANGES_UNAVAILABLE);
             }
         }
-        Optional<CacheOutcome> miss = store.planRows(
-                new ChangeWindow(request.addedTimes(), positions), fragment, request.waitsForRows(), reads);
+        Optional<CacheOutcome> miss =
+                store.planRows(describeRows(request.addedTimes(), fragment), positions, request.waitsForRows(), reads);
         addScans(fragment, reads, false);
         return miss;
     }
@@ -79,9 +76,14 @@ final class DeltaEvaluator {
         }
         store.recordUse(fragment);
         List<SegmentRead> reads = new ArrayList<>();
-        Optional<CacheOutcome> miss = store.planRows(rows, fragment, request.waitsForRows(), reads);
+        Optional<CacheOutcome> miss =
+                store.planRows(describeRows(rows.times(), fragment), rows.positions(), request.waitsForRows(), reads);
         addScans(fragment, reads, true);
         return miss;
+    }
+
+    private RequiredRows describeRows(TimeRanges times, Fragment fragment) {
+        return new RequiredRows(times, fragment.columns(), fragment.context().nowMicros(), request.medium());
     }
 
     private void addScans(Fragment fragment, List<SegmentRead> reads, boolean isInverted) {

@@ -1,5 +1,6 @@
 package com.sonmar.incremental.segment;
 
+import com.sonmar.incremental.request.Medium;
 import com.sonmar.incremental.request.Positions;
 import com.sonmar.incremental.time.TimeRanges;
 import java.util.List;
@@ -12,6 +13,7 @@ record Partition(
         Positions positions,
         List<Integer> columns,
         List<Segment> segments,
+        Medium medium,
         AtomicLong lastUseNanos) {
     static TimeRanges uniteTimes(List<Partition> sortedPartitions) {
         TimeRanges.Builder times = new TimeRanges.Builder();
@@ -20,7 +22,7 @@ record Partition(
     }
 
     Partition withRows(Positions newPositions, List<Segment> newSegments) {
-        return new Partition(start, end, newPositions, columns, newSegments, lastUseNanos);
+        return new Partition(start, end, newPositions, columns, newSegments, medium, lastUseNanos);
     }
 
     long getRowCount() {

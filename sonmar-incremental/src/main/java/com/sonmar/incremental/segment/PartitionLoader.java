@@ -1,10 +1,12 @@
 package com.sonmar.incremental.segment;
 
+import com.sonmar.archive.ArchiveSnapshot;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.concurrent.SingleFlight;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.incremental.request.Medium;
 import com.sonmar.incremental.request.TableCut;
 import com.sonmar.incremental.time.ArchivedTimes;
 import com.sonmar.incremental.time.TimeColumn;
@@ -29,8 +31,12 @@ import org.slf4j.LoggerFactory;
 final class PartitionLoader implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(PartitionLoader.class);
 
-    /** A moving bound then needs a load only this often. */
-    private static final Duration ALIGNMENT = Duration.ofSeconds(10);
+    /** Descending. A load covers whole periods of one of these lengths, so that a moving bound rarely needs another. */
+    private static final List<Duration> ALIGNMENTS =
+            List.of(Duration.ofDays(1), Duration.ofHours(1), Duration.ofMinutes(5), Duration.ofSeconds(10));
+
+    /** A longer alignment may add this many rows to a load. */
+    private static final int MAX_ADDED_ROW_COUNT = PartitionWriter.TARGET_ROW_COUNT / 8;
 
     private static final double ESTIMATED_VALUE_BYTES = 1.2;
 
@@ -42,7 +48,7 @@ final class PartitionLoader implements AutoCloseable {
     private final SingleFlight planning = new SingleFlight();
     private final List<Load> loads = new CopyOnWriteArrayList<>();
 
-    private record Load(TimeRanges times, long estimatedBytes, CompletableFuture<Boolean> completion) {}
+    private record Load(TimeRanges times, Medium medium, long estimatedBytes, CompletableFuture<Boolean> completion) {}
 
     PartitionLoader(StoreSource source, PartitionMap partitions, Supplier<TableCut> currentCut, SegmentBudget budget) {
         this.source = source;
@@ -51,22 +57,25 @@ final class PartitionLoader implements AutoCloseable {
         this.budget = budget;
     }
 
-    long getPendingBytes() {
-        return loads.stream().mapToLong(Load::estimatedBytes).sum();
+    long getPendingBytes(Medium medium) {
+        return loads.stream()
+                .filter(load -> load.medium == medium)
+                .mapToLong(Load::estimatedBytes)
+                .sum();
     }
 
-    /** Starts to load {@code times} without waiting, unless they are resident or do not fit. */
-    void prefetchTimes(TimeRanges times, List<Integer> columns, long nowMicros) {
-        if (!findUnrequestedTimes(times, columns).isEmpty()) {
-            tryExecute(new FutureTask<>(() -> startLoads(times, columns, nowMicros)));
+    /** Starts to load {@code rows} without waiting, unless they are resident or do not fit. */
+    void prefetchTimes(RequiredRows rows) {
+        if (!findUnrequestedTimes(rows.times(), rows.columns()).isEmpty()) {
+            tryExecute(new FutureTask<>(() -> startLoads(rows)));
         }
     }
 
-    /** Starts to load those of {@code times} that lack {@code columns}. Returns false if they do not fit the budget. */
-    boolean startLoads(TimeRanges times, List<Integer> columns, long nowMicros) {
+    /** Starts to load those of {@code rows} that are missing or lack a column. Returns false if they do not fit the budget. */
+    boolean startLoads(RequiredRows rows) {
         AtomicBoolean fits = new AtomicBoolean(true);
-        while (fits.get() && !findUnrequestedTimes(times, columns).isEmpty()) {
-            planning.runOrAwait(() -> fits.set(planLoads(times, columns, nowMicros)));
+        while (fits.get() && !findUnrequestedTimes(rows.times(), rows.columns()).isEmpty()) {
+            planning.runOrAwait(() -> fits.set(planLoads(rows)));
         }
         return fits.get();
     }
@@ -94,20 +103,20 @@ final class PartitionLoader implements AutoCloseable {
         return missing;
     }
 
-    private boolean planLoads(TimeRanges times, List<Integer> columns, long nowMicros) {
+    private boolean planLoads(RequiredRows rows) {
         TableCut cut = source.getCut();
         TableDefinition table = cut.getDefinition();
-        TimeRanges aligned = times.alignOutward(Math.max(1, TimeColumn.fromDuration(table, ALIGNMENT)));
+        ArchiveSnapshot snapshot = source.getContext().snapshots().archive().loadSnapshot(cut.entry());
+        TimeRanges aligned = alignTimes(snapshot, rows);
         // A partition that lacks a column is replaced whole.
-        TimeRanges missing =
-                findUnrequestedTimes(aligned.unite(Partition.uniteTimes(partitions.findPartitions(aligned))), columns);
-        ArchivedTimes archived = ArchivedTimes.planFiles(
-                source.getContext().snapshots().archive().loadSnapshot(cut.entry()), missing);
+        TimeRanges missing = findUnrequestedTimes(
+                aligned.unite(Partition.uniteTimes(partitions.findPartitions(aligned))), rows.columns());
+        ArchivedTimes archived = ArchivedTimes.planFiles(snapshot, missing);
         double rowBytes = (ESTIMATED_VALUE_BYTES * source.getColumns().size() + (table.isKeyed() ? Long.BYTES : 0))
                 * source.getShards().size()
                 / cut.listShards().size();
-        if (!budget.admitsLoad((long) (rowBytes * archived.estimateRowCount()), (long)
-                (rowBytes * archived.estimateRowCount(TimeColumn.getHistory(table, nowMicros))))) {
+        if (!budget.admitsLoad(rows.medium(), (long) (rowBytes * archived.estimateRowCount()), (long)
+                (rowBytes * archived.estimateRowCount(TimeColumn.getHistory(table, rows.nowMicros()))))) {
             return false;
         }
         for (TimeRanges part :
@@ -115,7 +124,7 @@ final class PartitionLoader implements AutoCloseable {
             for (TimeRanges unit : List.of(part.subtract(TimeRanges.NULLS), part.intersect(TimeRanges.NULLS))) {
                 if (!unit.isEmpty()) {
                     long rowCount = archived.estimateRowCount(unit);
-                    Load load = new Load(unit, (long) (rowBytes * rowCount), new CompletableFuture<>());
+                    Load load = new Load(unit, rows.medium(), (long) (rowBytes * rowCount), new CompletableFuture<>());
                     loads.add(load);
                     if (!tryExecute(() -> runLoad(load, budget.getLoadPermits(rowCount)))) {
                         load.completion.completeExceptionally(createClosedError());
@@ -124,6 +133,22 @@ final class PartitionLoader implements AutoCloseable {
             }
         }
         return true;
+    }
+
+    /** The archive does not show how many recent rows there are, so only history gets a longer alignment. */
+    private static TimeRanges alignTimes(ArchiveSnapshot snapshot, RequiredRows rows) {
+        TableDefinition table = snapshot.getTable();
+        List<TimeRanges> candidates = ALIGNMENTS.stream()
+                .map(length -> rows.times().alignOutward(Math.max(1, TimeColumn.fromDuration(table, length))))
+                .toList();
+        TimeRanges shortest = candidates.getLast();
+        return candidates.stream()
+                .map(candidate ->
+                        candidate.subtract(shortest).intersect(TimeColumn.getHistory(table, rows.nowMicros())))
+                .filter(added -> ArchivedTimes.planFiles(snapshot, added).estimateRowCount() <= MAX_ADDED_ROW_COUNT)
+                .findFirst()
+                .orElseThrow()
+                .unite(shortest);
     }
 
     /** Returns false if the loader is closed. Requests that found its store before that may still use it. */
@@ -147,7 +172,8 @@ final class PartitionLoader implements AutoCloseable {
             permits.acquire();
             try {
                 partitions.putPartitions(
-                        new RangeReader(source, currentCut.get(), load.times, source.getColumns()).readPartitions());
+                        new RangeReader(source, currentCut.get(), load.times, source.getColumns(), load.medium)
+                                .readPartitions());
             } finally {
                 permits.release();
             }

@@ -128,7 +128,7 @@ record PartitionWriter(SegmentWriter writer, RowScheduler scheduler) {
                     listRows(existing.subList(start, existing.size())).getRows(isRemoval);
             merged.addAll(appended);
             segments.addAll(existing.subList(0, start));
-            segments.addAll(writer.writeSegments(merged, isRemoval));
+            segments.addAll(writer.withMedium(partition.medium()).writeSegments(merged, isRemoval));
         }
         return partition.withRows(partition.positions(), segments);
     }
@@ -139,7 +139,8 @@ record PartitionWriter(SegmentWriter writer, RowScheduler scheduler) {
                 end,
                 template.positions(),
                 template.columns(),
-                writer.writeSegments(cancelRemovals(rows), false),
+                writer.withMedium(template.medium()).writeSegments(cancelRemovals(rows), false),
+                template.medium(),
                 new AtomicLong(template.lastUseNanos().get()));
     }
 

@@ -7,6 +7,7 @@ import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.concurrent.TaskGroup;
 import com.sonmar.common.schema.HiddenColumn;
 import com.sonmar.common.schema.ScanBounds;
+import com.sonmar.incremental.request.Medium;
 import com.sonmar.incremental.request.TableCut;
 import com.sonmar.incremental.time.TimeColumn;
 import com.sonmar.incremental.time.TimeRanges;
@@ -24,7 +25,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Reads a store's rows within some times through the union read, and writes them as partitions. */
-record RangeReader(StoreSource source, TableCut cut, TimeRanges times, List<Integer> columns) {
+record RangeReader(StoreSource source, TableCut cut, TimeRanges times, List<Integer> columns, Medium medium) {
     /** This many rows are held on the heap, encoded, until they are written. */
     static final int MAX_BUFFERED_ROW_COUNT = 8 * SegmentWriter.MAX_ROW_COUNT;
 
@@ -41,6 +42,7 @@ record RangeReader(StoreSource source, TableCut cut, TimeRanges times, List<Inte
                         cut.positions(),
                         columns,
                         List.of(),
+                        medium,
                         new AtomicLong(System.nanoTime())))
                 .toList();
         for (List<RowRun> runs :

@@ -1,9 +1,10 @@
 package com.sonmar.incremental.segment;
 
+import com.sonmar.incremental.request.Medium;
 import java.util.concurrent.Semaphore;
-import java.util.function.LongSupplier;
+import java.util.function.ToLongFunction;
 
-/** The memory of all segment stores of a worker, and the loads that may run at once. Thread-safe. */
+/** The memory and the disk space of all segment stores of a worker, and the loads that may run at once. Thread-safe. */
 final class SegmentBudget {
     /** A load of history must leave this part of the budget to other requests. */
     private static final double MAX_HISTORY_FRACTION = 0.3;
@@ -11,26 +12,31 @@ final class SegmentBudget {
     private static final int MAX_LOAD_COUNT = Math.clamp(Runtime.getRuntime().maxMemory() >> 31, 1, 4);
 
     private final long limitBytes;
-    private final LongSupplier activeBytes;
+    private final long diskLimitBytes;
+    private final ToLongFunction<Medium> activeBytes;
     private final Semaphore largeLoads = new Semaphore(MAX_LOAD_COUNT, true);
     private final Semaphore smallLoads = new Semaphore(MAX_LOAD_COUNT, true);
 
     /** {@code activeBytes} are those that are loading or were used recently. */
-    SegmentBudget(long limitBytes, LongSupplier activeBytes) {
+    SegmentBudget(long limitBytes, long diskLimitBytes, ToLongFunction<Medium> activeBytes) {
+        this.diskLimitBytes = diskLimitBytes;
         this.limitBytes = limitBytes;
         this.activeBytes = activeBytes;
     }
 
-    long getLimitBytes() {
-        return limitBytes;
+    long getLimitBytes(Medium medium) {
+        return medium == Medium.DISK ? diskLimitBytes : limitBytes;
     }
 
     /** Recent rows may displace any others, and history only those that are idle. */
-    boolean admitsLoad(long totalBytes, long historyBytes) {
+    boolean admitsLoad(Medium medium, long totalBytes, long historyBytes) {
+        if (medium == Medium.DISK) {
+            return totalBytes + activeBytes.applyAsLong(medium) <= diskLimitBytes;
+        }
         return totalBytes <= limitBytes
                 && (historyBytes <= limitBytes / 16
                         || (historyBytes <= MAX_HISTORY_FRACTION * limitBytes
-                                && totalBytes + activeBytes.getAsLong() <= limitBytes));
+                                && totalBytes + activeBytes.applyAsLong(medium) <= limitBytes));
     }
 
     /** Small loads have their own queue, so that the edge of a window does not wait for a whole table. */

@@ -55,24 +55,23 @@ final class SegmentStore implements AutoCloseable {
         source.recordFragment(fragment);
     }
 
-    /** Adds the reads of {@code rows} for {@code fragment}. Returns why it cannot, or nothing. */
+    /** Adds the reads of {@code required} at {@code positions}. Returns why it cannot, or nothing. */
     Optional<CacheOutcome> planRows(
-            ChangeWindow rows, Fragment fragment, boolean waitsForRows, List<SegmentRead> reads) {
-        TimeRanges times = rows.times();
+            RequiredRows required, Positions positions, boolean waitsForRows, List<SegmentRead> reads) {
+        TimeRanges times = required.times();
         for (int attempt = 0; attempt <= MAX_LOAD_ATTEMPTS; attempt++) {
-            List<Partition> found = partitions.usePartitions(times, fragment.columns());
+            List<Partition> found = partitions.usePartitions(times, required.columns());
             TimeRanges missing = times.subtract(Partition.uniteTimes(found));
             if (missing.isEmpty()) {
-                return planPartitions(found, rows, fragment.columns(), reads)
+                return planPartitions(found, new ChangeWindow(times, positions), required.columns(), reads)
                         ? Optional.empty()
                         : Optional.of(CacheOutcome.CHANGES_UNAVAILABLE);
             }
             // A cut that the changes do not reach would load the rows for nothing.
-            if (!changes.reaches(rows.positions())) {
+            if (!changes.reaches(positions)) {
                 return Optional.of(CacheOutcome.CHANGES_UNAVAILABLE);
             }
-            if (!loader.startLoads(
-                    missing, fragment.columns(), fragment.context().nowMicros())) {
+            if (!loader.startLoads(required.withTimes(missing))) {
                 break;
             }
             if (!waitsForRows) {

@@ -8,10 +8,12 @@ import com.sonmar.execution.memory.MemoryBudget;
 import com.sonmar.incremental.request.CacheOutcome;
 import com.sonmar.incremental.request.CacheRequest;
 import com.sonmar.incremental.request.CacheResult;
+import com.sonmar.incremental.request.Medium;
 import com.sonmar.incremental.request.Positions;
 import com.sonmar.incremental.request.TableCut;
 import com.sonmar.incremental.request.TableKey;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -52,8 +54,10 @@ public final class SegmentStores implements AutoCloseable {
     public SegmentStores(StoreContext context, Supplier<Positions> committedPositions) {
         this.context = context;
         this.committedPositions = committedPositions;
-        budget =
-                new SegmentBudget((long) (MEMORY_FRACTION * context.memory().getBudgetBytes()), this::countActiveBytes);
+        budget = new SegmentBudget(
+                (long) (MEMORY_FRACTION * context.memory().getBudgetBytes()),
+                context.maxDiskBytes(),
+                this::countActiveBytes);
     }
 
     /** Returns the delta of the request's shards. */
@@ -67,28 +71,32 @@ public final class SegmentStores implements AutoCloseable {
                 .orElseGet(() -> CacheResult.of(CacheOutcome.CHANGES_UNAVAILABLE));
     }
 
-    public long getSizeInBytes() {
-        return countChangeBytes()
-                + listPartitions().mapToLong(Partition::getSizeInBytes).sum();
+    public long getSizeInBytes(Medium medium) {
+        return countChangeBytes(medium)
+                + listPartitions(medium).mapToLong(Partition::getSizeInBytes).sum();
     }
 
     /** Frees idle partitions, and those beyond the budget that were used longest ago. */
     public void evictPartitions() {
+        Arrays.stream(Medium.values()).forEach(this::evictPartitions);
+    }
+
+    private void evictPartitions(Medium medium) {
         record Usage(long idleNanos, long sizeInBytes) {}
         long nowNanos = System.nanoTime();
-        long byteCount = countChangeBytes();
+        long byteCount = countChangeBytes(medium);
         long maxIdleNanos = IDLE_TIMEOUT.toNanos();
-        for (Usage usage : listPartitions()
+        for (Usage usage : listPartitions(medium)
                 .map(partition -> new Usage(nowNanos - partition.lastUseNanos().get(), partition.getSizeInBytes()))
                 .sorted(Comparator.comparingLong(Usage::idleNanos))
                 .toList()) {
             byteCount += usage.sizeInBytes;
-            if (byteCount > budget.getLimitBytes()) {
+            if (byteCount > budget.getLimitBytes(medium)) {
                 maxIdleNanos = Math.min(maxIdleNanos, usage.idleNanos);
                 break;
             }
         }
-        evictOldest(nowNanos - maxIdleNanos);
+        evictOldest(medium, nowNanos - maxIdleNanos);
     }
 
     @Override
@@ -97,14 +105,16 @@ public final class SegmentStores implements AutoCloseable {
     }
 
     /** One request uses many partitions at the same instant, so of those only as many go as the budget requires. */
-    private void evictOldest(long lastUseNanos) {
+    private void evictOldest(Medium medium, long lastUseNanos) {
         stores.values()
                 .forEach(store -> store.getPartitions()
-                        .removePartitions(partition -> partition.lastUseNanos().get() - lastUseNanos < 0));
-        AtomicLong excessBytes = new AtomicLong(getSizeInBytes() - budget.getLimitBytes());
+                        .removePartitions(partition -> partition.medium() == medium
+                                && partition.lastUseNanos().get() - lastUseNanos < 0));
+        AtomicLong excessBytes = new AtomicLong(getSizeInBytes(medium) - budget.getLimitBytes(medium));
         stores.values()
                 .forEach(store -> store.getPartitions()
-                        .removePartitions(partition -> partition.lastUseNanos().get() == lastUseNanos
+                        .removePartitions(partition -> partition.medium() == medium
+                                && partition.lastUseNanos().get() == lastUseNanos
                                 && excessBytes.getAndAdd(-partition.getSizeInBytes()) > 0));
     }
 
@@ -122,7 +132,7 @@ public final class SegmentStores implements AutoCloseable {
             loops.submit(() -> repeatStep(MERGE_INTERVAL, store.getChanges()::mergeSets));
             loops.submit(() -> repeatStep(STATISTICS_PERIOD, store.getSource().getFilters()::startPeriod));
             loops.submit(() -> repeatStep(FOLD_INTERVAL, () -> {
-                store.getChanges().trimSets((long) (CHANGES_FRACTION * budget.getLimitBytes()));
+                store.getChanges().trimSets((long) (CHANGES_FRACTION * budget.getLimitBytes(Medium.MEMORY)));
                 maintenance.foldChanges(committedPositions.get());
             }));
             loops.submit(() -> repeatStep(FOLD_INTERVAL, () -> {
@@ -163,25 +173,29 @@ public final class SegmentStores implements AutoCloseable {
         }
     }
 
-    private long countActiveBytes() {
+    private long countActiveBytes(Medium medium) {
         long nowNanos = System.nanoTime();
-        return countChangeBytes()
+        return countChangeBytes(medium)
                 + stores.values().stream()
-                        .mapToLong(store -> store.getLoader().getPendingBytes())
+                        .mapToLong(store -> store.getLoader().getPendingBytes(medium))
                         .sum()
-                + listPartitions()
+                + listPartitions(medium)
                         .filter(partition -> nowNanos - partition.lastUseNanos().get() < ACTIVE_PERIOD.toNanos())
                         .mapToLong(Partition::getSizeInBytes)
                         .sum();
     }
 
-    private long countChangeBytes() {
-        return stores.values().stream()
-                .mapToLong(store -> store.getChanges().getSizeInBytes())
-                .sum();
+    private long countChangeBytes(Medium medium) {
+        return medium == Medium.DISK
+                ? 0
+                : stores.values().stream()
+                        .mapToLong(store -> store.getChanges().getSizeInBytes())
+                        .sum();
     }
 
-    private Stream<Partition> listPartitions() {
-        return stores.values().stream().flatMap(store -> store.getPartitions().getPartitions().stream());
+    private Stream<Partition> listPartitions(Medium medium) {
+        return stores.values().stream()
+                .flatMap(store -> store.getPartitions().getPartitions().stream())
+                .filter(partition -> partition.medium() == medium);
     }
 }

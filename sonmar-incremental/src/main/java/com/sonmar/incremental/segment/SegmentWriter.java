@@ -8,6 +8,7 @@ import com.sonmar.common.codec.ByteSink;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.memory.SpillableMemory;
 import com.sonmar.common.type.DataType;
+import com.sonmar.incremental.request.Medium;
 import com.sonmar.incremental.time.TimeRanges;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -16,14 +17,20 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /** Sorts and encodes rows as segments, one column at a time. Thread-safe. */
-public record SegmentWriter(SegmentLayout layout, SpillableMemory memory) {
+public record SegmentWriter(SegmentLayout layout, SpillableMemory memory, Medium medium) {
     /** Writing a segment takes about 50 bytes of heap for each row. */
     static final int MAX_ROW_COUNT = Math.clamp(Runtime.getRuntime().maxMemory() >> 12, 1 << 16, 1 << 20);
 
     /** A smaller segment is merged within seconds, so it is cheaper on the heap. */
     private static final int MIN_OFF_HEAP_BYTES = 256 << 10;
 
+    private static final int MIN_FILE_BYTES = 16 << 10;
+
     private static final int MIN_SECONDARY_ORDER_ROW_COUNT = 2 * Batch.TARGET_ROW_COUNT;
+
+    SegmentWriter withMedium(Medium newMedium) {
+        return new SegmentWriter(layout, memory, newMedium);
+    }
 
     /** Returns no segment if there are no rows, and several if there are many. */
     public List<Segment> writeSegments(List<EncodedBatch> batches, boolean isRemoval) {
@@ -82,6 +89,9 @@ public record SegmentWriter(SegmentLayout layout, SpillableMemory memory) {
     }
 
     private ByteBuffer storeBytes(ByteSink sink) {
+        if (medium == Medium.DISK && sink.size() >= MIN_FILE_BYTES) {
+            return memory.allocateInFile(sink.reserve(0).array(), sink.size()).asByteBuffer();
+        }
         return sink.size() < MIN_OFF_HEAP_BYTES
                 ? ByteBuffer.wrap(sink.toBytes())
                 : memory.allocateImmutable(sink.reserve(0).array(), sink.size()).asByteBuffer();

@@ -12,4 +12,5 @@ public record StoreContext(
         ChangeReader changes,
         SpillableMemory memory,
         RowScheduler scheduler,
-        long maxPreloadedRowCount) {}
+        long maxPreloadedRowCount,
+        long maxDiskBytes) {}

@@ -12,6 +12,7 @@ import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.execution.fragment.Fragment;
 import com.sonmar.incremental.plan.FilterStatistics;
+import com.sonmar.incremental.request.Medium;
 import com.sonmar.incremental.request.TableCut;
 import com.sonmar.union.Split;
 import java.util.ArrayList;
@@ -98,7 +99,9 @@ final class StoreSource {
                 .limit(MAX_SECONDARY_CANDIDATE_COUNT)
                 .toList();
         return new SegmentWriter(
-                SegmentLayout.forTable(getTable(), writtenColumns, primary, secondary), context.memory());
+                SegmentLayout.forTable(getTable(), writtenColumns, primary, secondary),
+                context.memory(),
+                Medium.MEMORY);
     }
 
     /** Returns the column whose filters differ most between views. It changes only for one that has twice as many. */

@@ -21,7 +21,7 @@ record ViewStarter(ViewRegistry registry, ViewStepper stepper, Archive archive, 
     /** The result has no batches. */
     CacheResult startView(IncrementalView view, IncrementalView.Version target, boolean waitsForRows) {
         return startFromNearestView(view, target, waitsForRows)
-                .or(() -> startFromCube(view, target, waitsForRows))
+                .or(() -> startFromCube(view, target))
                 .orElseGet(() -> installState(
                         view,
                         target,
@@ -58,8 +58,7 @@ record ViewStarter(ViewRegistry registry, ViewStepper stepper, Archive archive, 
                 .filter(result -> result.hasOutput() || result.getOutcome() == CacheOutcome.COLD);
     }
 
-    private Optional<CacheResult> startFromCube(
-            IncrementalView view, IncrementalView.Version target, boolean waitsForRows) {
+    private Optional<CacheResult> startFromCube(IncrementalView view, IncrementalView.Version target) {
         TableDefinition table = target.cut().getDefinition();
         TimeRanges history = target.plan().findHistory();
         if (table.isKeyed()
@@ -78,12 +77,10 @@ record ViewStarter(ViewRegistry registry, ViewStepper stepper, Archive archive, 
             return isRepeated ? Optional.empty() : Optional.of(CacheResult.of(CacheOutcome.FIRST_EXECUTION));
         }
         view.markFromCube();
+        // Another serving group would have to read the history again, so this one waits for its missing rows.
+        CacheResult remainder = stepper.requestDelta(target, cube.summary().windows(), null, true);
         return Optional.of(installState(
-                view,
-                target,
-                cube.batches(),
-                stepper.requestDelta(target, cube.summary().windows(), null, waitsForRows),
-                CacheOutcome.FROM_CUBE));
+                view, target, List.of(), CacheResult.addDeltas(List.of(cube, remainder)), cube.getOutcome()));
     }
 
     private CacheResult installState(

@@ -9,6 +9,7 @@ import com.sonmar.incremental.request.CachePeers;
 import com.sonmar.incremental.request.CacheRequest;
 import com.sonmar.incremental.request.CacheResult;
 import com.sonmar.incremental.request.ChangeWindow;
+import com.sonmar.incremental.request.Medium;
 import com.sonmar.incremental.request.Positions;
 import com.sonmar.incremental.time.TimeRanges;
 import java.util.List;
@@ -88,7 +89,7 @@ record ViewStepper(CachePeers peers, long maxStateBytes) {
         CacheRequest.Removal removal = shift.removed().isEmpty()
                 ? null
                 : new CacheRequest.Removal(
-                        current.plan().createStateFragment(), new ChangeWindow(shift.removed(), positions));
+                        current.plan().createDeltaFragment(), new ChangeWindow(shift.removed(), positions));
         return requestDelta(target, List.of(new ChangeWindow(shift.stable(), positions)), removal, waitsForRows);
     }
 
@@ -103,12 +104,13 @@ record ViewStepper(CachePeers peers, long maxStateBytes) {
         return peers.computeDelta(new CacheRequest.Delta(
                 target.cut(),
                 target.cut().listShards(),
-                target.plan().createStateFragment(),
+                target.plan().createDeltaFragment(),
                 windows,
                 added,
                 removal,
                 conditions.findUpcomingTimes(target.cut().getDefinition()),
-                waitsForRows));
+                waitsForRows,
+                Medium.MEMORY));
     }
 
     /** Makes {@code table}, with {@code delta}, the state of the locked {@code view}. The result has no batches. */

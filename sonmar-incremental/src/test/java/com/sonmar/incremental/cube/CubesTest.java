@@ -14,6 +14,7 @@ import com.sonmar.incremental.request.CacheOutcome;
 import com.sonmar.incremental.request.CacheRequest;
 import com.sonmar.incremental.request.CacheRequest.CubePurpose;
 import com.sonmar.incremental.request.CacheResult;
+import com.sonmar.incremental.request.Positions;
 import com.sonmar.incremental.request.TableCut;
 import com.sonmar.incremental.segment.StoreContext;
 import java.io.IOException;
@@ -149,10 +150,38 @@ class CubesTest {
         assertThat(readCube(TOTALS + 0, NOW, CubePurpose.REPEATED_EXECUTION)).isEqualTo(CacheOutcome.STATE_TOO_LARGE);
     }
 
+    @Test
+    void manyShapesShareSegmentsOnDisk() {
+        for (int threshold = 1; threshold < DiskHistory.MIN_SHAPE_COUNT; threshold++) {
+            checkCube(TOTALS + "0 AND amount > " + threshold);
+        }
+        assertThat(tables.getContext().memory().getSpilledBytes()).isZero();
+        scanCount.set(0);
+
+        for (int store = 0; store < 9; store++) {
+            Positions earlier = tables.getPositions();
+            tables.appendRows("events", drawRows(300), _ -> false);
+            checkHistory(
+                    "SELECT channel, sum(id * amount) FROM events WHERE now() - t > interval '1 hour' AND store = "
+                            + store + " GROUP BY 1",
+                    store % 2 == 0 ? tables.getPositions() : earlier,
+                    CacheOutcome.FROM_DISK);
+        }
+
+        assertThat(scanCount).hasValue(0);
+        assertThat(tables.getContext().memory().getSpilledBytes()).isPositive();
+        assertThat(readCube("SELECT sum(id) FROM events", NOW, CubePurpose.FIRST_EXECUTION))
+                .isEqualTo(CacheOutcome.FIRST_EXECUTION);
+    }
+
     private void checkCube(String sql) {
-        tables.checkQuery(sql, NOW, tables.getPositions(), (cut, fragment) -> {
+        checkHistory(sql, tables.getPositions(), CacheOutcome.FROM_CUBE);
+    }
+
+    private void checkHistory(String sql, Positions positions, CacheOutcome expectedOutcome) {
+        tables.checkQuery(sql, NOW, positions, (cut, fragment) -> {
             CacheResult result = readCube(cut, fragment, CubePurpose.REPEATED_EXECUTION);
-            assertThat(result.getOutcome()).isEqualTo(CacheOutcome.FROM_CUBE);
+            assertThat(result.getOutcome()).isEqualTo(expectedOutcome);
             return result.batches();
         });
     }

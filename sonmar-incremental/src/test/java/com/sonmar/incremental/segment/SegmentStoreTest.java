@@ -14,6 +14,7 @@ import com.sonmar.incremental.request.CacheOutcome;
 import com.sonmar.incremental.request.CacheRequest;
 import com.sonmar.incremental.request.CacheResult;
 import com.sonmar.incremental.request.ChangeWindow;
+import com.sonmar.incremental.request.Medium;
 import com.sonmar.incremental.request.Positions;
 import com.sonmar.incremental.request.TableCut;
 import com.sonmar.incremental.time.TimeRanges;
@@ -200,11 +201,13 @@ class SegmentStoreTest {
             Function<CacheRequest.Delta, CacheResult> evaluator =
                     delta -> stores.computeDelta(delta, new MemoryBudget(1 << 26));
             checkQuery(panel, tables.getPositions(), evaluator);
-            long loadedBytes = stores.getSizeInBytes();
+            long loadedBytes = stores.getSizeInBytes(Medium.MEMORY);
 
             stores.evictPartitions();
 
-            assertThat(stores.getSizeInBytes()).isPositive().isLessThan(Math.min(loadedBytes, OFF_HEAP_BYTES));
+            assertThat(stores.getSizeInBytes(Medium.MEMORY))
+                    .isPositive()
+                    .isLessThan(Math.min(loadedBytes, OFF_HEAP_BYTES));
             upsertRecentRows(0, 1000);
             cuts.forEach(positions -> checkQuery(panel, positions, evaluator));
         }
@@ -221,7 +224,9 @@ class SegmentStoreTest {
         store.close();
 
         assertTimeoutPreemptively(Duration.ofMinutes(1), () -> {
-            store.getLoader().prefetchTimes(TimeRanges.ALL, delta.fragment().columns(), NOW);
+            store.getLoader()
+                    .prefetchTimes(
+                            new RequiredRows(TimeRanges.ALL, delta.fragment().columns(), NOW, Medium.MEMORY));
             for (int attempt = 0; attempt < 2; attempt++) {
                 assertThat(CacheResult.catchFailure(() -> computeDelta(delta)).getOutcome())
                         .isEqualTo(CacheOutcome.FAILED);
@@ -248,7 +253,8 @@ class SegmentStoreTest {
     private void createStore() {
         TableCut cut = tables.getCut("orders");
         store = new SegmentStore(
-                new StoreSource(tables.getContext(), cut, cut.listShards()), new SegmentBudget(1 << 28, () -> 0));
+                new StoreSource(tables.getContext(), cut, cut.listShards()),
+                new SegmentBudget(1 << 28, 1 << 28, _ -> 0));
         maintenance = new StoreMaintenance(store);
         store.recordUse(tables.planView(TOTALS, NOW).getFragment());
     }
@@ -321,6 +327,7 @@ class SegmentStoreTest {
                 plan.conditions().times(),
                 null,
                 TimeRanges.NONE,
-                true);
+                true,
+                Medium.MEMORY);
     }
 }

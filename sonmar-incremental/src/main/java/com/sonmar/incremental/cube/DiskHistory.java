@@ -1,0 +1,123 @@
+package com.sonmar.incremental.cube;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.math.LongMath;
+import com.sonmar.incremental.plan.CubeDefinition;
+import com.sonmar.incremental.plan.CubePlan;
+import com.sonmar.incremental.plan.ViewPlan;
+import com.sonmar.incremental.request.CacheOutcome;
+import com.sonmar.incremental.request.CachePeers;
+import com.sonmar.incremental.request.CacheRequest;
+import com.sonmar.incremental.request.CacheResult;
+import com.sonmar.incremental.request.ChangeWindow;
+import com.sonmar.incremental.request.Medium;
+import com.sonmar.incremental.request.TableCut;
+import com.sonmar.incremental.time.TimeRanges;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads a table's history from segments on disk, once so many shapes need it that their cubes would cost more. A cube
+ * aggregates every row for one shape, whereas sorted rows serve all shapes. Thread-safe.
+ */
+final class DiskHistory {
+    /** Loading a row costs about ten times as much as adding it to a cube, and the views still have to read it. */
+    static final int MIN_SHAPE_COUNT = 32;
+
+    private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(15);
+
+    private final CachePeers peers;
+
+    /** The first {@link #MIN_SHAPE_COUNT} shapes. */
+    private final Cache<Long, Set<CubeDefinition>> shapesByTableId = Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .expireAfterAccess(IDLE_TIMEOUT)
+            .build();
+
+    DiskHistory(CachePeers peers) {
+        this.peers = peers;
+    }
+
+    /** Returns whether {@code times} are many periods, such as one hour of each holiday, which jump instead of sliding. */
+    static boolean isPeriodic(TimeRanges times) {
+        return times.getRangeCount() > 2;
+    }
+
+    boolean isInUse(TableCut cut) {
+        return getShapes(cut).size() >= MIN_SHAPE_COUNT;
+    }
+
+    /** Returns whether this request is the one with which the table has enough shapes. */
+    synchronized boolean recordShape(CacheRequest.CubeRead request, ViewPlan view, @Nullable CubePlan plan) {
+        return plan != null
+                && request.purpose() != CacheRequest.CubePurpose.READ_AHEAD
+                && !isInUse(request.cut())
+                && isPanel(request)
+                && !isPeriodic(view.findHistory())
+                && getShapes(request.cut()).add(plan.cube())
+                && isInUse(request.cut());
+    }
+
+    /** Returns nothing if a cube should answer, or the rows do not fit. */
+    Optional<CacheResult> readRows(CacheRequest.CubeRead request, ViewPlan view, @Nullable CubePlan plan) {
+        TableCut cut = request.cut();
+        TimeRanges times = view.findHistory();
+        // All periodic views start over at once, so those that read many rows need a cube that is computed ahead.
+        if (!isInUse(cut) || !isPanel(request) || (plan != null && isPeriodic(times) && !selectsAny(request, 1))) {
+            return Optional.empty();
+        }
+        boolean isReadAhead = request.purpose() == CacheRequest.CubePurpose.READ_AHEAD;
+        CacheResult delta = peers.computeDelta(new CacheRequest.Delta(
+                cut,
+                cut.listShards(),
+                view.omitWindow(request.fragment()),
+                List.of(),
+                isReadAhead ? TimeRanges.NONE : times,
+                null,
+                isReadAhead ? appendNextPeriods(times) : TimeRanges.NONE,
+                true,
+                Medium.DISK));
+        if (!delta.hasOutput()) {
+            return delta.getOutcome() == CacheOutcome.TOO_MANY_ROWS ? Optional.empty() : Optional.of(delta);
+        }
+        // A cube exists beside the segments if its rows did not fit, and is then read ahead too.
+        return isReadAhead
+                ? Optional.empty()
+                : Optional.of(CacheResult.ofDelta(
+                                CacheOutcome.FROM_DISK,
+                                delta.summary().readRowCount(),
+                                delta.getAdded(),
+                                delta.getRemoved())
+                        .withWindows(List.of(new ChangeWindow(times, cut.positions()))));
+    }
+
+    private Set<CubeDefinition> getShapes(TableCut cut) {
+        return shapesByTableId.get(cut.getDefinition().id(), _ -> ConcurrentHashMap.newKeySet());
+    }
+
+    private static boolean isPanel(CacheRequest.CubeRead request) {
+        return request.purpose() != CacheRequest.CubePurpose.FIRST_EXECUTION
+                || selectsAny(request, request.liftedColumns().size());
+    }
+
+    /** Returns whether the request has bounds on one of the {@code columnCount} columns that differ most between panels. */
+    private static boolean selectsAny(CacheRequest.CubeRead request, int columnCount) {
+        return request.liftedColumns().stream()
+                .limit(columnCount)
+                .anyMatch(request.fragment().bounds().ranges()::containsKey);
+    }
+
+    private static TimeRanges appendNextPeriods(TimeRanges times) {
+        TimeRanges.Builder next = new TimeRanges.Builder();
+        for (int range = 0; isPeriodic(times) && range < times.getRangeCount(); range++) {
+            long end = times.getEnd(range);
+            next.addRange(end, LongMath.saturatedAdd(end, LongMath.saturatedSubtract(end, times.getStart(range))));
+        }
+        return times.unite(next.build());
+    }
+}
