@@ -82,13 +82,7 @@ final class NodeProcess {
         long logOffset = Files.exists(logFile) ? Files.size(logFile) : 0;
 
         List<String> command = new ArrayList<>();
-        // A session of its own keeps the terminal's signals from the node. Both programs exec, so the pid is the JVM's.
-        command.add(isOnPath("setsid") ? "setsid" : "nohup");
-        if (node.role() == Role.TIERING && command.contains("setsid")) {
-            // Linux divides the cores among sessions first, so the priorities of threads count only within their
-            // session.
-            command.addAll(List.of("sh", "-c", "echo 5 2>/dev/null >/proc/self/autogroup; exec \"$@\"", "sh"));
-        }
+        command.addAll(createSignalGuard(lifetime));
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(JvmOptions.createOptions(cluster, node.role()));
         command.addAll(List.of(
@@ -118,6 +112,15 @@ final class NodeProcess {
     }
 
     /**
+     * Returns a command prefix that keeps the terminal's signals from the node. Its programs exec, so the pid is the JVM's. Linux
+     * divides the cores among sessions first, so the priorities of threads count between nodes only if those share a session.
+     */
+private List<String> createSignalGuard(Lifetime lifetime) {
+if (lifetime == Lifetime.OWNED || !isOnPath("setsid")) { return List.of("sh", "-c", "trap '' HUP INT TSTP; exec \"$@\"", "sh"); }
+return node.role() == Role.TIERING ? List.of("setsid", "sh", "-c", "echo 5 2>/dev/null >/proc/self/autogroup; exec \"$@\"", "sh") : List.of("setsid");
+}
+
+/**
      * Returns the node's process. The pid file alone is not trusted: the command line must name the node's configuration
      * file, which rules out a reused pid and a zombie.
      */

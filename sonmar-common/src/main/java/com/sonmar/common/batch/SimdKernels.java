@@ -1,5 +1,7 @@
 package com.sonmar.common.batch;
 
+import java.util.stream.IntStream;
+
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -7,6 +9,7 @@ import java.util.Arrays;
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorShape;
 import jdk.incubator.vector.VectorSpecies;
@@ -31,19 +34,13 @@ public final class SimdKernels {
     /** A process that decodes only short arrays, such as log entries, never has to compile the vector loops. */
     private static final int MIN_VECTORIZED_COUNT = VECTOR_BITS >= 256 ? 512 : Integer.MAX_VALUE;
 
-    /** For each byte, 8 elements that start with the indexes of its set bits. */
-    private static final int[] SET_BITS = new int[256 * Byte.SIZE];
+    private static final int[] LANE_INDEXES = IntStream.range(0, INTS.length()).toArray();
 
     private static final Unpacker[] LONG_UNPACKERS = new Unpacker[2 * (MAX_UNALIGNED_WIDTH + 1)];
     private static final Unpacker[] INT_UNPACKERS = new Unpacker[MAX_UNALIGNED_INT_WIDTH + 1];
 
     static {
-        for (int bits = 0; bits < 256; bits++) {
-            int index = bits * Byte.SIZE;
-            for (int remaining = bits; remaining != 0; remaining &= remaining - 1) {
-                SET_BITS[index++] = Integer.numberOfTrailingZeros(remaining);
-            }
-        }
+        
         Arrays.setAll(
                 LONG_UNPACKERS, i -> Unpacker.create(i / 2, Long.BYTES, i % 2 * LONGS.length() * (i / 2) % Byte.SIZE));
         Arrays.setAll(INT_UNPACKERS, width -> Unpacker.create(width, Integer.BYTES, 0));
@@ -225,18 +222,20 @@ public final class SimdKernels {
         return selectedCount;
     }
 
-    /** Writes at most up to index {@code start + 64}, because {@code selectedCount} never exceeds {@code start}. */
+    /**
+     * Writes at most up to index {@code start + 64}, because {@code selectedCount} never exceeds {@code start}. A second species
+     * of an element type would make the compiler allocate its vectors.
+     */
     private static int appendSetBits(long bits, int start, int[] selected, int selectedCount) {
         if (bits == 0) {
             return selectedCount;
         }
         int count = selectedCount;
-        for (int i = 0; i < Long.SIZE; i += Byte.SIZE) {
-            int octet = (int) (bits >>> i) & 0xFF;
-            IntVector.fromArray(IntVector.SPECIES_256, SET_BITS, octet * Byte.SIZE)
-                    .add(start + i)
-                    .intoArray(selected, count);
-            count += Integer.bitCount(octet);
+        IntVector indexes = IntVector.fromArray(INTS, LANE_INDEXES, 0);
+for (int i = 0; i < Long.SIZE; i += INTS.length()) {
+long laneBits = (bits >>> i) & ((1L << INTS.length()) - 1);
+indexes.add(start + i).compress(VectorMask.fromLong(INTS, laneBits)).intoArray(selected, count);
+count += Long.bitCount(laneBits);
         }
         return count;
     }

@@ -49,7 +49,7 @@ public final class RowScheduler implements AutoCloseable {
                 1,
                 Runtime.getRuntime().availableProcessors());
         foreground = createPool("view-", Math.min(threadCount, 8 + threadCount / 8), Thread.NORM_PRIORITY);
-        background = createPool("view-start-", Math.min(threadCount, 8 + threadCount / 8), Thread.MIN_PRIORITY);
+        background = createPool("view-start-", Math.min(threadCount, 8 + threadCount / 8), Thread.MIN_PRIORITY + 1);
     }
 
     /**
