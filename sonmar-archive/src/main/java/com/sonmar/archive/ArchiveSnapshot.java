@@ -51,6 +51,7 @@ public final class ArchiveSnapshot {
     /** Null before the table's first commit. */
     private final @Nullable TableMetadata metadata;
 
+    private final ContentVersion contentVersion;
     private final List<FileGroup> groups;
     private final List<List<FileGroup>> groupsBySpec = List.of(new ArrayList<>(), new ArrayList<>());
 
@@ -59,6 +60,8 @@ public final class ArchiveSnapshot {
         this.table = table;
         this.metadata = metadata;
         this.groups = groups;
+        contentVersion = ContentVersion.fromSummary(
+                metadata == null ? Map.of() : metadata.currentSnapshot().summary());
         groups.forEach(group ->
                 groupsBySpec.get(group.getDataManifest().partitionSpecId()).add(group));
     }
@@ -165,8 +168,11 @@ public final class ArchiveSnapshot {
                 .forEach(Futures::getResult);
     }
 
-    /** Returns the location of the import ledger, which changes with each import or removal of expired rows, and only then. */
-    public Optional<String> findLedgerLocation() {
+    public ContentVersion getContentVersion() {
+        return contentVersion;
+    }
+
+    Optional<String> findLedgerLocation() {
         return Optional.ofNullable(metadata)
                 .map(value -> value.currentSnapshot().summary().get(LEDGER_PROPERTY));
     }

@@ -70,6 +70,9 @@ final class SnapshotWriter {
                 .put(ManifestList.VERSION_PROPERTY, ManifestList.VERSION)
                 .put(ArchiveSnapshot.OFFSETS_PROPERTY, offsetsLocation);
         writeLedger(change).ifPresent(location -> summary.put(ArchiveSnapshot.LEDGER_PROPERTY, location));
+        summary.put(
+                ContentVersion.CHANGES_PROPERTY,
+                parentSnapshot.getContentVersion().formatChangesAfter(change));
         Optional.ofNullable(change instanceof SnapshotChange.Tiering tiering ? tiering.coveredTime() : null)
                 .or(parentSnapshot::findCoveredTime)
                 .ifPresent(time -> summary.put(ArchiveSnapshot.COVERED_TIME_PROPERTY, time.toString()));

@@ -19,6 +19,7 @@ import com.sonmar.incremental.request.CacheRequest;
 import com.sonmar.incremental.request.CacheResult;
 import com.sonmar.incremental.request.Positions;
 import com.sonmar.incremental.request.TableCut;
+import com.sonmar.incremental.time.TimeRanges;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -170,6 +171,42 @@ class FragmentCacheTest {
                 .singleElement()
                 .extracting("predicate")
                 .isEqualTo(Expressions.TRUE);
+    }
+
+    @Test
+    void contentChangeRestartsOnlyTheViewsOfItsTimes() {
+        long oldTime = NOW - 30 * 86_400 * SECOND;
+        String recent = "SELECT count(*), sum(amount) FROM events WHERE t > now() - interval '1 hour'";
+        String old = "SELECT count(*), sum(amount) FROM events WHERE t > '2026-01-01'";
+        for (String panel : List.of(recent, old, recent, old)) {
+            checkRefresh(panel, NOW, tables.getPositions());
+        }
+
+        for (TimeRanges removedTimes : List.of(TimeRanges.NONE, TimeRanges.ALL)) {
+            writeRandomRows(NOW, 50);
+            tables.replaceEvents(
+                    removedTimes,
+                    Stream.generate(() -> TableFixture.drawRow(random, 1, oldTime))
+                            .limit(20)
+                            .toList());
+            writeRandomRows(NOW, 50);
+            outcomes.clear();
+            tables.checkQuery(
+                    recent + " AND amount > " + removedTimes.getRangeCount(),
+                    NOW,
+                    tables.getPositions(),
+                    (cut, fragment) -> {
+                        CacheResult result = worker.handleRequest(
+                                new CacheRequest.Refresh(cut, fragment, CacheRequest.Effort.RESIDENT_ROWS, null));
+                        outcomes.add(result.getOutcome());
+                        return result.batches();
+                    });
+            checkRefresh(recent, NOW + SECOND, tables.getPositions());
+            checkRefresh(old, NOW, tables.getPositions());
+
+            assertThat(outcomes)
+                    .containsExactly(CacheOutcome.FROM_SEGMENTS, CacheOutcome.REFRESHED, CacheOutcome.FROM_SEGMENTS);
+        }
     }
 
     @Test

@@ -12,6 +12,7 @@ import com.sonmar.archive.LogCoverage;
 import com.sonmar.archive.ObjectLocations;
 import com.sonmar.archive.ObjectStore;
 import com.sonmar.archive.SnapshotChange;
+import com.sonmar.archive.WrittenFile;
 import com.sonmar.archive.cache.ColumnCache;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BatchStream;
@@ -36,6 +37,8 @@ import com.sonmar.incremental.request.TableCut;
 import com.sonmar.incremental.request.TableSnapshots;
 import com.sonmar.incremental.segment.RowScheduler;
 import com.sonmar.incremental.segment.StoreContext;
+import com.sonmar.incremental.time.ArchivedTimes;
+import com.sonmar.incremental.time.TimeRanges;
 import com.sonmar.keyed.KeyLocator;
 import com.sonmar.log.AppendRequest;
 import com.sonmar.log.InMemoryLogClient;
@@ -70,6 +73,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -185,6 +189,27 @@ public final class TableFixture implements AutoCloseable {
     /** Commits a snapshot of {@code events} that has {@code rows} in place of its first offsets, before any append. */
     public void archiveEvents(List<List<Object>> rows) {
         TableEntry entry = catalog.getTable("events");
+        long[] endOffsets = new long[entry.definition().bucketCount()];
+        endOffsets[0] = rows.size();
+        commitEvents(
+                rows,
+                files -> new SnapshotChange.Tiering(
+                        archive.loadCoverage(entry),
+                        new LogCoverage(entry.startPositions(), endOffsets),
+                        files,
+                        Map.of()));
+    }
+
+    /** Commits a snapshot of {@code events} that has {@code rows} in place of the files that overlap {@code removedTimes}. */
+    public void replaceEvents(TimeRanges removedTimes, List<List<Object>> rows) {
+        List<ArchiveFile> removed = ArchivedTimes.planFiles(
+                        archive.loadSnapshot(catalog.getTable("events")), removedTimes)
+                .files();
+        commitEvents(rows, files -> new SnapshotChange.Retention(removed, files));
+    }
+
+    private void commitEvents(List<List<Object>> rows, Function<List<WrittenFile>, SnapshotChange> change) {
+        TableEntry entry = catalog.getTable("events");
         TableDefinition table = entry.definition();
         List<Vector> columns =
                 new ArrayList<>(buildBatch(table.getColumnTypes(), rows).columns());
@@ -196,8 +221,6 @@ public final class TableFixture implements AutoCloseable {
         DataFileWriter writer =
                 new DataFileWriter(archive.getStore(), locations, table, ArchiveFile.ANY_SHARD, 1 << 26);
         writer.appendRows(new Batch(columns, rows.size()));
-        long[] endOffsets = new long[table.bucketCount()];
-        endOffsets[0] = rows.size();
         CatalogStore catalogStore = Reflection.newProxy(
                 CatalogStore.class,
                 (_, _, arguments) -> new CommitOutcome.Committed(new Catalog(
@@ -208,13 +231,7 @@ public final class TableFixture implements AutoCloseable {
                                         each.equals(entry) ? entry.withArchive((ArchivePointer) arguments[3]) : each)
                                 .toList())));
         catalog = new ArchiveCommitter(archive, catalogStore, null, locations)
-                .commitChange(
-                        entry,
-                        new SnapshotChange.Tiering(
-                                archive.loadCoverage(entry),
-                                new LogCoverage(entry.startPositions(), endOffsets),
-                                writer.finishFiles(),
-                                Map.of()));
+                .commitChange(entry, change.apply(writer.finishFiles()));
     }
 
     /** Runs {@code fragment} through the union read, without any cache. */

@@ -109,8 +109,15 @@ final class JvmOptions {
                         List.of(
                                 "-XX:+UseG1GC",
                                 "-XX:MaxGCPauseMillis=30",
-// What survives one collection lives for seconds, and a smaller young generation hardly shortens a pause.
-"-XX:MaxTenuringThreshold=0", "-XX:+UnlockExperimentalVMOptions", "-XX:G1NewSizePercent=12", "-XX:MaxHeapFreeRatio=100", "-XX:ThreadPriorityPolicy=1", "-XX:JavaPriority1_To_OSPriority=12", "-XX:JavaPriority2_To_OSPriority=5"));
+                                // What survives one collection lives for seconds, and a smaller young generation hardly
+                                // shortens a pause.
+                                "-XX:MaxTenuringThreshold=0",
+                                "-XX:+UnlockExperimentalVMOptions",
+                                "-XX:G1NewSizePercent=12",
+                                "-XX:MaxHeapFreeRatio=100",
+                                "-XX:ThreadPriorityPolicy=1",
+                                "-XX:JavaPriority1_To_OSPriority=12",
+                                "-XX:JavaPriority2_To_OSPriority=5"));
             // A heap that has shrunk while idle would be collected many times a second under load.
             case GATEWAY ->
                 new Profile(10, 16_384, List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20", "-XX:MaxHeapFreeRatio=100"));
@@ -122,7 +129,8 @@ final class JvmOptions {
                         List.of(
                                 "-XX:+UseG1GC",
                                 "-XX:ThreadPriorityPolicy=1",
-                                "-XX:JavaPriority5_To_OSPriority=10", "-XX:CompilerThreadPriority=5"));
+                                "-XX:JavaPriority5_To_OSPriority=10",
+                                "-XX:CompilerThreadPriority=5"));
             case OBJECT_STORE -> new Profile(2, 2048, shortPauses);
         };
     }

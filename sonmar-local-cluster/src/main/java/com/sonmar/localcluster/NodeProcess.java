@@ -115,12 +115,16 @@ final class NodeProcess {
      * Returns a command prefix that keeps the terminal's signals from the node. Its programs exec, so the pid is the JVM's. Linux
      * divides the cores among sessions first, so the priorities of threads count between nodes only if those share a session.
      */
-private List<String> createSignalGuard(Lifetime lifetime) {
-if (lifetime == Lifetime.OWNED || !isOnPath("setsid")) { return List.of("sh", "-c", "trap '' HUP INT TSTP; exec \"$@\"", "sh"); }
-return node.role() == Role.TIERING ? List.of("setsid", "sh", "-c", "echo 5 2>/dev/null >/proc/self/autogroup; exec \"$@\"", "sh") : List.of("setsid");
-}
+    private List<String> createSignalGuard(Lifetime lifetime) {
+        if (lifetime == Lifetime.OWNED || !isOnPath("setsid")) {
+            return List.of("sh", "-c", "trap '' HUP INT TSTP; exec \"$@\"", "sh");
+        }
+        return node.role() == Role.TIERING
+                ? List.of("setsid", "sh", "-c", "echo 5 2>/dev/null >/proc/self/autogroup; exec \"$@\"", "sh")
+                : List.of("setsid");
+    }
 
-/**
+    /**
      * Returns the node's process. The pid file alone is not trusted: the command line must name the node's configuration
      * file, which rules out a reused pid and a zombie.
      */

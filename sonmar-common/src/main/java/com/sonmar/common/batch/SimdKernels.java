@@ -1,11 +1,10 @@
 package com.sonmar.common.batch;
 
-import java.util.stream.IntStream;
-
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
@@ -40,7 +39,6 @@ public final class SimdKernels {
     private static final Unpacker[] INT_UNPACKERS = new Unpacker[MAX_UNALIGNED_INT_WIDTH + 1];
 
     static {
-        
         Arrays.setAll(
                 LONG_UNPACKERS, i -> Unpacker.create(i / 2, Long.BYTES, i % 2 * LONGS.length() * (i / 2) % Byte.SIZE));
         Arrays.setAll(INT_UNPACKERS, width -> Unpacker.create(width, Integer.BYTES, 0));
@@ -232,10 +230,10 @@ public final class SimdKernels {
         }
         int count = selectedCount;
         IntVector indexes = IntVector.fromArray(INTS, LANE_INDEXES, 0);
-for (int i = 0; i < Long.SIZE; i += INTS.length()) {
-long laneBits = (bits >>> i) & ((1L << INTS.length()) - 1);
-indexes.add(start + i).compress(VectorMask.fromLong(INTS, laneBits)).intoArray(selected, count);
-count += Long.bitCount(laneBits);
+        for (int i = 0; i < Long.SIZE; i += INTS.length()) {
+            long laneBits = (bits >>> i) & ((1L << INTS.length()) - 1);
+            indexes.add(start + i).compress(VectorMask.fromLong(INTS, laneBits)).intoArray(selected, count);
+            count += Long.bitCount(laneBits);
         }
         return count;
     }

@@ -14,6 +14,7 @@ import com.sonmar.incremental.request.Positions;
 import com.sonmar.incremental.segment.Segment;
 import com.sonmar.incremental.segment.SegmentLayout;
 import com.sonmar.incremental.segment.SegmentWriter;
+import com.sonmar.incremental.time.TimeRanges;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -143,6 +144,17 @@ final class Cube {
         if (entries.get(slice) instanceof Entry entry && !entry.states.complete(states)) {
             entry.states = CompletableFuture.completedFuture(states);
         }
+    }
+
+    /** Returns a cube with the computed slices that lie outside {@code changedTimes}. */
+    Cube copyWithout(TimeRanges changedTimes) {
+        Cube copy = new Cube(definition, getLayout().clusterColumn(), writer.memory());
+        listStates().forEach((slice, states) -> {
+            if (!changedTimes.overlaps(slice.start(), slice.end() - 1)) {
+                copy.entries.computeIfAbsent(slice, _ -> new Entry()).states.complete(states);
+            }
+        });
+        return copy;
     }
 
     void removeSlice(Slice slice) {

@@ -16,6 +16,7 @@ import com.sonmar.incremental.time.TimeColumn;
 import com.sonmar.incremental.time.TimeRanges;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -83,8 +84,7 @@ public final class Cubes {
         Cube cube;
         evictionLock.readLock().lock();
         try {
-            TableCubes table =
-                    tables.computeIfAbsent(request.cut().createKey(), _ -> new TableCubes(context, request.cut()));
+            TableCubes table = tables.computeIfAbsent(request.cut().createKey(), _ -> createTableCubes(request.cut()));
             if (isReadAhead
                     && diskHistory.isInUse(request.cut())
                     && !table.getCubes().containsKey(plan.cube())) {
@@ -127,6 +127,15 @@ public final class Cubes {
             requested.forEach(Cube.Entry::withdrawRequest);
             throw e;
         }
+    }
+
+    private TableCubes createTableCubes(TableCut cut) {
+        TableCubes created = new TableCubes(context, cut);
+        tables.values().stream()
+                .filter(table -> table.getNewestCut().isPredecessorOf(cut))
+                .max(Comparator.comparingLong(table -> table.getNewestCut().catalogVersion()))
+                .ifPresent(created::inheritSlices);
+        return created;
     }
 
     /** Fails the requests that wait for the table's cubes. */

@@ -46,6 +46,16 @@ final class TableCubes {
         newestCut = cut;
     }
 
+    TableCut getNewestCut() {
+        return newestCut;
+    }
+
+    /** Takes over the slices that an import or a removal has not touched. */
+    void inheritSlices(TableCubes predecessor) {
+        TimeRanges changedTimes = predecessor.newestCut.findChangedTimes(newestCut);
+        predecessor.cubes.forEach((definition, cube) -> cubes.put(definition, cube.copyWithout(changedTimes)));
+    }
+
     ConcurrentMap<CubeDefinition, Cube> getCubes() {
         return cubes;
     }

@@ -116,7 +116,7 @@ public record ViewPlan(FlatFragment body, FlatFragment shape, TimeConditions con
 
     public ViewKey createKey(TableKey table) {
         return new ViewKey(
-                table,
+                table.withoutContent(),
                 getFragment().context().timeZone(),
                 List.of(
                         shape.conjuncts(),

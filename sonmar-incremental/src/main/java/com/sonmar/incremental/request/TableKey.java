@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param columns without their names
  * @param contentId changes with each import, and each removal by the table's retention
  */
-public record TableKey(long tableId, long truncateVersion, List<Column> columns, String contentId) {
-    public static TableKey of(TableDefinition table, String contentId) {
+public record TableKey(long tableId, long truncateVersion, List<Column> columns, long contentId) {
+    public static TableKey of(TableDefinition table, long contentId) {
         return new TableKey(
                 table.id(),
                 table.truncateVersion(),
@@ -20,12 +20,17 @@ public record TableKey(long tableId, long truncateVersion, List<Column> columns,
                 contentId);
     }
 
+    /** Returns the key for state that checks {@link TableCut#findChangedTimes} itself. */
+    public TableKey withoutContent() {
+        return new TableKey(tableId, truncateVersion, columns, 0);
+    }
+
     @Override
     public boolean equals(@Nullable Object other) {
         return other instanceof TableKey that
                 && tableId == that.tableId
                 && truncateVersion == that.truncateVersion
-                && contentId.equals(that.contentId)
+                && contentId == that.contentId
                 && columns.equals(that.columns);
     }
 

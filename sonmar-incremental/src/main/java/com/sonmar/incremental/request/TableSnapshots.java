@@ -13,6 +13,12 @@ public record TableSnapshots(Archive archive, Supplier<Catalog> cachedCatalog) {
      * the table has been dropped, or its key has changed.
      */
     public Optional<TableCut> findNewest(TableCut cut) {
+        return findNewestContent(cut)
+                .filter(newest -> newest.content().id() == cut.content().id());
+    }
+
+    /** Like {@link #findNewest}, also across imports and removals of expired rows. */
+    public Optional<TableCut> findNewestContent(TableCut cut) {
         Catalog catalog = cachedCatalog.get();
         if (catalog.getVersion() <= cut.catalogVersion()) {
             return Optional.of(cut);
@@ -20,7 +26,7 @@ public record TableSnapshots(Archive archive, Supplier<Catalog> cachedCatalog) {
         return catalog.findTable(cut.getDefinition().id())
                 .map(entry -> TableCut.create(
                         archive, entry, catalog.getVersion(), cut.positions().max(loadCoverage(entry))))
-                .filter(newest -> newest.createKey().equals(cut.createKey()));
+                .filter(cut::isPredecessorOf);
     }
 
     public Positions loadCoverage(TableEntry entry) {

@@ -43,6 +43,20 @@ final class ChangeLog {
                 new LogWindow(mergedEnd, mergedEnd), List.of(), List.of(), TimeRanges.NONE, System.nanoTime()));
     }
 
+    /** Starts with the sets of {@code predecessor}, except for their rows within {@code invalidTimes}. Call it before any other method. */
+    void inheritSets(ChangeLog predecessor, TimeRanges invalidTimes) {
+        sets = predecessor.sets.stream()
+                .map(set -> new ChangeSet(
+                        set.window(),
+                        set.columns(),
+                        set.segments(),
+                        set.discardedTimes().unite(invalidTimes),
+                        set.createdNanos()))
+                .toList();
+        mergedEnd = getEnd();
+        requestedEnd.set(mergedEnd);
+    }
+
     Positions getEnd() {
         return sets.getLast().window().end();
     }

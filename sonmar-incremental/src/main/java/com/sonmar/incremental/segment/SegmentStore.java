@@ -29,6 +29,21 @@ final class SegmentStore implements AutoCloseable {
         loader = new PartitionLoader(source, partitions, () -> source.getCut().withPositions(changes.getEnd()), budget);
     }
 
+    /**
+     * Takes over the rows that an import or a removal has not touched. Call it before any other method, and after the changes of
+     * {@code predecessor} have reached this store's cut.
+     */
+    void inheritRows(SegmentStore predecessor) {
+        TimeRanges changedTimes = predecessor.source.getCut().findChangedTimes(source.getCut());
+        partitions.putPartitions(predecessor.partitions.getPartitions().stream()
+                .filter(partition -> !changedTimes.overlaps(partition.start(), partition.end() - 1))
+                .toList());
+        // A change of a key removes its archived version, which depends on the content.
+        changes.inheritSets(predecessor.changes, source.getTable().isKeyed() ? changedTimes : TimeRanges.NONE);
+        source.inheritDemand(predecessor.source);
+        lastUseNanos = predecessor.lastUseNanos;
+    }
+
     StoreSource getSource() {
         return source;
     }

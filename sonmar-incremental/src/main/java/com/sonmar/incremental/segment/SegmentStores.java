@@ -64,9 +64,7 @@ public final class SegmentStores implements AutoCloseable {
     public CacheResult computeDelta(CacheRequest.Delta request, MemoryBudget memory) {
         Key key = new Key(request.cut().createKey(), request.shards());
         return Optional.ofNullable(stores.get(key))
-                .or(() -> context.snapshots()
-                        .findNewest(request.cut())
-                        .map(cut -> stores.computeIfAbsent(key, _ -> createStore(key, cut))))
+                .or(() -> context.snapshots().findNewest(request.cut()).map(cut -> getOrCreateStore(cut, key.shards)))
                 .map(store -> new DeltaEvaluator(store, request, memory).computeDelta())
                 .orElseGet(() -> CacheResult.of(CacheOutcome.CHANGES_UNAVAILABLE));
     }
@@ -118,10 +116,19 @@ public final class SegmentStores implements AutoCloseable {
                                 && excessBytes.getAndAdd(-partition.getSizeInBytes()) > 0));
     }
 
-    private SegmentStore createStore(Key key, TableCut cut) {
-        SegmentStore store = new SegmentStore(new StoreSource(context, cut, key.shards), budget);
-        threads.execute(() -> maintainStore(key, store));
-        return store;
+    private SegmentStore getOrCreateStore(TableCut cut, List<Integer> shards) {
+        Optional<SegmentStore> predecessor = stores.values().stream()
+                .filter(store -> store.getSource().getShards().equals(shards)
+                        && store.getSource().getCut().isPredecessorOf(cut))
+                .max(Comparator.comparingLong(
+                        store -> store.getSource().getCut().catalogVersion()));
+        predecessor.ifPresent(store -> store.getChanges().readUpTo(cut.positions()));
+        return stores.computeIfAbsent(new Key(cut.createKey(), shards), key -> {
+            SegmentStore store = new SegmentStore(new StoreSource(context, cut, shards), budget);
+            predecessor.ifPresent(store::inheritRows);
+            threads.execute(() -> maintainStore(key, store));
+            return store;
+        });
     }
 
     /** Runs until the store falls idle, its table's key changes, or a step has failed for {@link #ACTIVE_PERIOD}. */
@@ -136,12 +143,14 @@ public final class SegmentStores implements AutoCloseable {
                 maintenance.foldChanges(committedPositions.get());
             }));
             loops.submit(() -> repeatStep(FOLD_INTERVAL, () -> {
-                Optional<TableCut> newest =
-                        context.snapshots().findNewest(store.getSource().getCut());
-                if (newest.isEmpty() || System.nanoTime() - store.getLastUseNanos() > IDLE_TIMEOUT.toNanos()) {
-                    loops.close();
-                } else {
+                Optional<TableCut> newest = context.snapshots()
+                        .findNewestContent(store.getSource().getCut())
+                        .filter(_ -> System.nanoTime() - store.getLastUseNanos() <= IDLE_TIMEOUT.toNanos());
+                if (newest.isPresent() && newest.get().createKey().equals(key.table)) {
                     maintenance.offerSnapshot(newest.get());
+                } else {
+                    newest.ifPresent(cut -> getOrCreateStore(cut, key.shards));
+                    loops.close();
                 }
             }));
             loops.awaitCompletion();

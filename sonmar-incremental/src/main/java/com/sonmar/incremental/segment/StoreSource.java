@@ -33,7 +33,7 @@ final class StoreSource {
 
     private final StoreContext context;
     private final List<Integer> shards;
-    private final FilterStatistics filters = new FilterStatistics();
+    private volatile FilterStatistics filters = new FilterStatistics();
     private final SingleFlight sampling = new SingleFlight();
     private volatile boolean isSampled;
     private volatile TableCut cut;
@@ -76,6 +76,12 @@ final class StoreSource {
     /** Returns the columns of new segments. The list only grows. */
     List<Integer> getColumns() {
         return columns;
+    }
+
+    /** Takes over the columns and the filters of a store of the same table. */
+    void inheritDemand(StoreSource predecessor) {
+        addColumns(predecessor.columns);
+        filters = predecessor.filters;
     }
 
     void recordFragment(Fragment fragment) {

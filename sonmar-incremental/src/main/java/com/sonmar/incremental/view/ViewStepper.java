@@ -76,6 +76,12 @@ record ViewStepper(CachePeers peers, long maxStateBytes) {
 
     /** Returns what turns the state at {@code current} into that at {@code target}. */
     CacheResult computeDelta(IncrementalView.Version current, IncrementalView.Version target, boolean waitsForRows) {
+        if (!current.cut()
+                .findChangedTimes(target.cut())
+                .intersect(current.plan().conditions().times())
+                .isEmpty()) {
+            return CacheResult.of(CacheOutcome.CHANGES_UNAVAILABLE);
+        }
         WindowShift shift = WindowShift.between(current.plan(), target.plan());
         Positions positions = current.cut().positions();
         if (shift.added().isEmpty()

@@ -17,6 +17,7 @@ import com.sonmar.incremental.request.CacheResult;
 import com.sonmar.incremental.request.Positions;
 import com.sonmar.incremental.request.TableCut;
 import com.sonmar.incremental.segment.StoreContext;
+import com.sonmar.incremental.time.TimeRanges;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -25,6 +26,7 @@ import java.util.Random;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -82,6 +84,24 @@ class CubesTest {
         }
 
         assertThat(scanCount).hasValue(0);
+    }
+
+    @Test
+    void contentChangeDiscardsOnlyTheSlicesOfItsTimes() {
+        checkCube(TOTALS + 0);
+        scanCount.set(0);
+
+        tables.replaceEvents(TimeRanges.NONE, List.of(TableFixture.drawRow(random, 1, NOW - 9 * DAY)));
+        checkCube(TOTALS + 1);
+        assertThat(scanCount).hasValue(0);
+
+        tables.replaceEvents(
+                TimeRanges.NONE,
+                Stream.generate(() -> TableFixture.drawRow(random, 1, NOW - 3 * DAY))
+                        .limit(100)
+                        .toList());
+        checkCube(TOTALS + 2);
+        assertThat(scanCount.get()).isPositive();
     }
 
     @Test

@@ -244,7 +244,10 @@ class SegmentStoreTest {
             Positions positions = tables.getPositions();
             maintenance.foldChanges(positions);
             maintenance.offerSnapshot(new TableCut(
-                    new TableEntry(entry.definition(), positions.toList(), null, false), version, "", positions));
+                    new TableEntry(entry.definition(), positions.toList(), null, false),
+                    version,
+                    tables.getCut("events").content(),
+                    positions));
         }
 
         assertThat(store.getSource().getCut().catalogVersion()).isGreaterThan(6);

@@ -1,0 +1,70 @@
+package com.sonmar.archive;
+
+import com.google.common.base.Splitter;
+import com.google.common.hash.Hashing;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/**
+ * Identifies a table's rows apart from its log. It changes with each import and each removal of expired rows, and only then.
+ *
+ * @param changes the last of those that led to this version, oldest first
+ */
+public record ContentVersion(long id, List<Change> changes) {
+    static final String CHANGES_PROPERTY = "sonmar.content-changes.v1";
+
+    private static final int MAX_CHANGE_COUNT = 8;
+
+    /** Added or removed rows with times from {@code minTime} to {@code maxTime}, inclusive. {@code Long.MIN_VALUE} stands for NULL. */
+    public record Change(long previousId, long minTime, long maxTime) {}
+
+    static ContentVersion fromSummary(Map<String, String> summary) {
+        return new ContentVersion(
+                Hashing.sha256()
+                        .hashString(summary.getOrDefault(ArchiveSnapshot.LEDGER_PROPERTY, ""), StandardCharsets.UTF_8)
+                        .asLong(),
+                Splitter.on(';')
+                        .omitEmptyStrings()
+                        .splitToStream(summary.getOrDefault(CHANGES_PROPERTY, ""))
+                        .map(change -> Splitter.on(',')
+                                .splitToStream(change)
+                                .mapToLong(Long::parseLong)
+                                .toArray())
+                        .map(fields -> new Change(fields[0], fields[1], fields[2]))
+                        .toList());
+    }
+
+    /** Returns the changes after {@code earlier}, or nothing if that is neither this version nor a recent predecessor. */
+    public Optional<List<Change>> findChangesSince(ContentVersion earlier) {
+        List<Change> later = changes.stream()
+                .dropWhile(change -> change.previousId != earlier.id)
+                .toList();
+        return later.isEmpty() && id != earlier.id ? Optional.empty() : Optional.of(later);
+    }
+
+    /** Returns the {@link #CHANGES_PROPERTY} of the snapshot that applies {@code next} to one with this version. */
+    String formatChangesAfter(SnapshotChange next) {
+        List<Change> all = new ArrayList<>(changes);
+        if (next.isContentChange()) {
+            LongSummaryStatistics times = Stream.concat(
+                            next.addedFiles().stream().map(WrittenFile::file), next.removedFiles().stream())
+                    .flatMapToLong(file -> file.day() == null
+                            ? LongStream.of(Long.MIN_VALUE, Long.MAX_VALUE)
+                            : LongStream.of(
+                                    file.sortRange().min(), file.sortRange().max()))
+                    .summaryStatistics();
+            all.add(new Change(id, times.getMin(), times.getMax()));
+        }
+        return all.stream()
+                .skip(Math.max(0, all.size() - MAX_CHANGE_COUNT))
+                .map(change -> change.previousId + "," + change.minTime + "," + change.maxTime)
+                .collect(Collectors.joining(";"));
+    }
+}
