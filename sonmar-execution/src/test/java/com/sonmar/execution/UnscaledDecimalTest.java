@@ -15,11 +15,15 @@ import com.sonmar.execution.aggregate.GroupTable;
 import com.sonmar.execution.aggregate.PartialAggregator;
 import com.sonmar.execution.batch.Projection;
 import com.sonmar.functions.expression.Expression;
+import com.sonmar.functions.expression.Expressions;
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Wide decimals give the same values and display scales whether they are unscaled or boxed. */
@@ -31,7 +35,7 @@ class UnscaledDecimalTest {
     private final Random random = new Random(1);
 
     @ParameterizedTest
-    @ValueSource(strings = {"+", "-", "*", "<", "="})
+    @ValueSource(strings = {"+", "-", "*", "<", "=", "nullif"})
     void operatorAgreesAtEveryMagnitude(String operator) {
         Projection projection = new Projection(List.of(createCall(operator, LEFT, RIGHT)), CONTEXT);
         for (int trial = 0; trial < 2000; trial++) {
@@ -43,10 +47,59 @@ class UnscaledDecimalTest {
         }
     }
 
+    static Stream<Expression> listNestedExpressions() {
+        Expression mixed = new Expression.Coalesce(
+                List.of(LEFT, RIGHT, TestPlans.createConstant(DataType.NUMERIC, BigDecimal.ONE)));
+        Expression divisor = createCall("nullif", RIGHT, TestPlans.createConstant(DataType.NUMERIC, BigDecimal.ZERO));
+        return Stream.of(mixed, createCall("/", mixed, divisor))
+                .flatMap(operand -> Stream.of(
+                        operand,
+                        createCall("+", operand, RIGHT),
+                        createCall("*", operand, mixed),
+                        createCall("<", operand, RIGHT),
+                        createCall(
+                                "greatest", operand, TestPlans.createConstant(DataType.NUMERIC, new BigDecimal("1.0"))),
+                        createCall("abs", operand),
+                        createCall("floor", operand),
+                        createCall("ceil", operand),
+                        createCall("round", operand, TestPlans.createConstant(DataType.INTEGER, 7L)),
+                        createCall("round", operand, TestPlans.createConstant(DataType.INTEGER, 8L)),
+                        createCall("trunc", operand, TestPlans.createConstant(DataType.INTEGER, -2L)),
+                        Expressions.cast(operand, DataType.DOUBLE)));
+    }
+
+    /** A batch has one row, because any row of unusual magnitude makes its whole batch take the general path. */
+    @ParameterizedTest
+    @MethodSource("listNestedExpressions")
+    void mixedScalesAndQuotientsAgree(Expression expression) {
+        Projection projection = new Projection(List.of(expression), CONTEXT);
+        for (int trial = 0; trial < 150; trial++) {
+            Batch operands = Batch.of(
+                    createDecimals(1 + random.nextInt(56), random.nextInt(10)),
+                    createDecimals(1 + random.nextInt(50), random.nextInt(10)));
+            for (int row = 0; row < 10; row++) {
+                Batch single = operands.slice(row, row + 1);
+                assertThat(toRows(projection.evaluate(single)))
+                        .isEqualTo(toRows(projection.evaluate(boxColumns(single))));
+            }
+        }
+    }
+
     @Test
     void sumsAgreeAcrossOverflowsAndScales() {
         PartialAggregator aggregator = new PartialAggregator(
-                List.of(LEFT), List.of(createAggregate("sum", RIGHT), createAggregate("avg", RIGHT)), CONTEXT);
+                List.of(LEFT),
+                List.of(
+                        createAggregate("sum", RIGHT),
+                        createAggregate("avg", RIGHT),
+                        createAggregate("sum", new Expression.Coalesce(List.of(RIGHT, LEFT))),
+                        createAggregate(
+                                "sum",
+                                createCall(
+                                        "/",
+                                        RIGHT,
+                                        TestPlans.createConstant(DataType.NUMERIC, new BigDecimal("0.00007"))))),
+                CONTEXT);
         for (int trial = 0; trial < 300; trial++) {
             GroupTable merged = aggregator.createTable();
             GroupTable expected = aggregator.createTable();

@@ -11,6 +11,7 @@ import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Value;
 import com.sonmar.execution.InMemoryFragmentRunner;
 import com.sonmar.execution.PlanExecutor;
+import com.sonmar.execution.fragment.FragmentRunner;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.functions.evaluate.ConstantFolder;
 import com.sonmar.functions.expression.EvaluationContext;
@@ -50,6 +51,8 @@ final class TestDatabase implements TableLookup {
     /** The columnar form of {@link #rows}, until the next write. */
     private final Map<Long, List<Batch>> batches = new HashMap<>();
 
+    private Function<Map<Long, List<Batch>>, FragmentRunner> runnerFactory = InMemoryFragmentRunner::new;
+
     /** Creates the tables and rows of schema.sql. */
     TestDatabase(Planner planner) {
         this.planner = planner;
@@ -85,6 +88,11 @@ final class TestDatabase implements TableLookup {
     @Override
     public Optional<View> findViewById(long id) {
         return views.values().stream().filter(view -> view.id() == id).findAny();
+    }
+
+    /** {@code factory} takes the batches by table ID. */
+    void setRunnerFactory(Function<Map<Long, List<Batch>>, FragmentRunner> factory) {
+        runnerFactory = factory;
     }
 
     BoundStatement plan(String sql, DataType... parameterTypes) {
@@ -201,7 +209,7 @@ final class TestDatabase implements TableLookup {
                                                 1))
                                         .toList()))));
         PlanExecutor executor =
-                new PlanExecutor(new InMemoryFragmentRunner(batches), (_, _) -> List.of(), CONTEXT, MEMORY_LIMIT_BYTES);
+                new PlanExecutor(runnerFactory.apply(batches), (_, _) -> List.of(), CONTEXT, MEMORY_LIMIT_BYTES);
         List<DataType> types = plan.getOutputTypes();
         return executor.execute(plan).readAll().stream()
                 .flatMap(batch -> IntStream.range(0, batch.rowCount())

@@ -25,11 +25,16 @@ public record DictionaryVector(BytesVector dictionary, int[] indexes, boolean @N
 
     @Override
     public DictionaryVector select(int[] rows, int count) {
-        int[] selected = new int[count];
+        return select(rows, count, ArrayPool.UNPOOLED);
+    }
+
+    @Override
+    public DictionaryVector select(int[] rows, int count, ArrayPool pool) {
+        int[] selected = pool.takeInts(count);
         for (int i = 0; i < count; i++) {
             selected[i] = indexes[rows[i]];
         }
-        return new DictionaryVector(dictionary, selected, selectNulls(rows, count), count);
+        return new DictionaryVector(dictionary, selected, selectNulls(rows, count, pool), count);
     }
 
     @Override

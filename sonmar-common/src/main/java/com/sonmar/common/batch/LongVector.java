@@ -15,15 +15,24 @@ public record LongVector(long[] values, boolean @Nullable [] nulls, int size) im
 
     @Override
     public LongVector select(int[] rows, int count) {
-        return selectInto(rows, count, new long[count]);
+        return select(rows, count, ArrayPool.UNPOOLED);
+    }
+
+    @Override
+    public LongVector select(int[] rows, int count, ArrayPool pool) {
+        return new LongVector(selectValues(rows, count, pool.takeLongs(count)), selectNulls(rows, count, pool), count);
     }
 
     /** Like {@link #select}, with {@code selected} as the result's array. */
     public LongVector selectInto(int[] rows, int count, long[] selected) {
+        return new LongVector(selectValues(rows, count, selected), selectNulls(rows, count), count);
+    }
+
+    private long[] selectValues(int[] rows, int count, long[] selected) {
         for (int i = 0; i < count; i++) {
             selected[i] = values[rows[i]];
         }
-        return new LongVector(selected, selectNulls(rows, count), count);
+        return selected;
     }
 
     @Override
@@ -33,6 +42,6 @@ public record LongVector(long[] values, boolean @Nullable [] nulls, int size) im
 
     /** Returns these unscaled values of a narrow {@code numeric} in the representation of a wide one. */
     public ObjectVector toWideNumeric(int scale) {
-        return new ObjectVector(new ObjectVector.Decimals(this, scale));
+        return new UnboxedDecimals(this, scale).toVector();
     }
 }

@@ -10,13 +10,13 @@ import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Boxed values. The slot of a null row may be null. Decimals that share a scale and fit a long may be held unscaled;
- * they are boxed only if a consumer that has no loop for {@link #getDecimals} asks for {@link #values}.
+ * Boxed values. The slot of a null row may be null. Decimals may be held as {@link UnboxedDecimals};
+ * they are boxed only if a consumer that has no loop for that form asks for {@link #values}.
  */
 public final class ObjectVector implements Vector {
     private static final long ESTIMATED_VALUE_BYTES = 64;
 
-    private final @Nullable Decimals decimals;
+    private final @Nullable UnboxedDecimals decimals;
     private final boolean @Nullable [] nulls;
     private final int size;
     private volatile Object @Nullable [] values;
@@ -31,15 +31,22 @@ public final class ObjectVector implements Vector {
         decimals = null;
     }
 
-    ObjectVector(Decimals decimals) {
+    ObjectVector(UnboxedDecimals decimals) {
         this.decimals = decimals;
-        nulls = decimals.unscaled.nulls();
-        size = decimals.unscaled.size();
+        nulls = decimals.unscaled().nulls();
+        size = decimals.unscaled().size();
     }
 
-    /** Returns the unscaled form of {@code vector}, or null if it has none. */
-    public static @Nullable Decimals getDecimals(Vector vector) {
+    /** Returns the unboxed form of {@code vector}, or null if it has none. */
+    public static @Nullable UnboxedDecimals getUnboxed(Vector vector) {
         return vector instanceof ObjectVector objects ? objects.decimals : null;
+    }
+
+    /** Returns the unboxed form of {@code vector} if all rows have one display scale, and otherwise null. */
+    public static @Nullable Decimals getDecimals(Vector vector) {
+        return getUnboxed(vector) instanceof UnboxedDecimals unboxed && unboxed.isUniform()
+                ? new Decimals(unboxed.unscaled(), unboxed.scale())
+                : null;
     }
 
     /** Returns null unless all {@code parts} are unscaled decimals of one scale. */
@@ -81,15 +88,18 @@ public final class ObjectVector implements Vector {
         if (isNull(row)) {
             return null;
         }
-        return decimals == null
-                ? values()[row]
-                : BigDecimal.valueOf(decimals.unscaled.values()[row], decimals.scale);
+        return decimals == null ? values()[row] : decimals.getDecimal(row);
     }
 
     @Override
     public ObjectVector select(int[] rows, int count) {
+        return select(rows, count, ArrayPool.UNPOOLED);
+    }
+
+    @Override
+    public ObjectVector select(int[] rows, int count, ArrayPool pool) {
         if (decimals != null) {
-            return decimals.unscaled.select(rows, count).toWideNumeric(decimals.scale);
+            return decimals.selectRows(rows, count, pool).toVector();
         }
         Object[] boxed = values();
         Object[] selected = new Object[count];
@@ -111,7 +121,8 @@ public final class ObjectVector implements Vector {
 
     private long estimateTotalSize(LongUnaryOperator toRepetitionSize) {
         if (decimals != null) {
-            return (long) Long.BYTES * size;
+            // Most consumers of a retained vector box decimals of several scales.
+            return (decimals.isUniform() ? Long.BYTES : ESTIMATED_VALUE_BYTES) * size;
         }
         Object[] boxed = values();
         long sizeInBytes = 0;
@@ -141,13 +152,13 @@ public final class ObjectVector implements Vector {
     }
 
     /** A run of equal values, such as a constant or a time bucket, shares one object. */
-    private static Object[] boxDecimals(Decimals decimals) {
-        long[] unscaled = decimals.unscaled.values();
-        Object[] boxed = new Object[decimals.unscaled.size()];
+    private static Object[] boxDecimals(UnboxedDecimals decimals) {
+        long[] unscaled = decimals.unscaled().values();
+        Object[] boxed = new Object[decimals.unscaled().size()];
         for (int i = 0; i < boxed.length; i++) {
-            boxed[i] = i > 0 && unscaled[i] == unscaled[i - 1]
+            boxed[i] = i > 0 && unscaled[i] == unscaled[i - 1] && decimals.isUniform()
                     ? boxed[i - 1]
-                    : BigDecimal.valueOf(unscaled[i], decimals.scale);
+                    : decimals.getDecimal(i);
         }
         return boxed;
     }

@@ -28,7 +28,7 @@ public final class SimdKernels {
     private static final VectorSpecies<Byte> BYTES =
             VectorShape.forBitSize(VECTOR_BITS).withLanes(byte.class);
     private static final VectorSpecies<Integer> INTS = BYTES.withLanes(int.class);
-    private static final VectorSpecies<Long> LONGS = BYTES.withLanes(long.class);
+    static final VectorSpecies<Long> LONGS = BYTES.withLanes(long.class);
 
     /** A process that decodes only short arrays, such as log entries, never has to compile the vector loops. */
     private static final int MIN_VECTORIZED_COUNT = VECTOR_BITS >= 256 ? 512 : Integer.MAX_VALUE;
@@ -117,6 +117,73 @@ public final class SimdKernels {
         return selectedCount;
     }
 
+    /** Writes element 0, 1 or 2 of {@code outcomes} for each element of {@code left} that is below, equal to or above that of {@code right}. */
+    public static void compareLongs(long[] left, long[] right, long[] outcomes, long[] results, int count) {
+        int end = getVectorizedEnd(count);
+        if (end > 0) {
+            comparePrefix(left, right, outcomes, results, end);
+        }
+        for (int i = end; i < count; i++) {
+            results[i] = outcomes[Long.compare(left[i], right[i]) + 1];
+        }
+    }
+
+    private static void comparePrefix(long[] left, long[] right, long[] outcomes, long[] results, int end) {
+        LongVector ifLess = LongVector.broadcast(LONGS, outcomes[0]);
+        LongVector ifEqual = LongVector.broadcast(LONGS, outcomes[1]);
+        LongVector ifGreater = LongVector.broadcast(LONGS, outcomes[2]);
+        for (int i = 0; i < end; i += LONGS.length()) {
+            LongVector first = LongVector.fromArray(LONGS, left, i);
+            LongVector second = LongVector.fromArray(LONGS, right, i);
+            ifEqual.blend(ifLess, first.lt(second))
+                    .blend(ifGreater, second.lt(first))
+                    .intoArray(results, i);
+        }
+    }
+
+    /** Writes the indexes of the flags that equal {@code value}, and returns their number. */
+    public static int selectFlags(boolean[] flags, int count, boolean value, int[] selected) {
+        int end = getVectorizedEnd(count);
+        int selectedCount = end == 0 ? 0 : selectFlagPrefix(flags, end, value ? 0 : -1, selected);
+        for (int i = end; i < count; i++) {
+            selected[selectedCount] = i;
+            selectedCount += flags[i] == value ? 1 : 0;
+        }
+        return selectedCount;
+    }
+
+    /** Writes the first {@code count} bits of {@code bytes} to {@code flags}. */
+    public static void unpackFlags(byte[] bytes, boolean[] flags, int count) {
+        int end = getVectorizedEnd(count);
+        if (end > 0) {
+            unpackFlagPrefix(bytes, flags, end);
+        }
+        for (int i = end; i < count; i++) {
+            flags[i] = (bytes[i >>> 3] >>> (i & 7) & 1) != 0;
+        }
+    }
+
+    private static void unpackFlagPrefix(byte[] bytes, boolean[] flags, int end) {
+        for (int i = 0; i < end; i += BYTES.length()) {
+            long bits = (long) WORDS.get(bytes, i / Long.SIZE * Long.BYTES) >>> i;
+            ByteVector.zero(BYTES)
+                    .blend((byte) 1, VectorMask.fromLong(BYTES, bits))
+                    .intoBooleanArray(flags, i);
+        }
+    }
+
+    private static int selectFlagPrefix(boolean[] flags, int end, long invertedBits, int[] selected) {
+        int selectedCount = 0;
+        for (int start = 0; start < end; start += Long.SIZE) {
+            long bits = 0;
+            for (int i = 0; i < Long.SIZE; i += BYTES.length()) {
+                bits |= VectorMask.fromArray(BYTES, flags, start + i).toLong() << i;
+            }
+            selectedCount = appendSetBits(bits ^ invertedBits, start, selected, selectedCount);
+        }
+        return selectedCount;
+    }
+
     static LongSummary summarizeLongs(long[] values, int count) {
         int end = getVectorizedEnd(count);
         LongSummary prefix =
@@ -142,7 +209,7 @@ public final class SimdKernels {
                 minimums.reduceLanes(VectorOperators.MIN), maximums.reduceLanes(VectorOperators.MAX), false);
     }
 
-    private static int getVectorizedEnd(int count) {
+    static int getVectorizedEnd(int count) {
         return count < MIN_VECTORIZED_COUNT ? 0 : count & -Long.SIZE;
     }
 

@@ -24,6 +24,11 @@ public sealed interface Vector permits LongVector, DoubleVector, BinaryVector, O
     /** Returns the rows at the first {@code count} indexes of {@code rows}, in that order. */
     Vector select(int[] rows, int count);
 
+    /** Like {@link #select(int[], int)}, but the result may use arrays of {@code pool}. */
+    default Vector select(int[] rows, int count, ArrayPool pool) {
+        return select(rows, count);
+    }
+
     long getSizeInBytes();
 
     /** Returns the size once every row has its own copy of a repeated value. */
@@ -33,11 +38,15 @@ public sealed interface Vector permits LongVector, DoubleVector, BinaryVector, O
 
     /** Returns the null flags of the rows that {@link #select} returns. */
     default boolean @Nullable [] selectNulls(int[] rows, int count) {
+        return selectNulls(rows, count, ArrayPool.UNPOOLED);
+    }
+
+    default boolean @Nullable [] selectNulls(int[] rows, int count, ArrayPool pool) {
         boolean[] nulls = nulls();
         if (nulls == null) {
             return null;
         }
-        boolean[] selected = new boolean[count];
+        boolean[] selected = pool.takeFlags(count);
         for (int i = 0; i < count; i++) {
             selected[i] = nulls[rows[i]];
         }
@@ -49,14 +58,18 @@ public sealed interface Vector permits LongVector, DoubleVector, BinaryVector, O
         return select(rows, count);
     }
 
-    /** Returns the same values with other null flags, which must include the present ones. */
-    default Vector withNulls(boolean[] nulls) {
+    /** Returns the same values with other null flags. A row that is null now must stay so, or never be read. */
+    default Vector withNulls(boolean @Nullable [] nulls) {
         return switch (this) {
             case LongVector longs -> new LongVector(longs.values(), nulls, size());
             case DoubleVector doubles -> new DoubleVector(doubles.values(), nulls, size());
             case BytesVector bytes -> new BytesVector(bytes.data(), bytes.offsets(), nulls, size());
             case DictionaryVector strings ->
                 new DictionaryVector(strings.dictionary(), strings.indexes(), nulls, size());
+            case ObjectVector objects
+            when ObjectVector.getUnboxed(objects) instanceof UnboxedDecimals decimals ->
+                decimals.withUnscaled(new LongVector(decimals.unscaled().values(), nulls, size()))
+                        .toVector();
             case ObjectVector objects -> new ObjectVector(objects.values(), nulls, size());
         };
     }

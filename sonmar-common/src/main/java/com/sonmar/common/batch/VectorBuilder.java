@@ -3,6 +3,7 @@ package com.sonmar.common.batch;
 import com.sonmar.common.type.ByteString;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Representation;
+import com.sonmar.common.type.TypeKind;
 import com.sonmar.common.type.Value;
 import java.math.BigDecimal;
 import java.util.Arrays;
@@ -63,20 +64,37 @@ public final class VectorBuilder {
 
     /** Returns {@code count} copies of a value. */
     public static Vector repeat(Value value, int count) {
+        if (value.object() == null) {
+            boolean[] nulls = new boolean[count];
+            Arrays.fill(nulls, true);
+            return switch (value.type().getRepresentation()) {
+                case LONG -> new LongVector(new long[count], nulls, count);
+                case DOUBLE -> new DoubleVector(new double[count], nulls, count);
+                case BYTES -> new BytesVector(new byte[0], new int[count + 1], nulls, count);
+                case OBJECT ->
+                    value.type().kind() == TypeKind.NUMERIC
+                            ? new LongVector(new long[count], nulls, count)
+                                    .toWideNumeric(value.type().scale())
+                            : new ObjectVector(new Object[count], nulls, count);
+            };
+        }
+        if (value.object() instanceof Long number) {
+            long[] values = new long[count];
+            Arrays.fill(values, number);
+            return LongVector.of(values);
+        }
         if (value.object() instanceof BigDecimal number
                 && number.scale() >= 0
                 && number.precision() <= DataType.MAX_LONG_PRECISION) {
-            return LongVector.of(number.unscaledValue().longValueExact())
-                    .select(new int[count], count)
+            return ((LongVector) repeat(Value.ofBigint(number.unscaledValue().longValueExact()), count))
                     .toWideNumeric(number.scale());
         }
         VectorBuilder builder = new VectorBuilder(value.type(), 1);
         builder.appendObject(value.object());
         Vector single = builder.build();
-        if (single instanceof BytesVector dictionary && value.object() != null) {
-            return new DictionaryVector(dictionary, new int[count], null, count);
-        }
-        return single.select(new int[count], count);
+        return single instanceof BytesVector dictionary
+                ? new DictionaryVector(dictionary, new int[count], null, count)
+                : single.select(new int[count], count);
     }
 
     public int size() {

@@ -19,7 +19,13 @@ public final class VectorHashes {
 
     /** Returns the hash of each row over {@code columns}. */
     public static long[] hashRows(List<Vector> columns, int rowCount) {
-        long[] hashes = new long[rowCount];
+        return hashRows(columns, rowCount, ArrayPool.UNPOOLED);
+    }
+
+    /** Like {@link #hashRows(List, int)}, in an array of {@code pool}. */
+    public static long[] hashRows(List<Vector> columns, int rowCount, ArrayPool pool) {
+        long[] hashes = pool.takeLongs(rowCount);
+        Arrays.fill(hashes, 0, rowCount, 0);
         for (Vector column : columns) {
             if (column instanceof LongVector longs && longs.nulls() == null) {
                 long[] values = longs.values();

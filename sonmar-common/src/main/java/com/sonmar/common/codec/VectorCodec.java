@@ -10,6 +10,7 @@ import com.sonmar.common.batch.EncodedColumn;
 import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.batch.ObjectVector;
 import com.sonmar.common.batch.ObjectVector.Decimals;
+import com.sonmar.common.batch.SimdKernels;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.error.SqlState;
 import java.nio.ByteBuffer;
@@ -82,28 +83,32 @@ public final class VectorCodec {
         return switch (encoding) {
             case LONGS -> {
                 PackedLongs values = new PackedLongs(buffer, size);
-                yield (rows, count, pool) ->
-                        new LongVector(values.readLongs(rows, count, pool), readNulls(nullBits, rows, count), count);
+                yield (rows, count, pool) -> new LongVector(
+                        values.readLongs(rows, count, pool), readNulls(nullBits, rows, count, pool), count);
             }
             case DECIMALS -> {
                 int scale = buffer.getInt();
                 PackedLongs unscaled = new PackedLongs(buffer, size);
                 yield (rows, count, pool) -> new LongVector(
-                                unscaled.readLongs(rows, count, pool), readNulls(nullBits, rows, count), count)
+                                unscaled.readLongs(rows, count, pool), readNulls(nullBits, rows, count, pool), count)
                         .toWideNumeric(scale);
             }
             case DOUBLES -> {
                 PackedLongs bits = new PackedLongs(buffer, size);
                 yield (rows, count, pool) -> new DoubleVector(
-                        toDoubles(bits.readLongs(rows, count, pool), count), readNulls(nullBits, rows, count), count);
+                        toDoubles(bits.readLongs(rows, count, pool), count, pool),
+                        readNulls(nullBits, rows, count, pool),
+                        count);
             }
-            case BYTES -> EncodedColumn.of(readPlainBytes(buffer, readNulls(nullBits, null, size), size));
+            case BYTES ->
+                EncodedColumn.of(
+                        readPlainBytes(buffer, readNulls(nullBits, null, size, ArrayPool.createAllocating()), size));
             case UNCOMPRESSED_BYTES -> openUncompressedBytes(buffer, nullBits, size);
             case DICTIONARY -> {
                 BytesVector dictionary = readPlainBytes(buffer, null, buffer.getInt());
                 PackedLongs indexes = new PackedLongs(buffer, size);
                 yield (rows, count, pool) -> new DictionaryVector(
-                        dictionary, indexes.readInts(rows, count, pool), readNulls(nullBits, rows, count), count);
+                        dictionary, indexes.readInts(rows, count, pool), readNulls(nullBits, rows, count, pool), count);
             }
             case OBJECTS -> {
                 Object[] values = new Object[size];
@@ -113,14 +118,15 @@ public final class VectorCodec {
                         values[row] = value;
                     }
                 }
-                yield EncodedColumn.of(new ObjectVector(values, readNulls(nullBits, null, size), size));
+                yield EncodedColumn.of(
+                        new ObjectVector(values, readNulls(nullBits, null, size, ArrayPool.createAllocating()), size));
             }
             default -> throw SqlState.DATA_CORRUPTED.toException("unknown column encoding %d", encoding);
         };
     }
 
-    private static double[] toDoubles(long[] bits, int count) {
-        double[] values = new double[count];
+    private static double[] toDoubles(long[] bits, int count, ArrayPool pool) {
+        double[] values = pool.takeDoubles(count);
         for (int i = 0; i < count; i++) {
             values[i] = Double.longBitsToDouble(bits[i]);
         }
@@ -137,7 +143,7 @@ public final class VectorCodec {
             if (rows == null) {
                 byte[] data = new byte[length];
                 buffer.get(start, data);
-                return new BytesVector(data, offsets, readNulls(nullBits, null, size), size);
+                return new BytesVector(data, offsets, readNulls(nullBits, null, size, pool), size);
             }
             int[] selectedOffsets = new int[count + 1];
             for (int i = 0; i < count; i++) {
@@ -151,7 +157,7 @@ public final class VectorCodec {
                         selectedOffsets[i],
                         selectedOffsets[i + 1] - selectedOffsets[i]);
             }
-            return new BytesVector(data, selectedOffsets, readNulls(nullBits, rows, count), count);
+            return new BytesVector(data, selectedOffsets, readNulls(nullBits, rows, count, pool), count);
         };
     }
 
@@ -167,13 +173,17 @@ public final class VectorCodec {
     }
 
     /** {@code bits} omits its trailing zero bytes. */
-    private static boolean @Nullable [] readNulls(byte[] bits, int @Nullable [] rows, int count) {
+    private static boolean @Nullable [] readNulls(byte[] bits, int @Nullable [] rows, int count, ArrayPool pool) {
         if (bits.length == 0) {
             return null;
         }
-        boolean[] nulls = new boolean[count];
+        boolean[] nulls = pool.takeFlags(count);
+        if (rows == null) {
+            SimdKernels.unpackFlags(bits, nulls, Math.min(count, bits.length * Byte.SIZE));
+            return nulls;
+        }
         for (int i = 0; i < count; i++) {
-            int row = rows == null ? i : rows[i];
+            int row = rows[i];
             nulls[i] = row >>> 3 < bits.length && (bits[row >>> 3] >>> (row & 7) & 1) != 0;
         }
         return nulls;

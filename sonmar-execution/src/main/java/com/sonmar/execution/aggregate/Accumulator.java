@@ -1,6 +1,8 @@
 package com.sonmar.execution.aggregate;
 
 import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.SharedArrays;
+import com.sonmar.common.batch.SimdKernels;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.type.DataType;
 import java.util.List;
@@ -30,7 +32,22 @@ interface Accumulator {
     void setGroupCount(int groupCount);
 
     /** Adds values, none of which is NULL. */
-    void addValues(int[] groups, Vector values);
+    void addValues(RowGroups groups, Vector values);
+
+    /** Adds the values that are not NULL. */
+    default void addNullableValues(RowGroups groups, Vector values) {
+        if (values.nulls() instanceof boolean[] nulls) {
+            int[] rows = SharedArrays.getPool().takeInts(values.size());
+            int count = SimdKernels.selectFlags(nulls, values.size(), false, rows);
+            if (count < values.size()) {
+                addValues(
+                        groups.selectRows(rows, count),
+                        values.withNulls(null).select(rows, count, SharedArrays.getPool()));
+                return;
+            }
+        }
+        addValues(groups, values);
+    }
 
     /** Adds the states in the columns from {@code firstColumn}. */
     void mergeStates(int[] groups, Batch states, int firstColumn);

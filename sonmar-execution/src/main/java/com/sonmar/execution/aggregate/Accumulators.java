@@ -5,7 +5,6 @@ import com.sonmar.common.type.Representation;
 import com.sonmar.common.type.TypeKind;
 import com.sonmar.common.type.Value;
 import com.sonmar.execution.plan.AggregateCall;
-import java.util.function.Supplier;
 
 /** Chooses the accumulator of an aggregate call. */
 final class Accumulators {
@@ -21,19 +20,25 @@ final class Accumulators {
             case COUNTED_SUM -> new CountedScaleAccumulator(new DecimalSumAccumulator(function));
             case COUNTED_VARIANCE ->
                 new CountedScaleAccumulator(new GroupStateAccumulator(() -> new DecimalMoments(function), nullResult));
-            case COUNTED_DISTINCT -> new GroupStateAccumulator(CountedHyperLogLog::new, Value.ofBigint(0));
+            case COUNTED_DISTINCT ->
+                new GroupStateAccumulator(CountedHyperLogLog::new, Value.ofBigint(0))
+                        .setInputConversion(HyperLogLog::hashValues);
             case COUNTED_PERCENTILE -> {
                 Double fraction = Percentiles.getFraction(call);
-                yield new GroupStateAccumulator(() -> new CountedQuantileSketch(fraction), nullResult);
+                yield new GroupStateAccumulator(() -> new CountedQuantileSketch(fraction), nullResult)
+                        .setInputConversion(QuantileSketch::convertValues);
             }
             case BOOL_AND -> createExtremum(call.type(), AggregateFunction.MIN);
             case BOOL_OR -> createExtremum(call.type(), AggregateFunction.MAX);
             case SUM, AVG, VAR_SAMP, VAR_POP, STDDEV_SAMP, STDDEV_POP ->
                 createMoments(function, call.arguments().getFirst().type(), nullResult);
-            case APPROX_COUNT_DISTINCT -> new GroupStateAccumulator(HyperLogLog::new, Value.ofBigint(0));
+            case APPROX_COUNT_DISTINCT ->
+                new GroupStateAccumulator(HyperLogLog::new, Value.ofBigint(0))
+                        .setInputConversion(HyperLogLog::hashValues);
             case APPROX_PERCENTILE -> {
                 Double fraction = Percentiles.getFraction(call);
-                yield new GroupStateAccumulator(() -> new QuantileSketch(fraction), nullResult);
+                yield new GroupStateAccumulator(() -> new QuantileSketch(fraction), nullResult)
+                        .setInputConversion(QuantileSketch::convertValues);
             }
             case PERCENTILE_CONT, PERCENTILE_DISC ->
                 throw new IllegalArgumentException(call.function() + " has no partial state");
@@ -48,11 +53,13 @@ final class Accumulators {
     }
 
     static Accumulator createCountedExtremum(DataType type, AggregateFunction function) {
-        Supplier<GroupState> stateFactory = switch (type.getRepresentation()) {
-            case LONG, DOUBLE -> () -> new CountedLongExtremum(type, function);
-            case BYTES, OBJECT -> () -> new CountedBoxedExtremum(type, function);
+        return switch (type.getRepresentation()) {
+            case LONG, DOUBLE ->
+                new GroupStateAccumulator(() -> new CountedLongExtremum(type, function), Value.ofNull(type), type)
+                        .setInputConversion(LongExtremumAccumulator::toSortableLongs);
+            case BYTES, OBJECT ->
+                new GroupStateAccumulator(() -> new CountedBoxedExtremum(type, function), Value.ofNull(type), type);
         };
-        return new GroupStateAccumulator(stateFactory, Value.ofNull(type), type);
     }
 
     private static Accumulator createMoments(AggregateFunction function, DataType valueType, Value nullResult) {

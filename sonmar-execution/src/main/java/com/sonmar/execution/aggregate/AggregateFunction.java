@@ -47,11 +47,6 @@ public enum AggregateFunction {
         return compareTo(COUNTED_MIN) >= 0;
     }
 
-    /** Returns whether the accumulator takes the hashes of the values. */
-    boolean isHashed() {
-        return this == APPROX_COUNT_DISTINCT || this == COUNTED_DISTINCT;
-    }
-
     boolean isDispersion() {
         return this == VAR_SAMP || this == VAR_POP || isStandardDeviation();
     }

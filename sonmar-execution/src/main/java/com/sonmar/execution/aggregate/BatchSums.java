@@ -1,54 +1,142 @@
 package com.sonmar.execution.aggregate;
 
+import com.sonmar.common.batch.ArrayPool;
 import com.sonmar.common.batch.LongSummary;
 import com.sonmar.common.batch.LongVector;
+import com.sonmar.common.batch.RowCodes;
+import com.sonmar.common.batch.SharedArrays;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Counts and sums one batch by group with one addition a row, by packing both into a word. Consecutive rows use
- * different words when the groups are few, so an addition does not wait for the previous one's store.
+ * Counts, sums and sorts the rows of one batch by code. While the codes are few, each has several slots, which consecutive rows use
+ * in turn, so that an addition does not wait for the previous one's store.
  */
 final class BatchSums {
     private static final int STRIPE_BITS = 2;
-    private static final int MIN_ROWS_PER_SLOT = 4;
+    private static final int STRIPE_COUNT = 1 << STRIPE_BITS;
+    private static final int MIN_ROWS_PER_STRIPED_CODE = 64;
 
-    private long[] slots = {};
+    private final ArrayPool pool;
+    private final int[] codes;
+    private final int codeCount;
+    private final int rowCount;
+    private final int stripeBits;
 
-    @FunctionalInterface
-    interface SumConsumer {
-        void addSum(int group, long count, long sum);
+    /** The rows from this one on use their code's first slot. */
+    private final int stripedRowCount;
+
+    private int @Nullable [] slotCounts;
+
+    /** The arrays that later calls use are taken from {@code pool}. */
+    BatchSums(RowCodes rows, ArrayPool pool) {
+        this.pool = pool;
+        codes = rows.codes();
+        codeCount = rows.codeCount();
+        rowCount = rows.rowCount();
+        stripeBits = codeCount > 1 && codeCount <= rowCount / MIN_ROWS_PER_STRIPED_CODE ? STRIPE_BITS : 0;
+        stripedRowCount = stripeBits == 0 ? 0 : rowCount & -STRIPE_COUNT;
+        slotCounts = codeCount == 1 ? new int[] {rowCount} : null;
     }
 
-    /** Returns false, without calling {@code consumer}, if the groups are too many or a value is too large. */
-    boolean sumValues(int[] groups, int groupCount, long[] values, int rowCount, SumConsumer consumer) {
-        if (groupCount == 0 || groupCount > rowCount / MIN_ROWS_PER_SLOT) {
-            return false;
+    int getCount(int code) {
+        int[] counts = getSlotCounts();
+        int count = 0;
+        for (int slot = code << stripeBits; slot < (code + 1) << stripeBits; slot++) {
+            count += counts[slot];
         }
-        int stripeBits = groupCount << 2 * STRIPE_BITS <= rowCount / MIN_ROWS_PER_SLOT ? STRIPE_BITS : 0;
-        int countBits = Integer.SIZE - Integer.numberOfLeadingZeros(Math.ceilDiv(rowCount, 1 << stripeBits));
+        return count;
+    }
+
+    /** Returns the sum of each code, or null if one may overflow. If the values leave room, their low bits count the rows as well. */
+    long @Nullable [] sumValues(long[] values) {
+        int rowCountBits = Integer.SIZE - Integer.numberOfLeadingZeros(rowCount);
         LongSummary range = LongSummary.of(new LongVector(values, null, rowCount));
-        if (Long.numberOfLeadingZeros(Math.max(range.max(), ~range.min())) <= 2 * countBits) {
-            return false;
+        int freeBits = Long.numberOfLeadingZeros(Math.max(range.max(), ~range.min())) - 1 - rowCountBits;
+        if (freeBits < 0) {
+            return null;
         }
-        int slotCount = groupCount << stripeBits;
-        if (slots.length < slotCount) {
-            slots = new long[Accumulator.growLength(slots.length, slotCount)];
+        if (codeCount == 1) {
+            return new long[] {sumAll(values, rowCount)};
         }
+        int countBits = slotCounts == null && freeBits >= rowCountBits ? rowCountBits : 0;
+        int slotCount = codeCount << stripeBits;
+        long[] slots = SharedArrays.getPool().takeLongs(slotCount);
         Arrays.fill(slots, 0, slotCount, 0);
-        addRows(slots, groups, values, rowCount, stripeBits, countBits);
-        for (int slot = 0; slot < slotCount; slot++) {
-            consumer.addSum(slot >> stripeBits, slots[slot] & (1L << countBits) - 1, slots[slot] >> countBits);
+        addValues(slots, values, countBits, Integer.signum(countBits));
+        if (countBits > 0) {
+            slotCounts = pool.takeInts(slotCount);
+            for (int slot = 0; slot < slotCount; slot++) {
+                slotCounts[slot] = (int) (slots[slot] & ((1L << countBits) - 1));
+            }
         }
-        return true;
+        for (int slot = 0; slot < slotCount; slot++) {
+            long sum = slots[slot] >> countBits;
+            slots[slot] = 0;
+            slots[slot >> stripeBits] += sum;
+        }
+        return slots;
     }
 
-    private static void addRows(
-            long[] slots, int[] groups, long[] values, int rowCount, int stripeBits, int countBits) {
-        for (int row = 0; stripeBits == 0 && row < rowCount; row++) {
-            slots[groups[row]] += (values[row] << countBits) + 1;
+    /** Returns the rows in the order of their codes. */
+    int[] sortRows() {
+        int[] counts = getSlotCounts();
+        int[] positions = new int[codeCount << stripeBits];
+        for (int slot = 1; slot < positions.length; slot++) {
+            positions[slot] = positions[slot - 1] + counts[slot - 1];
         }
-        for (int row = 0; stripeBits > 0 && row < rowCount; row++) {
-            slots[groups[row] << STRIPE_BITS | row & (1 << STRIPE_BITS) - 1] += (values[row] << countBits) + 1;
+        int[] rows = pool.takeInts(rowCount);
+        for (int row = 0; row < stripedRowCount; row += STRIPE_COUNT) {
+            rows[positions[codes[row] << STRIPE_BITS]++] = row;
+            rows[positions[(codes[row + 1] << STRIPE_BITS) + 1]++] = row + 1;
+            rows[positions[(codes[row + 2] << STRIPE_BITS) + 2]++] = row + 2;
+            rows[positions[(codes[row + 3] << STRIPE_BITS) + 3]++] = row + 3;
         }
+        for (int row = stripedRowCount; row < rowCount; row++) {
+            rows[positions[codes[row] << stripeBits]++] = row;
+        }
+        return rows;
+    }
+
+    private int[] getSlotCounts() {
+        if (slotCounts == null) {
+            slotCounts = countRows();
+        }
+        return slotCounts;
+    }
+
+    private int[] countRows() {
+        int[] counts = pool.takeInts(codeCount << stripeBits);
+        Arrays.fill(counts, 0, codeCount << stripeBits, 0);
+        for (int row = 0; row < stripedRowCount; row += STRIPE_COUNT) {
+            counts[codes[row] << STRIPE_BITS]++;
+            counts[(codes[row + 1] << STRIPE_BITS) + 1]++;
+            counts[(codes[row + 2] << STRIPE_BITS) + 2]++;
+            counts[(codes[row + 3] << STRIPE_BITS) + 3]++;
+        }
+        for (int row = stripedRowCount; row < rowCount; row++) {
+            counts[codes[row] << stripeBits]++;
+        }
+        return counts;
+    }
+
+    private void addValues(long[] slots, long[] values, int shift, int increment) {
+        for (int row = 0; row < stripedRowCount; row += STRIPE_COUNT) {
+            slots[codes[row] << STRIPE_BITS] += (values[row] << shift) + increment;
+            slots[(codes[row + 1] << STRIPE_BITS) + 1] += (values[row + 1] << shift) + increment;
+            slots[(codes[row + 2] << STRIPE_BITS) + 2] += (values[row + 2] << shift) + increment;
+            slots[(codes[row + 3] << STRIPE_BITS) + 3] += (values[row + 3] << shift) + increment;
+        }
+        for (int row = stripedRowCount; row < rowCount; row++) {
+            slots[codes[row] << stripeBits] += (values[row] << shift) + increment;
+        }
+    }
+
+    private static long sumAll(long[] values, int count) {
+        long sum = 0;
+        for (int row = 0; row < count; row++) {
+            sum += values[row];
+        }
+        return sum;
     }
 }

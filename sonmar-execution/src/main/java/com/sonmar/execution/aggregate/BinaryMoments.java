@@ -60,6 +60,15 @@ final class BinaryMoments implements GroupState {
     }
 
     @Override
+    public boolean tryAddRange(Vector values, int start, int end) {
+        if (!RangeMoments.tryAddValues(values, start, end, sum, function.isDispersion() ? squareSum : null)) {
+            return false;
+        }
+        count += end - start;
+        return true;
+    }
+
+    @Override
     public void mergeState(ByteBuffer input) {
         addState(input, 1);
     }

@@ -1,8 +1,11 @@
 package com.sonmar.execution.aggregate;
 
+import static java.util.Objects.requireNonNull;
+
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BinaryVector;
 import com.sonmar.common.batch.GrowthLimit;
+import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.batch.ObjectVector;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.batch.VectorBuilder;
@@ -45,7 +48,28 @@ final class BoxedExtremumAccumulator implements Accumulator {
     }
 
     @Override
-    public void addValues(int[] groups, Vector values) {
+    public void addValues(RowGroups groups, Vector values) {
+        if (!(ObjectVector.getDecimals(values) instanceof ObjectVector.Decimals decimals)
+                || !groups.partitionValues(
+                        decimals.unscaled(),
+                        (group, sorted, start, end) -> addValues(
+                                new int[] {group},
+                                LongVector.of(findExtremum(((LongVector) sorted).values(), start, end))
+                                        .toWideNumeric(decimals.scale())))) {
+            addValues(groups.getGroups(), values);
+        }
+    }
+
+    private long findExtremum(long[] values, int start, int end) {
+        long orderMask = sign >> 1;
+        long minimum = Long.MAX_VALUE;
+        for (int row = start; row < end; row++) {
+            minimum = Math.min(minimum, values[row] ^ orderMask);
+        }
+        return minimum ^ orderMask;
+    }
+
+    private void addValues(int[] groups, Vector values) {
         GrowthLimit limit = new GrowthLimit(values.size(), List.of(values));
         long initialBytes = variableBytes;
         for (int row = 0; row < values.size(); row++) {
@@ -100,7 +124,7 @@ final class BoxedExtremumAccumulator implements Accumulator {
             return Arrays.compareUnsigned(
                     strings.data(), strings.getStart(row), strings.getEnd(row), bytes, 0, bytes.length);
         }
-        return compareValues(((ObjectVector) values).values()[row], current);
+        return compareValues(requireNonNull(values.getObject(row)), current);
     }
 
     static int compareValues(Object left, Object right) {

@@ -21,19 +21,12 @@ final class CountAccumulator implements Accumulator {
     }
 
     @Override
-    public void addValues(int[] groups, Vector values) {
-        addRows(groups, values.size());
+    public void addValues(RowGroups groups, Vector values) {
+        addRows(groups);
     }
 
-    void addRows(int[] groups, int rowCount) {
-        if (groupCount == 1) {
-            counts[0] += rowCount;
-            return;
-        }
-        long[] states = counts;
-        for (int row = 0; row < rowCount; row++) {
-            states[groups[row]]++;
-        }
+    void addRows(RowGroups groups) {
+        groups.addCounts(counts);
     }
 
     @Override

@@ -8,6 +8,7 @@ import com.sonmar.common.batch.ObjectVector;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.batch.VectorBuilder;
 import com.sonmar.common.type.DataType;
+import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.util.Comparator;
 import java.util.NavigableMap;
@@ -46,6 +47,28 @@ final class CountedBoxedExtremum implements GroupState {
         } else {
             addCount(requireNonNull(values.getObject(row)), 1);
         }
+    }
+
+    @Override
+    public boolean tryAddRange(Vector values, int start, int end) {
+        if (!(ObjectVector.getDecimals(values) instanceof ObjectVector.Decimals decimals)) {
+            return false;
+        }
+        long[] unscaled = decimals.unscaled().values();
+        long orderMask = sign >> 1;
+        // The threshold only rises, so values below an omitted one need no boxing.
+        long bestOmitted = Long.MIN_VALUE;
+        for (int row = start; row < end; row++) {
+            long value = unscaled[row] ^ orderMask;
+            if (value <= bestOmitted && bestOmitted != Long.MIN_VALUE) {
+                omittedCount++;
+            } else {
+                BigDecimal number = BigDecimal.valueOf(unscaled[row], decimals.scale());
+                addCount(number, 1);
+                bestOmitted = isOmitted(number) ? value : bestOmitted;
+            }
+        }
+        return true;
     }
 
     @Override

@@ -27,6 +27,18 @@ final class CountedHyperLogLog implements GroupState {
     }
 
     @Override
+    public boolean tryAddRange(Vector values, int start, int end) {
+        int row = start;
+        while (row < end && cells == null) {
+            addValue(values, row++);
+        }
+        if (cells != null) {
+            cells.addHashes(values, row, end);
+        }
+        return true;
+    }
+
+    @Override
     public void mergeState(ByteBuffer input) {
         addState(input, 1);
     }

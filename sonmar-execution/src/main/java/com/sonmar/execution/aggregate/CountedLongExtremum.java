@@ -18,6 +18,7 @@ final class CountedLongExtremum implements GroupState {
     /** Raising the threshold leaves this many values, and happens at twice as many. */
     static final int KEPT_VALUE_COUNT = 32;
 
+    private static final int BLOCK_LENGTH = 64;
     private static final long FIXED_BYTES = 88;
     private static final long[] NO_VALUES = {};
 
@@ -42,17 +43,35 @@ final class CountedLongExtremum implements GroupState {
         isDouble = type.getRepresentation() == Representation.DOUBLE;
     }
 
+    /** {@code vector} has integers, or the sortable bits of doubles. */
     @Override
     public void addValue(Vector vector, int row) {
-        addBits(
-                vector instanceof LongVector longs
-                        ? longs.values()[row]
-                        : LongExtremumAccumulator.toSortableBits(((DoubleVector) vector).values()[row]));
+        addCount(((LongVector) vector).values()[row] ^ orderMask, 1);
     }
 
-    /** Adds an integer, or the sortable bits of a double. */
-    void addBits(long bits) {
-        addCount(bits ^ orderMask, 1);
+    /** Times often ascend, so the maximum starts at the end. */
+    @Override
+    public boolean tryAddRange(Vector vector, int start, int end) {
+        long[] bits = ((LongVector) vector).values();
+        for (int offset = 0; offset < end - start; offset += BLOCK_LENGTH) {
+            int length = Math.min(BLOCK_LENGTH, end - start - offset);
+            addBlock(bits, orderMask == 0 ? end - offset - length : start + offset, length);
+        }
+        return true;
+    }
+
+    private void addBlock(long[] bits, int start, int length) {
+        long best = Long.MIN_VALUE;
+        for (int row = start; row < start + length; row++) {
+            best = Math.max(best, bits[row] ^ orderMask);
+        }
+        if (best <= threshold && omittedCount != 0) {
+            omittedCount += length;
+            return;
+        }
+        for (int row = start; row < start + length; row++) {
+            addCount(bits[row] ^ orderMask, 1);
+        }
     }
 
     @Override
@@ -89,7 +108,7 @@ final class CountedLongExtremum implements GroupState {
         return valueCount > 0;
     }
 
-    /** Returns the extremum, which {@link #isKnown}, in the form of {@link #addBits}. */
+    /** Returns the extremum, which {@link #isKnown}, in the form of {@link #addValue}. */
     long getBits() {
         return values[valueCount - 1] ^ orderMask;
     }
@@ -97,7 +116,7 @@ final class CountedLongExtremum implements GroupState {
     @Override
     public void appendOriginalState(VectorBuilder states) {
         if (isDouble) {
-            states.appendDouble(LongExtremumAccumulator.fromSortableBits(getBits()));
+            states.appendDouble(DoubleVector.fromSortableBits(getBits()));
         } else {
             states.appendLong(getBits());
         }
@@ -106,7 +125,7 @@ final class CountedLongExtremum implements GroupState {
     @Override
     public Object getResult() {
         if (isDouble) {
-            return LongExtremumAccumulator.fromSortableBits(getBits());
+            return DoubleVector.fromSortableBits(getBits());
         }
         return getBits();
     }

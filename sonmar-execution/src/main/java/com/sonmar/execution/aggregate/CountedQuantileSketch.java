@@ -19,10 +19,17 @@ final class CountedQuantileSketch implements GroupState {
 
     @Override
     public void addValue(Vector values, int row) {
-        long bits = QuantileSketch.getBits(values, row);
-        minimum.addBits(bits);
-        maximum.addBits(bits);
-        sketch.addBits(bits);
+        minimum.addValue(values, row);
+        maximum.addValue(values, row);
+        sketch.addValue(values, row);
+    }
+
+    @Override
+    public boolean tryAddRange(Vector values, int start, int end) {
+        minimum.tryAddRange(values, start, end);
+        maximum.tryAddRange(values, start, end);
+        sketch.tryAddRange(values, start, end);
+        return true;
     }
 
     @Override

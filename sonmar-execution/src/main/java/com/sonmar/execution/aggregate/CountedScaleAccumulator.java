@@ -12,7 +12,6 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -23,8 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class CountedScaleAccumulator implements Accumulator {
     private final Accumulator sums;
-    private final Accumulator maxScales =
-            Accumulators.createCountedExtremum(DataType.BIGINT, AggregateFunction.COUNTED_MAX);
+    private final ScaleCounts scales = new ScaleCounts();
 
     /** {@code sums} is a {@link DecimalSumAccumulator} or an accumulator of {@link DecimalMoments}. */
     CountedScaleAccumulator(Accumulator sums) {
@@ -34,58 +32,48 @@ final class CountedScaleAccumulator implements Accumulator {
     @Override
     public void setGroupCount(int groupCount) {
         sums.setGroupCount(groupCount);
-        maxScales.setGroupCount(groupCount);
+        scales.setGroupCount(groupCount);
     }
 
     @Override
-    public void addValues(int[] groups, Vector values) {
+    public void addValues(RowGroups groups, Vector values) {
         sums.addValues(groups, values);
-        long[] scales = new long[values.size()];
-        if (ObjectVector.getDecimals(values) instanceof ObjectVector.Decimals decimals) {
-            Arrays.fill(scales, decimals.scale());
-        } else {
-            Object[] boxed = ((ObjectVector) values).values();
-            Arrays.setAll(scales, row -> ((BigDecimal) boxed[row]).scale());
-        }
-        maxScales.addValues(groups, LongVector.of(scales));
+        scales.addValues(groups, values);
     }
 
     @Override
     public void mergeStates(int[] groups, Batch states, int firstColumn) {
         sums.mergeStates(groups, states, firstColumn);
-        maxScales.mergeStates(groups, states, firstColumn + sums.getStateTypes().size());
+        scales.addStates(
+                groups, states.getColumn(firstColumn + sums.getStateTypes().size()), 1);
     }
 
     @Override
     public void subtractStates(int[] groups, Batch states, int firstColumn) {
         sums.subtractStates(groups, states, firstColumn);
-        maxScales.subtractStates(
-                groups, states, firstColumn + sums.getStateTypes().size());
+        scales.addStates(
+                groups, states.getColumn(firstColumn + sums.getStateTypes().size()), -1);
     }
 
     @Override
     public List<DataType> getStateTypes() {
-        return Lists.concatenate(sums.getStateTypes(), maxScales.getStateTypes());
+        return Lists.concatenate(sums.getStateTypes(), List.of(DataType.BYTEA));
     }
 
     @Override
     public List<Vector> getStates() {
-        return Lists.concatenate(sums.getStates(), maxScales.getStates());
+        return Lists.concatenate(sums.getStates(), List.of(scales.getStates()));
     }
 
     @Override
     public List<Vector> selectStates(int[] groups) {
-        return Lists.concatenate(sums.selectStates(groups), maxScales.selectStates(groups));
+        return Lists.concatenate(sums.selectStates(groups), List.of(scales.selectStates(groups)));
     }
 
     @Override
-    public @Nullable List<Vector> computeOriginalStates(int[] groups) {
-        List<Vector> scales = maxScales.computeOriginalStates(groups);
-        if (scales == null) {
-            return null;
-        }
+    public List<Vector> computeOriginalStates(int[] groups) {
         List<Vector> states = new ArrayList<>(sums.selectStates(groups));
-        states.add(setScales(states.removeLast(), (LongVector) scales.getFirst()));
+        states.add(setScales(states.removeLast(), scales.findMaxScales(groups)));
         return states;
     }
 
@@ -96,7 +84,7 @@ final class CountedScaleAccumulator implements Accumulator {
 
     @Override
     public long getSizeInBytes() {
-        return sums.getSizeInBytes() + maxScales.getSizeInBytes();
+        return sums.getSizeInBytes() + scales.getSizeInBytes();
     }
 
     @Override
@@ -104,15 +92,15 @@ final class CountedScaleAccumulator implements Accumulator {
         return sums.findTotals();
     }
 
-    private Vector setScales(Vector states, LongVector scales) {
+    private Vector setScales(Vector states, LongVector maxScales) {
         if (ObjectVector.getDecimals(states) instanceof ObjectVector.Decimals decimals
-                && IntStream.range(0, scales.size())
-                        .allMatch(row -> scales.isNull(row) || scales.values()[row] == decimals.scale())) {
+                && IntStream.range(0, maxScales.size())
+                        .allMatch(row -> maxScales.isNull(row) || maxScales.values()[row] == decimals.scale())) {
             return states;
         }
         VectorBuilder rescaled = new VectorBuilder(sums.getStateTypes().getLast(), states.size());
         for (int row = 0; row < states.size(); row++) {
-            int scale = (int) scales.values()[row];
+            int scale = (int) maxScales.values()[row];
             switch (states.getObject(row)) {
                 case BigDecimal sum -> rescaled.appendObject(sum.setScale(scale, RoundingMode.UNNECESSARY));
                 case ByteString moments ->

@@ -1,5 +1,7 @@
 package com.sonmar.execution.aggregate;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.io.ByteArrayDataOutput;
 import com.sonmar.common.batch.ObjectVector;
 import com.sonmar.common.batch.Vector;
@@ -67,10 +69,24 @@ final class DecimalMoments implements GroupState {
 
     @Override
     public void addValue(Vector values, int row) {
-        BigDecimal value = (BigDecimal) ((ObjectVector) values).values()[row];
+        BigDecimal value = (BigDecimal) requireNonNull(values.getObject(row));
         count++;
         sum = sum.add(value);
         squareSum = squareSum.add(value.multiply(value));
+    }
+
+    @Override
+    public boolean tryAddRange(Vector values, int start, int end) {
+        ExactSum rangeSum = new ExactSum();
+        ExactSum rangeSquareSum = new ExactSum();
+        if (!(ObjectVector.getDecimals(values) instanceof ObjectVector.Decimals decimals)
+                || !RangeMoments.tryAddValues(decimals.unscaled(), start, end, rangeSum, rangeSquareSum)) {
+            return false;
+        }
+        count += end - start;
+        sum = sum.add(rangeSum.toDecimal().scaleByPowerOfTen(-decimals.scale()));
+        squareSum = squareSum.add(rangeSquareSum.toDecimal().scaleByPowerOfTen(-2 * decimals.scale()));
+        return true;
     }
 
     @Override

@@ -6,12 +6,15 @@ import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.batch.ObjectVector;
 import com.sonmar.common.batch.ObjectVector.Decimals;
+import com.sonmar.common.batch.UnboxedDecimals;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.batch.VectorBuilder;
 import com.sonmar.common.type.DataType;
 import java.math.BigDecimal;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +40,9 @@ final class DecimalSumAccumulator implements Accumulator {
     private @Nullable BigDecimal[] boxedSums = {};
 
     private long[] boxedCounts = {};
-    private final BatchSums batchSums = new BatchSums();
+    /** By scale. Part of the sums until {@link #flushMixedSums}. */
+    private final Map<Integer, MixedDecimalSums> mixedSums = new HashMap<>();
+
     private int groupCount;
 
     DecimalSumAccumulator(AggregateFunction function) {
@@ -51,12 +56,19 @@ final class DecimalSumAccumulator implements Accumulator {
     }
 
     @Override
-    public void addValues(int[] groups, Vector vector) {
-        long[] unscaled = findUnscaledValues(vector);
-        int count = vector.size();
-        if (unscaled != null && batchSums.sumValues(groups, groupCount, unscaled, count, this::addUnscaled)) {
+    public void addValues(RowGroups rowGroups, Vector vector) {
+        if (ObjectVector.getUnboxed(vector) instanceof UnboxedDecimals decimals && findUnscaledValues(vector) == null) {
+            mixedSums
+                    .computeIfAbsent(decimals.scale(), valueScale -> new MixedDecimalSums(valueScale, this::addDecimal))
+                    .addValues(rowGroups.getGroups(), groupCount, decimals);
             return;
         }
+        long[] unscaled = findUnscaledValues(vector);
+        if (unscaled != null && rowGroups.sumValues(unscaled, this::addUnscaled)) {
+            return;
+        }
+        int[] groups = rowGroups.getGroups();
+        int count = vector.size();
         for (int row = 0; unscaled != null && row < count; row++) {
             addUnscaled(groups[row], 1, unscaled[row]);
         }
@@ -95,6 +107,7 @@ final class DecimalSumAccumulator implements Accumulator {
 
     @Override
     public List<Vector> getStates() {
+        flushMixedSums();
         long[] counts = new long[groupCount];
         Arrays.setAll(counts, this::getCount);
         return List.of(LongVector.of(counts), getSums());
@@ -102,6 +115,7 @@ final class DecimalSumAccumulator implements Accumulator {
 
     @Override
     public List<Vector> selectStates(int[] groups) {
+        flushMixedSums();
         DecimalSumAccumulator selected = new DecimalSumAccumulator(function);
         selected.scale = scale;
         selected.groupCount = groups.length;
@@ -116,11 +130,13 @@ final class DecimalSumAccumulator implements Accumulator {
 
     @Override
     public @Nullable Totals findTotals() {
+        flushMixedSums();
         return boxedSums.length == 0 ? new Totals(countsAndSums, true) : null;
     }
 
     @Override
     public Vector getResults() {
+        flushMixedSums();
         Vector sums = getSums();
         if (function == AggregateFunction.SUM) {
             return sums;
@@ -137,7 +153,14 @@ final class DecimalSumAccumulator implements Accumulator {
 
     @Override
     public long getSizeInBytes() {
-        return (long) Long.BYTES * countsAndSums.length + BOXED_SUM_BYTES * boxedSums.length;
+        return (long) Long.BYTES * countsAndSums.length
+                + BOXED_SUM_BYTES * boxedSums.length
+                + BOXED_SUM_BYTES * groupCount * mixedSums.size();
+    }
+
+    private void flushMixedSums() {
+        mixedSums.values().forEach(MixedDecimalSums::flushSums);
+        mixedSums.clear();
     }
 
     private long @Nullable [] findUnscaledValues(Vector vector) {

@@ -3,6 +3,7 @@ package com.sonmar.execution.aggregate;
 import com.google.common.collect.Comparators;
 import com.google.common.math.LongMath;
 import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.DoubleVector;
 import com.sonmar.execution.fragment.FragmentOutput;
 import com.sonmar.execution.plan.AggregateCall;
 import com.sonmar.execution.sort.RowComparator;
@@ -46,9 +47,7 @@ final class FirstGroups {
         long orderMask = limit.key().descending() ? 0 : -1;
         long nullPriority = limit.key().nullsFirst() ? Long.MAX_VALUE : Long.MIN_VALUE;
         for (int group = 0; group < groupCount; group++) {
-            long value = isAverage
-                    ? LongExtremumAccumulator.toSortableBits(totals.getAverage(group))
-                    : totals.getTotal(group);
+            long value = isAverage ? DoubleVector.toSortableBits(totals.getAverage(group)) : totals.getTotal(group);
             long priority = totals.isNull(group) ? nullPriority : value ^ orderMask;
             if (priority >= first.minPriority && rowCounts[group] != 0) {
                 first.addCandidate(group, priority);

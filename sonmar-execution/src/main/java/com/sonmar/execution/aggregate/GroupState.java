@@ -14,6 +14,11 @@ interface GroupState {
     /** Adds the value of a row, which is not NULL. */
     void addValue(Vector values, int row);
 
+    /** Adds the rows from {@code start} to {@code end} faster than {@link #addValue} would, or adds none and returns false. */
+    default boolean tryAddRange(Vector values, int start, int end) {
+        return false;
+    }
+
     /** Adds a state that {@link #writeState} wrote. */
     void mergeState(ByteBuffer input);
 

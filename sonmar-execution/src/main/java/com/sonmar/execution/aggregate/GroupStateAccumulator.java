@@ -11,15 +11,19 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** An accumulator with one {@link GroupState} per group. The state column is bytea, and NULL for a group without values. */
 final class GroupStateAccumulator implements Accumulator {
+    private static final int MIN_RANGE_LENGTH = 8;
+
     private final Supplier<GroupState> stateFactory;
     private final Value emptyResult;
     private final DataType originalStateType;
     private @Nullable GroupState[] states = {};
+    private UnaryOperator<Vector> inputConversion = UnaryOperator.identity();
     private int groupCount;
     private long stateBytes;
 
@@ -35,6 +39,12 @@ final class GroupStateAccumulator implements Accumulator {
         this.emptyResult = emptyResult;
     }
 
+    /** Makes the states receive the results of {@code conversion} instead of the values, and returns this accumulator. */
+    GroupStateAccumulator setInputConversion(UnaryOperator<Vector> conversion) {
+        inputConversion = conversion;
+        return this;
+    }
+
     @Override
     public void setGroupCount(int groupCount) {
         this.groupCount = groupCount;
@@ -44,23 +54,35 @@ final class GroupStateAccumulator implements Accumulator {
     }
 
     @Override
-    public void addValues(int[] groups, Vector values) {
-        if (groupCount > values.size()) {
-            for (int row = 0; row < values.size(); row++) {
-                GroupState state = getOrCreateState(groups[row]);
-                long previousBytes = state.getSizeInBytes();
-                state.addValue(values, row);
-                stateBytes += state.getSizeInBytes() - previousBytes;
+    public void addValues(RowGroups rowGroups, Vector input) {
+        Vector values = inputConversion.apply(input);
+        if (!rowGroups.partitionValues(values, this::addRange)) {
+            int[] groups = rowGroups.getGroups();
+            for (int row = 0; row < rowGroups.getRowCount(); row++) {
+                if (groupCount > rowGroups.getRowCount()) {
+                    addRange(groups[row], values, row, row + 1);
+                } else {
+                    getOrCreateState(groups[row]).addValue(values, row);
+                }
             }
-            return;
+            if (groupCount <= rowGroups.getRowCount()) {
+                stateBytes = 0;
+                for (GroupState state : states) {
+                    stateBytes += state == null ? 0 : state.getSizeInBytes();
+                }
+            }
         }
-        for (int row = 0; row < values.size(); row++) {
-            getOrCreateState(groups[row]).addValue(values, row);
+    }
+
+    private void addRange(int group, Vector values, int start, int end) {
+        GroupState state = getOrCreateState(group);
+        long previousBytes = state.getSizeInBytes();
+        if (end - start < MIN_RANGE_LENGTH || !state.tryAddRange(values, start, end)) {
+            for (int row = start; row < end; row++) {
+                state.addValue(values, row);
+            }
         }
-        stateBytes = 0;
-        for (GroupState state : states) {
-            stateBytes += state == null ? 0 : state.getSizeInBytes();
-        }
+        stateBytes += state.getSizeInBytes() - previousBytes;
     }
 
     @Override

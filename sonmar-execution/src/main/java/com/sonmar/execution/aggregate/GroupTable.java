@@ -1,6 +1,7 @@
 package com.sonmar.execution.aggregate;
 
 import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.RowCodes;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.type.DataType;
 import com.sonmar.execution.key.DistinctRows;
@@ -8,6 +9,7 @@ import com.sonmar.execution.key.GroupIndex;
 import com.sonmar.execution.plan.AggregateCall;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /**
@@ -113,15 +115,28 @@ public final class GroupTable {
         if (groups.length < keys.rowCount()) {
             groups = new int[keys.rowCount()];
         }
-        DistinctRows distinct = DistinctRows.find(keys, groups);
-        if (distinct != null) {
-            int[] distinctGroups = new int[distinct.firstRows().length];
-            lookUpGroups(keys.select(distinct.firstRows(), distinctGroups.length), distinctGroups);
-            distinct.replaceCodes(distinctGroups, keys.rowCount());
-        } else if (!keyTypes.isEmpty()) {
-            lookUpGroups(keys, groups);
-        }
+        assignRowGroups(keys, groups).copyGroups(groups);
         return groups;
+    }
+
+    /** Returns the groups of the rows of {@code keys}. The result may use {@code buffer}, which has an element for each row. */
+    RowGroups assignRowGroups(Batch keys, int[] buffer) {
+        if (keyTypes.isEmpty()) {
+            return new RowGroups(RowCodes.ofConstant(keys.rowCount()), null);
+        }
+        if (DistinctRows.findCodes(keys) instanceof RowCodes codes) {
+            return assignCodeGroups(codes, rows -> keys.select(rows, rows.length));
+        }
+        lookUpGroups(keys, buffer);
+        return new RowGroups(new RowCodes(buffer, groupCount, keys.rowCount()), null);
+    }
+
+    /** Returns the groups of rows whose {@code codes} determine their keys. {@code keyReader} returns the keys of the given rows. */
+    RowGroups assignCodeGroups(RowCodes codes, Function<int[], Batch> keyReader) {
+        int[] firstRows = codes.findFirstRows();
+        int[] firstGroups = new int[firstRows.length];
+        lookUpGroups(keyReader.apply(firstRows), firstGroups);
+        return new RowGroups(codes, codes.indexByCode(firstRows, firstGroups));
     }
 
     private void lookUpGroups(Batch keys, int[] rowGroups) {

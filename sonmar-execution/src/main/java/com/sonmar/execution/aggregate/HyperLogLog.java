@@ -2,11 +2,14 @@ package com.sonmar.execution.aggregate;
 
 import com.google.common.io.ByteArrayDataOutput;
 import com.sonmar.common.batch.LongVector;
+import com.sonmar.common.batch.SharedArrays;
 import com.sonmar.common.batch.Vector;
+import com.sonmar.common.batch.VectorHashes;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.List;
 
 /**
  * {@code approx_count_distinct} over 64-bit hashes. Up to 512 distinct hashes are kept and counted exactly. Beyond that
@@ -28,6 +31,12 @@ final class HyperLogLog implements GroupState {
 
     private int hashCount;
     private byte[] registers = {};
+
+    /** Returns the input of the states. */
+    static Vector hashValues(Vector values) {
+        return new LongVector(
+                VectorHashes.hashRows(List.of(values), values.size(), SharedArrays.getPool()), null, values.size());
+    }
 
     /** Returns a row's hash, with 1 in place of 0. */
     static long getHash(Vector hashes, int row) {
@@ -63,6 +72,14 @@ final class HyperLogLog implements GroupState {
     @Override
     public void addValue(Vector values, int row) {
         addHash(getHash(values, row));
+    }
+
+    @Override
+    public boolean tryAddRange(Vector values, int start, int end) {
+        for (int row = start; row < end; row++) {
+            addHash(getHash(values, row));
+        }
+        return true;
     }
 
     @Override
@@ -146,8 +163,12 @@ final class HyperLogLog implements GroupState {
         if (registers.length > 0) {
             int index = getRegister(hash);
             registers[index] = (byte) Math.max(registers[index], getRank(hash));
-            return;
+        } else {
+            addExactHash(hash);
         }
+    }
+
+    private void addExactHash(long hash) {
         if (hashCount * 3 >= hashes.length * 2) {
             long[] previous = hashes;
             hashes = new long[Math.max(4, 4 * previous.length)];

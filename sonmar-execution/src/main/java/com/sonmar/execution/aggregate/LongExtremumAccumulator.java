@@ -28,14 +28,8 @@ final class LongExtremumAccumulator implements Accumulator {
         orderMask = function == AggregateFunction.MAX ? -1 : 0;
     }
 
-    /** Returns bits whose signed order is SQL's order of doubles, except that -0 is below 0. */
-    static long toSortableBits(double value) {
-        long bits = Double.doubleToLongBits(value);
-        return bits ^ (bits >> 63 >>> 1);
-    }
-
-    static double fromSortableBits(long bits) {
-        return Double.longBitsToDouble(bits ^ (bits >> 63 >>> 1));
+    static LongVector toSortableLongs(Vector vector) {
+        return vector instanceof DoubleVector doubles ? doubles.toSortableLongs(false) : (LongVector) vector;
     }
 
     @Override
@@ -50,16 +44,14 @@ final class LongExtremumAccumulator implements Accumulator {
     }
 
     @Override
-    public void addValues(int[] groups, Vector vector) {
+    public void addValues(RowGroups groups, Vector values) {
+        addValues(groups.getGroups(), values);
+    }
+
+    private void addValues(int[] groups, Vector vector) {
         boolean[] nulls = vector.nulls();
         int count = vector.size();
-        long[] values;
-        if (vector instanceof DoubleVector doubles) {
-            values = new long[count];
-            Arrays.setAll(values, row -> toSortableBits(doubles.values()[row]));
-        } else {
-            values = ((LongVector) vector).values();
-        }
+        long[] values = toSortableLongs(vector).values();
         for (int row = 0; row < count; row++) {
             int group = groups[row];
             long value = values[row] ^ orderMask;
@@ -94,7 +86,7 @@ final class LongExtremumAccumulator implements Accumulator {
             if (!hasValue[group]) {
                 results.appendNull();
             } else if (isDouble) {
-                results.appendDouble(fromSortableBits(value));
+                results.appendDouble(DoubleVector.fromSortableBits(value));
             } else {
                 results.appendLong(value);
             }

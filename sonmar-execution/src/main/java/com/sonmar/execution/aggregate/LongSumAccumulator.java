@@ -30,7 +30,6 @@ final class LongSumAccumulator implements Accumulator {
     /** Grown only on overflow; a missing element is 0. */
     private long[] highs = {};
 
-    private final BatchSums batchSums = new BatchSums();
     private int groupCount;
 
     LongSumAccumulator(AggregateFunction function, int scale, DataType resultType) {
@@ -74,20 +73,21 @@ final class LongSumAccumulator implements Accumulator {
     }
 
     @Override
-    public void addValues(int[] groups, Vector vector) {
+    public void addValues(RowGroups rowGroups, Vector vector) {
         long[] values = ((LongVector) vector).values();
-        int count = vector.size();
         if (groupCount == 1) {
-            addToOnlyGroup(values, count);
+            addToOnlyGroup(values, vector.size());
             return;
         }
         long[] states = countsAndLows;
-        if (batchSums.sumValues(groups, groupCount, values, count, (group, rowCount, sum) -> {
+        if (rowGroups.sumValues(values, (group, rowCount, sum) -> {
             states[2 * group] += rowCount;
             addToLow(states, group, sum);
         })) {
             return;
         }
+        int[] groups = rowGroups.getGroups();
+        int count = vector.size();
         for (int row = 0; row < count; row++) {
             int group = groups[row];
             states[2 * group]++;

@@ -2,6 +2,7 @@ package com.sonmar.execution.aggregate;
 
 import com.google.common.io.ByteArrayDataOutput;
 import com.sonmar.common.batch.DoubleVector;
+import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.execution.key.LongIndex;
 import java.nio.ByteBuffer;
@@ -35,20 +36,35 @@ final class QuantileSketch implements GroupState {
         this.fraction = fraction;
     }
 
-    /** Returns the sortable bits of a row's value, with 0 in place of -0. */
-    static long getBits(Vector values, int row) {
-        return LongExtremumAccumulator.toSortableBits(((DoubleVector) values).values()[row] + 0.0);
+    /** Returns the input of the states: sortable bits, with 0 in place of -0. */
+    static Vector convertValues(Vector values) {
+        return ((DoubleVector) values).toSortableLongs(true);
     }
 
     @Override
     public void addValue(Vector values, int row) {
-        addBits(getBits(values, row));
-    }
-
-    void addBits(long bits) {
+        long bits = ((LongVector) values).values()[row];
         minBits = Math.min(minBits, bits);
         maxBits = Math.max(maxBits, bits);
         addToBin(bits >> DROPPED_BIT_COUNT, 1);
+    }
+
+    @Override
+    public boolean tryAddRange(Vector values, int start, int end) {
+        int row = start;
+        while (row < end && counts.length == 0) {
+            addValue(values, row++);
+        }
+        long[] bits = ((LongVector) values).values();
+        long min = minBits;
+        long max = maxBits;
+        for (; row < end; row++) {
+            min = Math.min(min, bits[row]);
+            max = Math.max(max, bits[row]);
+            countBin(bits[row] >> DROPPED_BIT_COUNT, 1);
+        }
+        setExtrema(min, max);
+        return true;
     }
 
     @Override
@@ -106,7 +122,7 @@ final class QuantileSketch implements GroupState {
         long count = Arrays.stream(counts).sum();
         long rank = Math.max(1, (long) Math.ceil(fraction * count));
         if (rank == 1 || rank == count) {
-            return LongExtremumAccumulator.fromSortableBits(rank == 1 ? minBits : maxBits);
+            return DoubleVector.fromSortableBits(rank == 1 ? minBits : maxBits);
         }
         long[] keys = bins.getKeys();
         Arrays.sort(keys);
@@ -116,7 +132,7 @@ final class QuantileSketch implements GroupState {
         }
         // The edge of the bin that is nearer to zero is exact for 0 and for small integers.
         long bits = keys[index] << DROPPED_BIT_COUNT | (keys[index] < 0 ? (1L << DROPPED_BIT_COUNT) - 1 : 0);
-        return LongExtremumAccumulator.fromSortableBits(Math.clamp(bits, minBits, maxBits));
+        return DoubleVector.fromSortableBits(Math.clamp(bits, minBits, maxBits));
     }
 
     @Override

@@ -1,6 +1,7 @@
 package com.sonmar.execution.aggregate;
 
 import com.google.common.io.ByteArrayDataOutput;
+import com.sonmar.common.batch.Vector;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +33,33 @@ final class RegisterCounts {
     private byte @Nullable [] registers;
 
     void addHash(long hash, long count) {
-        addCount((HyperLogLog.getRank(hash) - 1) * REGISTER_COUNT + HyperLogLog.getRegister(hash), count);
+        addCount(getCell(hash), count);
+    }
+
+    void addHashes(Vector hashes, int start, int end) {
+        for (int row = start; row < end; row++) {
+            row = registers == null ? incrementDenseCounts(hashes, row, end) : row;
+            if (row < end) {
+                addHash(HyperLogLog.getHash(hashes, row), 1);
+            }
+        }
+    }
+
+    /** Counts hashes up to the first one that needs a hash table, and returns its row. */
+    private int incrementDenseCounts(Vector hashes, int start, int end) {
+        char[] counts = denseCounts;
+        for (int row = start; row < end; row++) {
+            int cell = getCell(HyperLogLog.getHash(hashes, row));
+            if (cell >= counts.length || counts[cell] == Character.MAX_VALUE) {
+                return row;
+            }
+            denseCellCount += (counts[cell]++ - 1) >>> (Integer.SIZE - 1);
+        }
+        return end;
+    }
+
+    private static int getCell(long hash) {
+        return (HyperLogLog.getRank(hash) - 1) * REGISTER_COUNT + HyperLogLog.getRegister(hash);
     }
 
     /** Adds {@code sign} times what {@link #writeCells} wrote. */

@@ -1,11 +1,11 @@
 package com.sonmar.execution.aggregate;
 
 import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.SharedArrays;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.type.DataType;
 import com.sonmar.execution.batch.Batches;
 import com.sonmar.execution.plan.AggregateCall;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -32,17 +32,14 @@ public record StateRollup(List<DataType> keyTypes, List<AggregateCall> calls, Bi
     public Batch computeStates(Batch rows) {
         GroupTable table = new GroupTable(keyTypes, calls);
         int column = keyTypes.size();
-        int[] groups = table.assignGroups(Batches.sliceColumns(rows, 0, column));
+        RowGroups groups = table.assignRowGroups(Batches.sliceColumns(rows, 0, column), new int[rows.rowCount()]);
         for (int index = 0; index < calls.size(); index++) {
             Accumulator accumulator = table.getAccumulator(index);
             if (valueInputs.get(index)) {
                 Vector values = rows.getColumn(column++);
-                int[] selected = new int[rows.rowCount()];
-                int[] selectedGroups = new int[Batches.selectNonNullRows(List.of(values), selected.length, selected)];
-                Arrays.setAll(selectedGroups, row -> groups[selected[row]]);
-                accumulator.addValues(selectedGroups, values.select(selected, selectedGroups.length));
+                SharedArrays.runScoped(() -> accumulator.addNullableValues(groups, values));
             } else {
-                accumulator.mergeStates(groups, rows, column);
+                accumulator.mergeStates(groups.getGroups(), rows, column);
                 column += accumulator.getStateTypes().size();
             }
         }

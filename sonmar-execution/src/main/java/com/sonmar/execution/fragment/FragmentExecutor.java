@@ -1,6 +1,5 @@
 package com.sonmar.execution.fragment;
 
-import com.sonmar.common.batch.ArrayPool;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BatchStream;
 import com.sonmar.common.batch.EncodedBatch;
@@ -117,9 +116,7 @@ public final class FragmentExecutor {
             operator = factory.apply(operator);
         }
         // This collector copies what it keeps, so the next batch may overwrite its input.
-        return scanFilter.createOperator(
-                collector instanceof AggregateCollector ? ArrayPool.createRecycling() : ArrayPool.createAllocating(),
-                operator);
+        return scanFilter.createOperator(collector instanceof AggregateCollector, operator);
     }
 
     /**

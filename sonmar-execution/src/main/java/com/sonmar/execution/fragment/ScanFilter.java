@@ -3,6 +3,7 @@ package com.sonmar.execution.fragment;
 import com.sonmar.common.batch.ArrayPool;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.EncodedBatch;
+import com.sonmar.common.batch.SharedArrays;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.type.DataType;
 import com.sonmar.execution.join.KeyFilter;
@@ -83,9 +84,10 @@ final class ScanFilter {
         }
     }
 
-    /** Returns an operator for one thread, which decodes its output into the arrays of {@code outputPool}. */
-    Consumer<EncodedBatch> createOperator(ArrayPool outputPool, Consumer<Batch> output) {
-        return new Operator(outputPool, output);
+    /** Returns an operator for one thread. If {@code recyclesOutput}, a batch is valid only until {@code output} returns. */
+    Consumer<EncodedBatch> createOperator(boolean recyclesOutput, Consumer<Batch> output) {
+        Operator operator = new Operator(recyclesOutput ? null : ArrayPool.createAllocating(), output);
+        return batch -> SharedArrays.borrowPool(pool -> operator.filterBatch(batch, pool));
     }
 
     private void addConjunct(Expression predicate, EvaluationContext context) {
@@ -111,29 +113,28 @@ final class ScanFilter {
         conjuncts.add(new Conjunct(mapping.getColumns(), range, range));
     }
 
-    private final class Operator implements Consumer<EncodedBatch> {
-        private final ArrayPool filterPool = ArrayPool.createRecycling();
-        private final ArrayPool selectionPool = ArrayPool.createRecycling();
-        private final ArrayPool outputPool;
+    private final class Operator {
+        /** Null if the output uses the borrowed pool. */
+        private final @Nullable ArrayPool outputPool;
+
         private final Consumer<Batch> output;
         private final int[] remainingSkipCounts = new int[keyFilters.size()];
         private int @Nullable [] rows;
         private int rowCount;
 
-        Operator(ArrayPool outputPool, Consumer<Batch> output) {
+        Operator(@Nullable ArrayPool outputPool, Consumer<Batch> output) {
             this.outputPool = outputPool;
             this.output = output;
         }
 
-        @Override
-        public void accept(EncodedBatch batch) {
+        void filterBatch(EncodedBatch batch, ArrayPool pool) {
             Cancellation.checkInterrupted();
             rows = batch.rows();
             rowCount = batch.rowCount();
-            selectionPool.releaseArrays();
+
             int filterCount = conjuncts.size() + keyFilters.size();
-            int[] first = selectionPool.takeInts(filterCount > 0 ? rowCount : 0);
-            int[] second = selectionPool.takeInts(filterCount > 1 ? rowCount : 0);
+            int[] first = pool.takeInts(filterCount > 0 ? rowCount : 0);
+            int[] second = pool.takeInts(filterCount > 1 ? rowCount : 0);
             for (int index = 0; index < conjuncts.size() && rowCount > 0; index++) {
                 applyConjunct(conjuncts.get(index), batch, rows == first ? second : first);
             }
@@ -145,7 +146,7 @@ final class ScanFilter {
                 }
             }
             if (rowCount > 0) {
-                output.accept(decodeColumns(batch, outputColumns, outputPool));
+                output.accept(decodeColumns(batch, outputColumns, outputPool == null ? pool : outputPool));
             }
         }
 
@@ -155,8 +156,12 @@ final class ScanFilter {
                     && batch.columns().get(conjunct.columns.getFirst()).isWithin(range.first(), range.last())) {
                 return;
             }
+            SharedArrays.runScoped(() -> selectRows(conjunct, batch, selected));
+        }
+
+        private void selectRows(Conjunct conjunct, EncodedBatch batch, int[] selected) {
             int count = conjunct.filter.selectRows(
-                    decodeColumns(batch, conjunct.columns, filterPool), null, rowCount, selected);
+                    decodeColumns(batch, conjunct.columns, SharedArrays.getPool()), null, rowCount, selected);
             if (count == rowCount) {
                 return;
             }
@@ -171,7 +176,7 @@ final class ScanFilter {
         }
 
         private Batch decodeColumns(EncodedBatch batch, @Nullable List<Integer> columns, ArrayPool pool) {
-            pool.releaseArrays();
+
             int columnCount = columns == null ? batch.columns().size() : columns.size();
             List<Vector> vectors = new ArrayList<>(columnCount);
             for (int index = 0; index < columnCount; index++) {

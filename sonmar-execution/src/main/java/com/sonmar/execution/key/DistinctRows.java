@@ -1,98 +1,70 @@
 package com.sonmar.execution.key;
 
-import static java.util.Objects.requireNonNull;
-
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.DictionaryVector;
-import com.sonmar.common.batch.LongSummary;
 import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.batch.ObjectVector;
+import com.sonmar.common.batch.RowCodes;
+import com.sonmar.common.batch.SharedArrays;
 import com.sonmar.common.batch.Vector;
-import java.util.Arrays;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The few distinct keys of a batch, found without reading text or boxing decimals, so that only they are looked up.
- *
- * @param firstRows the ascending rows in which a code first occurs
- * @param codes of each row, below {@code codeCount}; rows with equal codes have identical keys
- */
-public record DistinctRows(int[] firstRows, int[] codes, int codeCount) {
+/** Finds the few distinct keys of a batch without reading text or boxing decimals, so that only they are looked up. */
+public final class DistinctRows {
     private static final int MIN_ROWS_PER_CODE = 8;
 
-    /** Returns null if looking up every row is as fast. Otherwise the result uses the array {@code codes}. */
-    public static @Nullable DistinctRows find(Batch keys, int[] codes) {
-        int rowCount = keys.rowCount();
-        List<Vector> columns = keys.columns();
-        if (rowCount < 2 * MIN_ROWS_PER_CODE || !isPromising(columns)) {
+    /** An index finds integers of a wider range as fast as their codes. */
+    private static final int MAX_INTEGER_RANGE = 64;
+
+    private DistinctRows() {}
+
+    /** Finds the codes of one column. */
+    @FunctionalInterface
+    public interface ColumnEncoder {
+        /** May return null if the codes exceed {@code maxCodeCount}. */
+        @Nullable
+        RowCodes findCodes(int column, int maxCodeCount);
+    }
+
+    /** Returns null if looking up every row is as fast. */
+    public static @Nullable RowCodes findCodes(Batch keys) {
+        return findCodes(
+                keys.rowCount(),
+                keys.columns().size(),
+                (column, maxCodeCount) -> findColumnCodes(keys.getColumn(column), maxCodeCount));
+    }
+
+    /** Like {@link #findCodes(Batch)}, for the columns of {@code encoder}. */
+    public static @Nullable RowCodes findCodes(int rowCount, int columnCount, ColumnEncoder encoder) {
+        int maxCodeCount = rowCount / MIN_ROWS_PER_CODE;
+        if (maxCodeCount < 2) {
             return null;
         }
-        long codeCount = 1;
-        Arrays.fill(codes, 0, rowCount, 0);
-        for (Vector column : columns) {
-            int[] ids;
-            int idCount;
-            if (column instanceof DictionaryVector encoded) {
-                ids = encoded.indexes();
-                idCount = encoded.dictionary().size();
-            } else if (column instanceof LongVector) {
-                LongSummary summary = LongSummary.of(column);
-                if (summary.min() != summary.max()) {
-                    return null;
-                }
-                continue;
-            } else {
-                LongIndex index = new LongIndex();
-                ids = new int[rowCount];
-                index.addAll(requireNonNull(ObjectVector.getDecimals(column)).unscaled(), ids);
-                idCount = index.size();
-            }
-            codeCount *= idCount;
-            if (codeCount * MIN_ROWS_PER_CODE > rowCount) {
+        RowCodes combined = RowCodes.ofConstant(rowCount);
+        for (int column = 0; column < columnCount; column++) {
+            int maxColumnCodeCount = maxCodeCount / combined.codeCount();
+            if (!(encoder.findCodes(column, maxColumnCodeCount) instanceof RowCodes codes)
+                    || codes.codeCount() > maxColumnCodeCount) {
                 return null;
             }
-            for (int row = 0; row < rowCount; row++) {
-                codes[row] = codes[row] * idCount + ids[row];
-            }
+            combined = combined.combineWith(codes);
         }
-        return new DistinctRows(findFirstRows(codes, rowCount, (int) codeCount), codes, (int) codeCount);
+        return combined;
     }
 
-    /** Replaces each row's code with the element of {@code ids} that corresponds to its element of {@code firstRows}. */
-    public void replaceCodes(int[] ids, int rowCount) {
-        int[] idsByCode = new int[Integer.highestOneBit(codeCount) * 2];
-        for (int i = 0; i < firstRows.length; i++) {
-            idsByCode[codes[firstRows[i]]] = ids[i];
+    public static @Nullable RowCodes findColumnCodes(Vector column, int maxCodeCount) {
+        if (column instanceof DictionaryVector encoded) {
+            return encoded.dictionary().size() > maxCodeCount ? null : RowCodes.ofDictionary(encoded);
         }
-        // The mask removes the bounds check.
-        for (int row = 0; row < rowCount; row++) {
-            codes[row] = idsByCode[codes[row] & (idsByCode.length - 1)];
+        if (column instanceof LongVector longs) {
+            return RowCodes.findOffsets(longs, Math.min(maxCodeCount, MAX_INTEGER_RANGE));
         }
-    }
-
-    private static boolean isPromising(List<Vector> columns) {
-        for (Vector column : columns) {
-            // A time bucket is often constant in a batch.
-            boolean hasFewValues = column instanceof DictionaryVector
-                    || (column instanceof LongVector longs && longs.values()[0] == longs.values()[longs.size() - 1]);
-            if (!(hasFewValues && column.nulls() == null) && ObjectVector.getDecimals(column) == null) {
-                return false;
-            }
+        if (!(ObjectVector.getDecimals(column) instanceof ObjectVector.Decimals decimals)) {
+            return null;
         }
-        return !columns.isEmpty();
-    }
-
-    private static int[] findFirstRows(int[] codes, int rowCount, int codeCount) {
-        boolean[] isSeen = new boolean[codeCount];
-        int[] firstRows = new int[codeCount];
-        int seenCount = 0;
-        for (int row = 0; row < rowCount && seenCount < codeCount; row++) {
-            if (!isSeen[codes[row]]) {
-                isSeen[codes[row]] = true;
-                firstRows[seenCount++] = row;
-            }
-        }
-        return Arrays.copyOf(firstRows, seenCount);
+        LongIndex index = new LongIndex();
+        int[] ids = SharedArrays.getPool().takeInts(column.size());
+        index.addAll(decimals.unscaled(), ids);
+        return new RowCodes(ids, index.size(), column.size());
     }
 }

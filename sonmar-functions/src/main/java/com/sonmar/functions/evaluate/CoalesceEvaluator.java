@@ -1,6 +1,8 @@
 package com.sonmar.functions.evaluate;
 
 import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.SharedArrays;
+import com.sonmar.common.batch.SimdKernels;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.type.DataType;
 import java.util.List;
@@ -14,13 +16,17 @@ record CoalesceEvaluator(DataType type, List<Evaluator> operands) implements Eva
         if (values.nulls() == null) {
             return values;
         }
+        Batch input = Selections.selectLazily(batch, rows, count);
         BranchMerger merger = new BranchMerger(type, count);
-        Selection remaining = Selection.of(rows, count);
-        merger.add(remaining, values);
-        for (int i = 1; i < operands.size() && values.nulls() != null; i++) {
-            remaining.removeEqual(LogicalEvaluator.testNull(new Vector[] {values}, remaining.size()), 0);
-            values = remaining.evaluate(operands.get(i), batch);
-            merger.add(remaining, values);
+        merger.setDefault(values);
+        int[] remaining = null;
+        for (int i = 1; i < operands.size() && values.nulls() instanceof boolean[] nulls; i++) {
+            int[] nullRows = SharedArrays.getPool().takeInts(values.size());
+            int nullCount = SimdKernels.selectFlags(nulls, values.size(), true, nullRows);
+            RowFilters.resolveIndexes(remaining, nullRows, nullCount, nullRows);
+            remaining = nullRows;
+            values = operands.get(i).evaluate(input, remaining, nullCount);
+            merger.addBranch(remaining, values);
         }
         return merger.build();
     }

@@ -25,7 +25,8 @@ final class ConstantEvaluator implements Evaluator {
     public Vector evaluate(Batch batch, int @Nullable [] rows, int count) {
         Vector current = repeated;
         if (current == null || current.size() < count) {
-            current = VectorBuilder.repeat(value, count);
+            current = VectorBuilder.repeat(
+                    value, current == null ? count : Math.max(count, Math.min(2 * count, Batch.TARGET_ROW_COUNT)));
             repeated = current;
         }
         return switch (current) {
@@ -36,7 +37,7 @@ final class ConstantEvaluator implements Evaluator {
                 new DictionaryVector(vector.dictionary(), vector.indexes(), vector.nulls(), count);
             case ObjectVector vector
             when ObjectVector.getDecimals(vector) instanceof Decimals(LongVector unscaled, int scale) ->
-                new LongVector(unscaled.values(), null, count).toWideNumeric(scale);
+                new LongVector(unscaled.values(), unscaled.nulls(), count).toWideNumeric(scale);
             case ObjectVector vector -> new ObjectVector(vector.values(), vector.nulls(), count);
         };
     }

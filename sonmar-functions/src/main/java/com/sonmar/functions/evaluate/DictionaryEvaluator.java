@@ -4,6 +4,8 @@ import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BytesVector;
 import com.sonmar.common.batch.DictionaryVector;
 import com.sonmar.common.batch.LongVector;
+import com.sonmar.common.batch.RowCodes;
+import com.sonmar.common.batch.SharedArrays;
 import com.sonmar.common.batch.SimdKernels;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.type.DataType;
@@ -15,6 +17,7 @@ import com.sonmar.functions.resolve.FunctionResolver;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,22 +49,16 @@ record DictionaryEvaluator(int columnIndex, TypeKind columnKind, Evaluator evalu
                 || encoded.dictionary().size() >= count) {
             return evaluator.evaluate(Batch.of(column), rows, count);
         }
-        // Null rows share the entry after the last one. An entry's slot is its index in distinctRows, plus 1.
-        int nullEntry = encoded.dictionary().size();
-        int[] slots = new int[nullEntry + 1];
-        int[] distinctRows = new int[nullEntry + 1];
-        int[] resultIndexes = new int[count];
-        int distinctCount = 0;
-        for (int i = 0; i < count; i++) {
-            int row = rows == null ? i : rows[i];
-            int entry = encoded.isNull(row) ? nullEntry : encoded.indexes()[row];
-            if (slots[entry] == 0) {
-                distinctRows[distinctCount++] = row;
-                slots[entry] = distinctCount;
-            }
-            resultIndexes[i] = slots[entry] - 1;
-        }
-        return evaluator.evaluate(Batch.of(column), distinctRows, distinctCount).selectShared(resultIndexes, count);
+        DictionaryVector selected = (DictionaryVector) Selections.selectColumn(batch, columnIndex, rows, count);
+        RowCodes codes = RowCodes.ofDictionary(selected);
+        int[] firstRows = codes.findFirstRows();
+        int[] resultIndexes = SharedArrays.getPool().takeInts(count);
+        codes.mapCodes(
+                codes.indexByCode(
+                        firstRows, IntStream.range(0, firstRows.length).toArray()),
+                resultIndexes);
+        return Selections.expandEntries(
+                evaluator.evaluate(Batch.of(selected), firstRows, firstRows.length), resultIndexes, count);
     }
 
     /** An unused entry may be the empty placeholder of null rows, which is not a valid jsonb or uuid. */
@@ -69,39 +66,39 @@ record DictionaryEvaluator(int columnIndex, TypeKind columnKind, Evaluator evalu
         return columnKind == TypeKind.TEXT || columnKind == TypeKind.VARCHAR || columnKind == TypeKind.BYTEA;
     }
 
-    /** Implements {@link RowFilter} for a predicate that cannot fail, and may therefore see unused entries. */
-    int selectRows(Batch batch, int @Nullable [] rows, int count, int[] selected) {
+    /** Implements {@link RowFilters.BatchFilter} for a predicate that cannot fail, and may therefore see unused entries. */
+    int selectRows(Batch batch, int count, int[] selected) {
         Vector column = batch.getColumn(columnIndex);
         if (!(column instanceof DictionaryVector encoded)
                 || encoded.dictionary().size() >= count) {
-            return RowFilters.selectTrue(evaluator).selectRows(Batch.of(column), rows, count, selected);
+            return RowFilters.selectTrue(evaluator).selectRows(Batch.of(column), null, count, selected);
         }
-        byte[] matches = findMatches(Batch.of(encoded.dictionary()));
-        boolean[] nulls = encoded.nulls();
-        if (rows == null && nulls == null && matches.length <= Integer.SIZE) {
+        RowCodes codes = RowCodes.ofDictionary(encoded);
+        byte[] matches = new byte[codes.codeCount()];
+        findMatches(Batch.of(encoded.dictionary()), matches, 0);
+        if (encoded.nulls() != null) {
+            findMatches(NULL_ROW, matches, encoded.dictionary().size());
+        }
+        int[] indexes = codes.codes();
+        if (matches.length <= Integer.SIZE) {
             int members = 0;
             for (int entry = 0; entry < matches.length; entry++) {
                 members |= matches[entry] << entry;
             }
-            return SimdKernels.selectMembers(encoded.indexes(), count, members, selected);
+            return SimdKernels.selectMembers(indexes, count, members, selected);
         }
-        int nullMatch = nulls == null ? 0 : findMatches(NULL_ROW)[0];
-        int[] indexes = encoded.indexes();
         int selectedCount = 0;
-        for (int i = 0; i < count; i++) {
-            int row = rows == null ? i : rows[i];
+        for (int row = 0; row < count; row++) {
             selected[selectedCount] = row;
-            selectedCount += nulls != null && nulls[row] ? nullMatch : matches[indexes[row]];
+            selectedCount += matches[indexes[row]];
         }
         return selectedCount;
     }
 
-    private byte[] findMatches(Batch entries) {
+    private void findMatches(Batch entries, byte[] matches, int offset) {
         LongVector results = (LongVector) evaluator.evaluate(entries);
-        byte[] matches = new byte[entries.rowCount()];
-        for (int i = 0; i < matches.length; i++) {
-            matches[i] = results.isNull(i) ? 0 : (byte) results.values()[i];
+        for (int i = 0; i < entries.rowCount(); i++) {
+            matches[offset + i] = results.isNull(i) ? 0 : (byte) results.values()[i];
         }
-        return matches;
     }
 }

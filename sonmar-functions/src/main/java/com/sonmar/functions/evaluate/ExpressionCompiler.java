@@ -1,6 +1,7 @@
 package com.sonmar.functions.evaluate;
 
 import com.sonmar.common.batch.Vector;
+import com.sonmar.common.collect.Transforms;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Representation;
@@ -19,9 +20,9 @@ import com.sonmar.functions.resolve.FunctionResolver;
 import com.sonmar.functions.scalar.CallSite;
 import com.sonmar.functions.scalar.Casts;
 import com.sonmar.functions.scalar.Kernel;
-import com.sonmar.functions.time.SqlTimeZone;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Compiles expressions without parameters into vectorized evaluators and filters. */
 public final class ExpressionCompiler {
@@ -39,10 +40,7 @@ public final class ExpressionCompiler {
     }
 
     public static RowFilter compileFilter(Expression predicate, EvaluationContext context) {
-        ExpressionCompiler compiler = new ExpressionCompiler(context, true);
-        return RowFilters.intersect(Expressions.splitConjuncts(ConstantFolder.fold(predicate, context)).stream()
-                .map(compiler::createFilter)
-                .toList());
+        return new ExpressionCompiler(context, true).createFilter(ConstantFolder.fold(predicate, context));
     }
 
     static Evaluator compileFolded(Expression expression, EvaluationContext context) {
@@ -51,6 +49,31 @@ public final class ExpressionCompiler {
     }
 
     private RowFilter createFilter(Expression predicate) {
+        return switch (predicate) {
+            case Logical logical
+            when logical.operator() == Expression.LogicalOperator.AND ->
+                RowFilters.intersect(createFilters(logical.operands()));
+            case Logical logical
+            when logical.operator() == Expression.LogicalOperator.OR && findDictionaryColumn(predicate) == null ->
+                RowFilters.unite(createFilters(logical.operands()));
+            case Logical logical
+            when logical.operator() == Expression.LogicalOperator.NOT
+                    && logical.operands().getFirst() instanceof Expression.IsNull(ColumnReference column) ->
+                RowFilters.selectNulls(createEvaluator(column), false);
+            case Expression.IsNull(ColumnReference column) -> RowFilters.selectNulls(createEvaluator(column), true);
+            default -> createSimpleFilter(predicate);
+        };
+    }
+
+    private List<RowFilter> createFilters(List<Expression> predicates) {
+        return Transforms.mapList(predicates, predicate -> createFilter(Expressions.cast(predicate, DataType.BOOLEAN)));
+    }
+
+    private static @Nullable ColumnReference findDictionaryColumn(Expression expression) {
+        return DictionaryEvaluator.findOnlyColumn(expression, type -> type.getRepresentation() == Representation.BYTES);
+    }
+
+    private RowFilter createSimpleFilter(Expression predicate) {
         RangeFilter range = RangeFilter.match(predicate);
         if (range != null) {
             return range;
@@ -59,7 +82,7 @@ public final class ExpressionCompiler {
         return evaluator instanceof DictionaryEvaluator dictionaryEvaluator
                         && dictionaryEvaluator.canEvaluateUnusedEntries()
                         && !FunctionResolver.canFail(predicate)
-                ? dictionaryEvaluator::selectRows
+                ? RowFilters.selectAmongAll(dictionaryEvaluator::selectRows)
                 : RowFilters.selectTrue(new SplittingEvaluator(DataType.BOOLEAN, evaluator));
     }
 
@@ -72,17 +95,13 @@ public final class ExpressionCompiler {
         if (column != null && !TimeGranules.isTimestamp(column.type())) {
             return new DictionaryEvaluator(column.index(), column.type().kind(), createEntryEvaluator(expression));
         }
-        long granuleMicros = column == null ? 0 : TimeGranules.findGranuleMicros(expression);
-        if (column != null
-                && granuleMicros > 0
-                && SqlTimeZone.of(context.timeZone()).isAlignedToMinutes()) {
+        long granuleMicros = column == null ? 0 : TimeGranules.findGranuleMicros(expression, context);
+        if (column != null && granuleMicros > 0) {
             return new GranuleEvaluator(column.index(), granuleMicros, createEntryEvaluator(expression));
         }
         return switch (expression) {
             case ColumnReference(int index, DataType _) ->
-                (batch, rows, count) -> rows == null
-                        ? batch.getColumn(index)
-                        : batch.getColumn(index).select(rows, count);
+                (batch, rows, count) -> Selections.selectColumn(batch, index, rows, count);
             case Constant(Value value) -> new ConstantEvaluator(value);
             case Expression.Parameter(int index, DataType _) ->
                 throw SqlState.UNDEFINED_PARAMETER.toException("no value is bound to parameter $%d", index + 1);
@@ -97,12 +116,21 @@ public final class ExpressionCompiler {
             case Expression.Case branches ->
                 new CaseEvaluator(
                         branches.type(),
-                        createEvaluators(branches.conditions(), DataType.BOOLEAN),
+                        createFilters(branches.conditions()),
                         createEvaluators(branches.results(), branches.type()),
-                        createEvaluator(branches.otherwise()));
+                        createEvaluator(branches.otherwise()),
+                        isTrivial(branches.otherwise()));
             case Expression.Coalesce coalesce ->
                 new CoalesceEvaluator(coalesce.type(), createEvaluators(coalesce.operands(), coalesce.type()));
         };
+    }
+
+    /** Returns whether {@code expression} is a constant, or a column of longs with at most a cast that cannot fail. */
+    private static boolean isTrivial(Expression expression) {
+        Expression source =
+                expression instanceof Cast cast && cast.type().equals(DataType.NUMERIC) ? cast.operand() : expression;
+        return expression instanceof Constant
+                || (source instanceof ColumnReference && source.type().getRepresentation() == Representation.LONG);
     }
 
     /** Returns the evaluator of an expression of one column, for that column's distinct entries. */

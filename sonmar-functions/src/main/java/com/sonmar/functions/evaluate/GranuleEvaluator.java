@@ -2,6 +2,7 @@ package com.sonmar.functions.evaluate;
 
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.LongVector;
+import com.sonmar.common.batch.SharedArrays;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.batch.VectorBuilder;
 import com.sonmar.common.type.DataType;
@@ -10,7 +11,7 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Evaluates an expression of one timestamp column once for each second or minute that the rows use. Neighboring rows
+ * Evaluates an expression of one timestamp column once for each granule that the rows use. Neighboring rows
  * of a log or a sorted file are close in time, so truncation and zone conversion then cost one comparison a row.
  *
  * @param granuleMicros as {@link TimeGranules#findGranuleMicros} returns it
@@ -19,16 +20,10 @@ import org.jspecify.annotations.Nullable;
 record GranuleEvaluator(int columnIndex, long granuleMicros, Evaluator evaluator) implements Evaluator {
     private static final int SLOT_COUNT = 256;
 
-    /** The year 2255. */
-    private static final long MAX_TIME = 1L << 53;
-
-    /** A numeric quotient of a time this close to the end of a granule may be rounded up into the next one. */
-    private static final long ROUNDING_MARGIN_MICROS = 256;
-
     @Override
     public Vector evaluate(Batch batch, int @Nullable [] rows, int count) {
         LongVector column = (LongVector) batch.getColumn(columnIndex);
-        LongVector times = rows == null ? column : column.select(rows, count);
+        LongVector times = rows == null ? column : column.select(rows, count, SharedArrays.getPool());
         if (count < SLOT_COUNT || times.nulls() != null) {
             return evaluator.evaluate(Batch.of(times));
         }
@@ -53,9 +48,9 @@ record GranuleEvaluator(int columnIndex, long granuleMicros, Evaluator evaluator
                 long time = times[row++];
                 long granule = time / granuleMicros;
                 long start = granule * granuleMicros;
-                long end = start + granuleMicros - ROUNDING_MARGIN_MICROS;
+                long end = start + granuleMicros;
                 int entry = distinctTimes.size();
-                if (time >= SqlTimeZone.ALIGNMENT_START && time < Math.min(end, MAX_TIME)) {
+                if (time >= SqlTimeZone.ALIGNMENT_START && time < Math.min(end, TimeGranules.MAX_TIME)) {
                     int slot = (int) granule & (SLOT_COUNT - 1);
                     entry = slotStarts[slot] == start ? slotEntries[slot] : entry;
                     slotStarts[slot] = start;
@@ -75,17 +70,17 @@ record GranuleEvaluator(int columnIndex, long granuleMicros, Evaluator evaluator
 
         Vector expandResults(Vector results, int count) {
             if (results instanceof LongVector longs && longs.nulls() == null) {
-                long[] values = new long[count];
+                long[] values = SharedArrays.getPool().takeLongs(count);
                 for (int run = 0; run < runCount; run++) {
                     Arrays.fill(values, run == 0 ? 0 : ends[run - 1], ends[run], longs.values()[entries[run]]);
                 }
-                return LongVector.of(values);
+                return new LongVector(values, null, count);
             }
-            int[] indexes = new int[count];
+            int[] indexes = SharedArrays.getPool().takeInts(count);
             for (int run = 0; run < runCount; run++) {
                 Arrays.fill(indexes, run == 0 ? 0 : ends[run - 1], ends[run], entries[run]);
             }
-            return results.selectShared(indexes, count);
+            return Selections.expandEntries(results, indexes, count);
         }
 
         private static int findRunEnd(long[] times, int firstRow, int count, long start, long length) {

@@ -1,7 +1,9 @@
 package com.sonmar.functions.evaluate;
 
 import com.sonmar.common.batch.BinaryVector;
+import com.sonmar.common.batch.LongSummary;
 import com.sonmar.common.batch.LongVector;
+import com.sonmar.common.batch.SharedArrays;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.type.ByteString;
 import com.sonmar.common.type.Value;
@@ -16,6 +18,8 @@ import java.util.TreeSet;
 final class InListKernel implements Kernel {
     private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
+    private static final int MAX_BITMAP_RANGE = 1 << 14;
+
     private final boolean containsNull;
     private final boolean isEmpty;
     private final int shift;
@@ -25,6 +29,11 @@ final class InListKernel implements Kernel {
 
     private final byte[][] byteStrings;
     private final Set<Object> otherValues = new TreeSet<>(Value::compare);
+
+    /** A bit for each long from {@link #minMember} on, the last of which is clear. Empty unless the candidates are longs in a small range. */
+    private final long[] memberBits;
+
+    private final long minMember;
 
     InListKernel(List<Value> candidates) {
         containsNull = candidates.stream().anyMatch(candidate -> candidate.object() == null);
@@ -42,13 +51,27 @@ final class InListKernel implements Kernel {
                 case Object value -> otherValues.add(value);
             }
         }
+        long[] members = candidates.stream()
+                .map(Value::object)
+                .filter(Long.class::isInstance)
+                .mapToLong(Long.class::cast)
+                .toArray();
+        LongSummary range = LongSummary.of(LongVector.of(members));
+        minMember = range.min();
+        boolean isDense = members.length > 0 && Long.compareUnsigned(range.max() - minMember, MAX_BITMAP_RANGE) < 0;
+        memberBits = new long[isDense ? (int) (range.max() - minMember) / Long.SIZE + 2 : 0];
+        for (int i = 0; isDense && i < members.length; i++) {
+            memberBits[(int) (members[i] - minMember) / Long.SIZE] |= 1L << (members[i] - minMember);
+        }
     }
 
     @Override
     public Vector apply(Vector[] arguments, int count) {
         Vector operand = arguments[0];
-        long[] results = new long[count];
-        if (operand instanceof LongVector vector) {
+        long[] results = SharedArrays.getPool().takeLongs(count);
+        if (operand instanceof LongVector vector && memberBits.length > 0) {
+            testMemberBits(vector.values(), results, count);
+        } else if (operand instanceof LongVector vector) {
             for (int i = 0; i < count; i++) {
                 results[i] = containsLong(vector.values()[i]) ? 1 : 0;
             }
@@ -70,6 +93,16 @@ final class InListKernel implements Kernel {
             }
         }
         return new LongVector(results, nulls, count);
+    }
+
+    private void testMemberBits(long[] values, long[] results, int count) {
+        long lastBit = (long) memberBits.length * Long.SIZE - 1;
+        for (int i = 0; i < count; i++) {
+            long offset = values[i] - minMember;
+            long outsideMask = (offset | (lastBit - offset)) >> (Long.SIZE - 1);
+            int bit = (int) (offset ^ ((offset ^ lastBit) & outsideMask));
+            results[i] = memberBits[bit >>> 6] >>> bit & 1;
+        }
     }
 
     private boolean containsLong(long value) {

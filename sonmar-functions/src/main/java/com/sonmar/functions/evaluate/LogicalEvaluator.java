@@ -1,7 +1,9 @@
 package com.sonmar.functions.evaluate;
 
+import com.sonmar.common.batch.ArrayPool;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.LongVector;
+import com.sonmar.common.batch.SharedArrays;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.scalar.Kernel;
@@ -14,7 +16,7 @@ record LogicalEvaluator(Expression.LogicalOperator operator, List<Evaluator> ope
     /** The {@link Kernel} of NOT. */
     static Vector negate(Vector[] arguments, int count) {
         long[] values = ((LongVector) arguments[0]).values();
-        long[] results = new long[count];
+        long[] results = SharedArrays.getPool().takeLongs(count);
         for (int i = 0; i < count; i++) {
             results[i] = values[i] ^ 1;
         }
@@ -24,9 +26,9 @@ record LogicalEvaluator(Expression.LogicalOperator operator, List<Evaluator> ope
     /** The {@link Kernel} of IS NULL. */
     static LongVector testNull(Vector[] arguments, int count) {
         boolean[] nulls = arguments[0].nulls();
-        long[] results = new long[count];
-        for (int i = 0; nulls != null && i < count; i++) {
-            results[i] = nulls[i] ? 1 : 0;
+        long[] results = SharedArrays.getPool().takeLongs(count);
+        for (int i = 0; i < count; i++) {
+            results[i] = nulls != null && nulls[i] ? 1 : 0;
         }
         return new LongVector(results, null, count);
     }
@@ -34,27 +36,30 @@ record LogicalEvaluator(Expression.LogicalOperator operator, List<Evaluator> ope
     @Override
     public Vector evaluate(Batch batch, int @Nullable [] rows, int count) {
         long decidingValue = operator == Expression.LogicalOperator.OR ? 1 : 0;
-        Selection undecided = Selection.of(rows, count);
-        boolean[] sawNull = null;
-        for (int operand = 0; operand < operands.size() && undecided.size() > 0; operand++) {
-            LongVector values = (LongVector) undecided.evaluate(operands.get(operand), batch);
-            if (values.nulls() != null) {
-                sawNull = sawNull == null ? new boolean[count] : sawNull;
-                for (int i = 0; i < undecided.size(); i++) {
-                    sawNull[undecided.getOutputIndex(i)] |= values.isNull(i);
+        Batch input = Selections.selectLazily(batch, rows, count);
+        ArrayPool pool = SharedArrays.getPool();
+        long[] results = pool.takeLongs(count);
+        Arrays.fill(results, 0, count, decidingValue ^ 1);
+        boolean[] nulls = null;
+        int[] undecided = pool.takeInts(count);
+        int undecidedCount = count;
+        for (int operand = 0; operand < operands.size() && undecidedCount > 0; operand++) {
+            boolean isComplete = undecidedCount == count;
+            LongVector values =
+                    (LongVector) operands.get(operand).evaluate(input, isComplete ? null : undecided, undecidedCount);
+            nulls = nulls == null && values.nulls() != null ? pool.takeFlags(count) : nulls;
+            int keptCount = 0;
+            for (int i = 0; i < undecidedCount; i++) {
+                int row = isComplete ? i : undecided[i];
+                long value = values.isNull(i) ? decidingValue ^ 1 : values.values()[i];
+                if (nulls != null) {
+                    nulls[row] = (nulls[row] || values.isNull(i)) && value != decidingValue;
                 }
+                results[row] = value;
+                undecided[keptCount] = row;
+                keptCount += (int) (value ^ decidingValue);
             }
-            undecided.removeEqual(values, decidingValue);
-        }
-        long[] results = new long[count];
-        Arrays.fill(results, decidingValue);
-        boolean[] nulls = sawNull == null ? null : new boolean[count];
-        for (int i = 0; i < undecided.size(); i++) {
-            int index = undecided.getOutputIndex(i);
-            results[index] = decidingValue ^ 1;
-            if (nulls != null && sawNull != null) {
-                nulls[index] = sawNull[index];
-            }
+            undecidedCount = keptCount;
         }
         return new LongVector(results, nulls, count);
     }

@@ -1,9 +1,16 @@
 package com.sonmar.functions.evaluate;
 
+import com.google.common.math.LongMath;
+import com.sonmar.common.batch.LongSummary;
+import com.sonmar.common.batch.LongVector;
+import com.sonmar.common.batch.RowCodes;
+import com.sonmar.common.batch.SharedArrays;
 import com.sonmar.common.type.ByteString;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Interval;
+import com.sonmar.common.type.Representation;
 import com.sonmar.common.type.TypeKind;
+import com.sonmar.functions.expression.EvaluationContext;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expression.Call;
 import com.sonmar.functions.expression.Expression.Cast;
@@ -20,8 +27,18 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Finds expressions of one timestamp column whose value is the same throughout each second, or each minute. */
-final class TimeGranules {
+/** Finds expressions whose value does not depend on where within a second, or a longer part of a minute, their timestamp columns lie. */
+public final class TimeGranules {
+    /** The year 2255. Before it, no numeric quotient of a time is rounded up into the next granule. */
+    static final long MAX_TIME = 1L << 53;
+
+    /** Every granule is a multiple of 2^6 microseconds. */
+    private static final int IGNORED_BIT_COUNT = 6;
+
+    /** With this many granules, a reciprocal of {@link #RECIPROCAL_BIT_COUNT} bits gives exact quotients, and the products fit a long. */
+    private static final int MAX_GRANULE_COUNT = 1024;
+
+    private static final int RECIPROCAL_BIT_COUNT = 52;
     private static final long NONE = 0;
     private static final long SECOND = Dates.MICROS_PER_SECOND;
     private static final long MINUTE = Dates.MICROS_PER_MINUTE;
@@ -34,10 +51,54 @@ final class TimeGranules {
 
     private TimeGranules() {}
 
-    /** Returns the microseconds for which {@code expression}, which reads one column, is constant; 0 if it is not. */
-    static long findGranuleMicros(Expression expression) {
-        if (expression instanceof ColumnReference) {
+    /** Returns the microseconds for which {@code expression} is constant while its other columns are; 0 if it is not. */
+    public static long findGranuleMicros(Expression expression, EvaluationContext context) {
+        long granule = findGranuleMicros(expression);
+        if (granule == NONE || !SqlTimeZone.of(context.timeZone()).isAlignedToMinutes()) {
             return NONE;
+        }
+        return Expressions.anyMatch(expression, TimeGranules::readsZoneColumn) ? SECOND : granule;
+    }
+
+    /** Returns the longest granule that divides both, or 0 if either is 0. */
+    public static long intersectGranules(long firstMicros, long secondMicros) {
+        return firstMicros == NONE || secondMicros == NONE ? NONE : LongMath.gcd(firstMicros, secondMicros);
+    }
+
+    /** Returns a code for each granule from the first to the last of {@code times}, or null if they exceed {@code maxCodeCount}. */
+    public static @Nullable RowCodes findCodes(LongVector times, long granuleMicros, int maxCodeCount) {
+        long[] values = times.values();
+        int count = times.size();
+        LongSummary range = LongSummary.of(new LongVector(values, null, count));
+        long start = range.min() / granuleMicros * granuleMicros;
+        long codeCount = (range.max() - start) / granuleMicros + 1;
+        if (range.min() < SqlTimeZone.ALIGNMENT_START
+                || range.max() >= MAX_TIME
+                || codeCount > Math.min(maxCodeCount, MAX_GRANULE_COUNT)) {
+            return null;
+        }
+        if (codeCount == 1) {
+            return RowCodes.ofConstant(count).addNullCode(times.nulls());
+        }
+        long reciprocal = Math.ceilDiv(1L << RECIPROCAL_BIT_COUNT, granuleMicros >> IGNORED_BIT_COUNT);
+        int[] codes = SharedArrays.getPool().takeInts(count);
+        for (int row = 0; row < count; row++) {
+            codes[row] = (int) ((((values[row] - start) >>> IGNORED_BIT_COUNT) * reciprocal) >>> RECIPROCAL_BIT_COUNT);
+        }
+        return new RowCodes(codes, (int) codeCount, count).addNullCode(times.nulls());
+    }
+
+    /** The offsets and the transitions of every zone are whole seconds. */
+    private static boolean readsZoneColumn(Expression expression) {
+        return expression instanceof Call call
+                && call.function().equals("timezone")
+                && call.arguments().getFirst() instanceof ColumnReference zone
+                && zone.type().getRepresentation() == Representation.BYTES;
+    }
+
+    private static long findGranuleMicros(Expression expression) {
+        if (expression instanceof ColumnReference) {
+            return isTimestamp(expression.type()) ? NONE : MINUTE;
         }
         long granule = switch (expression) {
             case Cast cast when cast.type().kind() == TypeKind.DATE && isShiftedColumn(cast.operand()) -> MINUTE;
@@ -48,11 +109,10 @@ final class TimeGranules {
                 ? granule
                 : Expressions.getChildren(expression).stream()
                         .mapToLong(TimeGranules::findGranuleMicros)
-                        .min()
-                        .orElse(MINUTE);
+                        .reduce(MINUTE, TimeGranules::intersectGranules);
     }
 
-    static boolean isTimestamp(DataType type) {
+    public static boolean isTimestamp(DataType type) {
         return type.kind() == TypeKind.TIMESTAMP || type.kind() == TypeKind.TIMESTAMPTZ;
     }
 
@@ -69,6 +129,7 @@ final class TimeGranules {
                             && isShiftedColumn(epoch.arguments().getFirst())
                             && arguments.get(1).type().scale() == 0
                             && findConstant(arguments.get(1)) instanceof Long seconds
+                            && seconds > 0
                     ? getAlignment(seconds % 60 * SECOND)
                     : NONE;
         }
@@ -89,7 +150,7 @@ final class TimeGranules {
             case "date_bin", "time_bucket" -> {
                 Object origin = arguments.size() > 2 ? findConstant(arguments.get(2)) : Long.valueOf(0);
                 yield first instanceof Interval stride && origin instanceof Long micros
-                        ? Math.min(getAlignment(stride.micros()), getAlignment(micros))
+                        ? intersectGranules(getAlignment(stride.micros()), getAlignment(micros))
                         : NONE;
             }
             default -> NONE;
@@ -107,7 +168,8 @@ final class TimeGranules {
                     case Call(String function, List<Expression> arguments, DataType _) ->
                         switch (function) {
                             case "timezone" ->
-                                isAlignedZone(arguments.getFirst()) && isShiftedColumn(arguments.getLast());
+                                (isAlignedZone(arguments.getFirst()) || readsZoneColumn(expression))
+                                        && isShiftedColumn(arguments.getLast());
                             case "+", "-" ->
                                 findConstant(arguments.getLast()) instanceof Interval shift
                                         && isShortShift(shift)
@@ -133,7 +195,7 @@ final class TimeGranules {
     }
 
     private static long getAlignment(long micros) {
-        return micros % MINUTE == 0 ? MINUTE : micros % SECOND == 0 ? SECOND : NONE;
+        return micros % SECOND == 0 ? LongMath.gcd(Math.floorMod(micros, MINUTE), MINUTE) : NONE;
     }
 
     private static @Nullable Object findConstant(Expression expression) {

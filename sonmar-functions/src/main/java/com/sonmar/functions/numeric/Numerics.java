@@ -21,7 +21,7 @@ public final class Numerics {
     private static final int MAX_RESULT_SCALE = 1000;
     private static final int MIN_SIGNIFICANT_DIGITS = 16;
     /** PostgreSQL stores a numeric in base 10,000, and its scale rules count in those digits. */
-    private static final int GROUP_DIGITS = 4;
+    public static final int GROUP_DIGITS = 4;
 
     private static final long[] POWERS_OF_TEN =
             LongStream.iterate(1, power -> power * 10).limit(19).toArray();
@@ -196,8 +196,8 @@ public final class Numerics {
     }
 
     /** Returns the scale of an inexact result whose leading digit has about the decimal exponent {@code weight}. */
-    static int selectScale(int weight, int inputScale) {
-        return Math.clamp(Math.max(MIN_SIGNIFICANT_DIGITS - weight, inputScale), 0, MAX_RESULT_SCALE);
+    public static int selectScale(int weight, int inputScale) {
+        return Math.min(Math.max(MIN_SIGNIFICANT_DIGITS - weight, Math.max(inputScale, 0)), MAX_RESULT_SCALE);
     }
 
     /** Returns the base-10,000 exponent of the leading digit group. */

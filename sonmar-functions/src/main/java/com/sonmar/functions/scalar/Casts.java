@@ -156,20 +156,34 @@ public final class Casts {
         if (target.kind() == TypeKind.BOOLEAN) {
             return Kernels.mapLongs(value -> value == 0 ? 0 : 1);
         }
-        if (isLongSource && target.kind() == TypeKind.DOUBLE) {
-            long divisor = Numerics.getPowerOfTen(source.scale());
-            // The quotient of two exactly represented operands is correctly rounded.
-            return Kernels.mapLongsToDoubles(value -> divisor == 1 || Math.abs(value) < 1L << 53
-                    ? (double) value / divisor
-                    : BigDecimal.valueOf(value, source.scale()).doubleValue());
-        }
+
         if (isLongSource && target.equals(DataType.NUMERIC)) {
             return (arguments, _) -> ((LongVector) arguments[0]).toWideNumeric(source.scale());
         }
         if (target.equals(DataType.NUMERIC)) {
             return Kernels.IDENTITY;
         }
-        if (!isLongSource || target.getRepresentation() != Representation.LONG) {
+        if (isLongSource
+                && target.getRepresentation() == Representation.LONG
+                && source.scale() == target.scale()
+                && !canFail(source, target)) {
+            return Kernels.IDENTITY;
+        }
+        Kernel general = convertEachNumber(source, target);
+        return switch (target.kind()) {
+            case REAL -> general;
+            case DOUBLE ->
+                Kernels.withFallback((arguments, _) -> DecimalKernels.convertToDoubles(arguments[0], source), general);
+            default ->
+                Kernels.withFallback(
+                        (arguments, _) -> DecimalKernels.roundValues(
+                                arguments[0], source, target.scale(), RoundingMode.HALF_UP, target),
+                        general);
+        };
+    }
+
+    private static Kernel convertEachNumber(DataType source, DataType target) {
+        if (source.getRepresentation() != Representation.LONG || target.getRepresentation() != Representation.LONG) {
             return Kernels.mapRows(
                     target, row -> convertDecimal(Numerics.toBigDecimal(source, row.getObject(0)), target));
         }
@@ -177,9 +191,7 @@ public final class Casts {
         if (target.scale() < source.scale()) {
             return Kernels.mapLongs(value -> Numerics.checkRange(Numerics.divideRounding(value, factor), target));
         }
-        if (factor == 1 && !canFail(source, target)) {
-            return Kernels.IDENTITY;
-        }
+
         long minimum = Numerics.getMinimum(target) / factor;
         long maximum = Numerics.getMaximum(target) / factor;
         return Kernels.mapLongs(value -> {

@@ -1,7 +1,10 @@
 package com.sonmar.functions.scalar;
 
 import com.sonmar.common.batch.BinaryVector;
+import com.sonmar.common.batch.DoubleVector;
 import com.sonmar.common.batch.LongVector;
+import com.sonmar.common.batch.SharedArrays;
+import com.sonmar.common.batch.SimdKernels;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.TypeKind;
@@ -78,9 +81,17 @@ final class ComparisonFunctions {
         return (arguments, count) -> {
             Vector converted = conversion.apply(new Vector[] {arguments[0]}, count);
             LongVector equal = (LongVector) equality.apply(new Vector[] {converted, arguments[1]}, count);
-            boolean[] nulls = new boolean[count];
-            for (int i = 0; i < count; i++) {
-                nulls[i] = arguments[0].isNull(i) || (!equal.isNull(i) && equal.values()[i] != 0);
+            int[] equalRows = SharedArrays.getPool().takeInts(count);
+            int equalCount = SimdKernels.selectRange(equal.values(), count, 1, 1, equalRows);
+            if (equalCount == 0) {
+                return arguments[0];
+            }
+            boolean[] nulls = SharedArrays.getPool().takeFlags(count);
+            if (arguments[0].nulls() instanceof boolean[] previousNulls) {
+                System.arraycopy(previousNulls, 0, nulls, 0, count);
+            }
+            for (int i = 0; i < equalCount; i++) {
+                nulls[equalRows[i]] |= !equal.isNull(equalRows[i]);
             }
             return arguments[0].withNulls(nulls);
         };
@@ -113,18 +124,30 @@ final class ComparisonFunctions {
                     return types.isEmpty() ? null : new Signature(Collections.nCopies(types.size(), common), common);
                 })
                 .withTraits(Trait.NEVER_FAILS, Trait.ACCEPTS_NULL)
-                .implement(site -> Kernels.mapNullableRows(site.resultType(), row -> {
-                    Object extreme = null;
-                    for (int i = 0; i < row.getArgumentCount(); i++) {
-                        Object value = row.findObject(i);
-                        if (value != null
-                                && (extreme == null
-                                        || operator.test(compareValues(site.resultType(), value, extreme)) != 0)) {
-                            extreme = value;
-                        }
-                    }
-                    return extreme;
-                }));
+                .implement(site -> Kernels.withFallback(
+                        (arguments, _) -> selectExtremeOfPair(operator, arguments),
+                        Kernels.mapNullableRows(site.resultType(), row -> {
+                            Object extreme = null;
+                            for (int i = 0; i < row.getArgumentCount(); i++) {
+                                Object value = row.findObject(i);
+                                if (value != null
+                                        && (extreme == null
+                                                || operator.test(compareValues(site.resultType(), value, extreme))
+                                                        != 0)) {
+                                    extreme = value;
+                                }
+                            }
+                            return extreme;
+                        })));
+    }
+
+    private static @Nullable Vector selectExtremeOfPair(ComparisonOperator operator, Vector[] arguments) {
+        if (arguments.length != 2 || arguments[0].nulls() != null || arguments[1].nulls() != null) {
+            return null;
+        }
+        return arguments[0] instanceof LongVector left
+                ? LongKernels.selectExtremes(operator, left, (LongVector) arguments[1])
+                : DecimalKernels.selectExtremes(operator, arguments);
     }
 
     private static Kernel createKernel(ComparisonOperator operator, DataType type) {
@@ -133,44 +156,28 @@ final class ComparisonFunctions {
                     DataType.BOOLEAN, row -> operator.test(compareValues(type, row.getObject(0), row.getObject(1))));
         }
         return switch (type.getRepresentation()) {
-            case LONG -> (arguments, count) -> compareLongs(operator, arguments, count);
-            case DOUBLE -> (arguments, count) -> compareDoubles(operator, arguments, count);
+            case LONG ->
+                (arguments, _) ->
+                        LongKernels.compareValues(operator, (LongVector) arguments[0], (LongVector) arguments[1]);
+            case DOUBLE ->
+                (arguments, _) -> LongKernels.compareValues(
+                        operator,
+                        ((DoubleVector) arguments[0]).toSortableLongs(true),
+                        ((DoubleVector) arguments[1]).toSortableLongs(true));
             case BYTES -> (arguments, count) -> compareBytes(operator, arguments, count);
             case OBJECT ->
-                DecimalKernels.combineAligned(
-                        DataType.BOOLEAN,
-                        (arguments, count) -> compareLongs(operator, arguments, count),
+                Kernels.withFallback(
+                        (arguments, _) -> DecimalKernels.compareValues(operator, arguments),
                         Kernels.mapRows(
                                 DataType.BOOLEAN,
                                 row -> operator.test(Value.compare(row.getObject(0), row.getObject(1)))));
         };
     }
 
-    private static Vector compareLongs(ComparisonOperator operator, Vector[] arguments, int count) {
-        long[] left = Kernels.getLongs(arguments[0]);
-        long[] right = Kernels.getLongs(arguments[1]);
-        long[] results = new long[count];
-        for (int i = 0; i < count; i++) {
-            results[i] = operator.test(Long.compare(left[i], right[i]));
-        }
-        return new LongVector(results, Kernels.combineNulls(arguments, count), count);
-    }
-
-    private static Vector compareDoubles(ComparisonOperator operator, Vector[] arguments, int count) {
-        double[] left = Kernels.getDoubles(arguments[0]);
-        double[] right = Kernels.getDoubles(arguments[1]);
-        long[] results = new long[count];
-        for (int i = 0; i < count; i++) {
-            // Adding zero turns -0.0 into 0.0.
-            results[i] = operator.test(Double.compare(left[i] + 0.0, right[i] + 0.0));
-        }
-        return new LongVector(results, Kernels.combineNulls(arguments, count), count);
-    }
-
     private static Vector compareBytes(ComparisonOperator operator, Vector[] arguments, int count) {
         BinaryVector left = (BinaryVector) arguments[0];
         BinaryVector right = (BinaryVector) arguments[1];
-        long[] results = new long[count];
+        long[] results = SharedArrays.getPool().takeLongs(count);
         for (int i = 0; i < count; i++) {
             results[i] = operator.test(Arrays.compareUnsigned(
                     left.data(), left.getStart(i), left.getEnd(i), right.data(), right.getStart(i), right.getEnd(i)));

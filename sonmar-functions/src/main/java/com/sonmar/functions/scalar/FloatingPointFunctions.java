@@ -28,7 +28,11 @@ final class FloatingPointFunctions {
             defineInfallible(registry, left, Math::abs, "abs", "@");
         }
         defineInfallible(registry, DOUBLE, Math::rint, "round");
-        defineInfallible(registry, DOUBLE, Math::floor, "floor");
+        registry.define("floor")
+                .withParameters(DOUBLE)
+                .withResult(DOUBLE)
+                .withTraits(Trait.NEVER_FAILS)
+                .implement(_ -> DoubleKernels::floorValues);
         defineInfallible(registry, DOUBLE, Math::ceil, "ceil", "ceiling");
         defineInfallible(registry, DOUBLE, value -> value < 0 ? Math.ceil(value) : Math.floor(value), "trunc");
         defineInfallible(registry, DOUBLE, value -> value > 0 ? 1 : value < 0 ? -1 : 0, "sign");
@@ -132,7 +136,9 @@ final class FloatingPointFunctions {
         operators.forEach((symbol, operator) -> registry.define(symbol)
                 .withParameters(leftType, rightType)
                 .withResult(type)
-                .implement(_ -> Kernels.combineDoubles(operator)));
+                .implement(_ -> type.equals(REAL)
+                        ? Kernels.combineDoubles(operator)
+                        : DoubleKernels.createOperator(symbol, operator)));
     }
 
     private static void defineInfallible(

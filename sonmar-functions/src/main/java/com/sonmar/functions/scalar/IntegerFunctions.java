@@ -1,16 +1,21 @@
 package com.sonmar.functions.scalar;
 
 import com.sonmar.common.batch.LongVector;
+import com.sonmar.common.batch.SharedArrays;
+import com.sonmar.common.batch.Vector;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.TypeKind;
 import com.sonmar.functions.numeric.Numerics;
 import com.sonmar.functions.scalar.ScalarFunction.Trait;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.math.RoundingMode;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 import java.util.function.BinaryOperator;
 import java.util.function.LongBinaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Arithmetic on smallint, integer and bigint, which reports every overflow. */
 final class IntegerFunctions {
@@ -25,12 +30,18 @@ final class IntegerFunctions {
             registry.define("/")
                     .withParameters(type, type)
                     .withResult(type)
-                    .implement(_ -> checkOverflow(
-                            type, (dividend, divisor) -> Math.divideExact(dividend, checkDivisor(divisor))));
+                    .implement(site -> divideByConstant(
+                            site,
+                            (dividends, divisor) -> LongKernels.divideValues(dividends, divisor, RoundingMode.DOWN),
+                            checkOverflow(
+                                    type, (dividend, divisor) -> Math.divideExact(dividend, checkDivisor(divisor)))));
             registry.define("%", "mod")
                     .withParameters(type, type)
                     .withResult(type)
-                    .implement(_ -> Kernels.combineLongs((dividend, divisor) -> dividend % checkDivisor(divisor)));
+                    .implement(site -> divideByConstant(
+                            site,
+                            LongKernels::computeRemainders,
+                            Kernels.combineLongs((dividend, divisor) -> dividend % checkDivisor(divisor))));
             registry.define("+")
                     .withParameters(type)
                     .withResult(type)
@@ -53,6 +64,13 @@ final class IntegerFunctions {
             throw Numerics.createDivisionByZeroError();
         }
         return divisor;
+    }
+
+    private static Kernel divideByConstant(
+            CallSite site, BiFunction<LongVector, Long, @Nullable Vector> division, Kernel general) {
+        return site.findConstant(1) instanceof Long divisor
+                ? Kernels.withFallback((arguments, _) -> division.apply((LongVector) arguments[0], divisor), general)
+                : general;
     }
 
     private static void registerBitOperators(FunctionRegistry registry, DataType type) {
@@ -103,10 +121,10 @@ final class IntegerFunctions {
             LongBinaryOperator exactOperator) {
         Kernel exact = checkOverflow(type, exactOperator);
         registry.define(symbol).withParameters(type, type).withResult(type).implement(_ -> (arguments, count) -> {
-            long[] results = new long[count];
+            long[] results = SharedArrays.getPool().takeLongs(count);
             boolean isValid = loop.run(Kernels.getLongs(arguments[0]), Kernels.getLongs(arguments[1]), results, count)
                     && (type.kind() == TypeKind.BIGINT
-                            || combineMagnitudes(results, count) <= Numerics.getMaximum(type));
+                            || LongKernels.combineMagnitudes(results, count) <= Numerics.getMaximum(type));
             return isValid
                     ? new LongVector(results, Kernels.combineNulls(arguments, count), count)
                     : exact.apply(arguments, count);
@@ -147,18 +165,9 @@ final class IntegerFunctions {
         for (int i = 0; i < count; i++) {
             results[i] = left[i] * right[i];
         }
-        return Long.numberOfLeadingZeros(combineMagnitudes(left, count))
-                        + Long.numberOfLeadingZeros(combineMagnitudes(right, count))
+        return Long.numberOfLeadingZeros(LongKernels.combineMagnitudes(left, count))
+                        + Long.numberOfLeadingZeros(LongKernels.combineMagnitudes(right, count))
                 > Long.SIZE + 1;
-    }
-
-    /** Returns a number that has as many significant bits as the longest of {@code values}, not counting the sign. */
-    static long combineMagnitudes(long[] values, int count) {
-        long bits = 0;
-        for (int i = 0; i < count; i++) {
-            bits |= values[i] ^ (values[i] >> (Long.SIZE - 1));
-        }
-        return bits;
     }
 
     private static long negate(long value, DataType type) {

@@ -6,11 +6,11 @@ import com.sonmar.common.batch.BinaryVector;
 import com.sonmar.common.batch.DictionaryVector;
 import com.sonmar.common.batch.DoubleVector;
 import com.sonmar.common.batch.LongVector;
+import com.sonmar.common.batch.SharedArrays;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.batch.VectorBuilder;
 import com.sonmar.common.type.ByteString;
 import com.sonmar.common.type.DataType;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -52,6 +52,20 @@ final class Kernels {
         long apply(byte[] data, int start, int end);
     }
 
+    /** A kernel for common values, whose loops neither branch nor call. It may compute the slots of null rows too. */
+    @FunctionalInterface
+    interface PartialKernel {
+        /** Returns null if a value of the batch is outside its domain. */
+        @Nullable
+        Vector apply(Vector[] arguments, int count);
+    }
+
+    /** Returns a kernel that applies {@code general} to the batches that {@code partial} declines. */
+    static Kernel withFallback(PartialKernel partial, Kernel general) {
+        return (arguments, count) ->
+                partial.apply(arguments, count) instanceof Vector results ? results : general.apply(arguments, count);
+    }
+
     /** Returns the flags of the rows in which any of {@code arguments} is null, or null if there is none. */
     static boolean @Nullable [] combineNulls(Vector[] arguments, int count) {
         boolean[] combined = null;
@@ -59,11 +73,13 @@ final class Kernels {
             boolean[] nulls = argument.nulls();
             if (combined == null) {
                 combined = nulls;
-            } else if (nulls != null) {
-                combined = Arrays.copyOf(combined, count);
+            } else if (nulls != null && nulls != combined) {
+                boolean[] union = SharedArrays.getPool().takeFlags(count);
                 for (int i = 0; i < count; i++) {
-                    combined[i] |= nulls[i];
+                    union[i] = combined[i];
+                    union[i] |= nulls[i];
                 }
+                combined = union;
             }
         }
         return combined;
@@ -87,11 +103,9 @@ final class Kernels {
         return (arguments, count) -> {
             boolean[] nulls = combineNulls(arguments, count);
             long[] values = getLongs(arguments[index]);
-            long[] results = new long[count];
+            long[] results = SharedArrays.getPool().takeLongs(count);
             for (int i = 0; i < count; i++) {
-                if (nulls == null || !nulls[i]) {
-                    results[i] = operator.applyAsLong(values[i]);
-                }
+                results[i] = nulls != null && nulls[i] ? 0 : operator.applyAsLong(values[i]);
             }
             return new LongVector(results, nulls, count);
         };
@@ -102,11 +116,9 @@ final class Kernels {
             boolean[] nulls = combineNulls(arguments, count);
             long[] left = getLongs(arguments[0]);
             long[] right = getLongs(arguments[1]);
-            long[] results = new long[count];
+            long[] results = SharedArrays.getPool().takeLongs(count);
             for (int i = 0; i < count; i++) {
-                if (nulls == null || !nulls[i]) {
-                    results[i] = operator.applyAsLong(left[i], right[i]);
-                }
+                results[i] = nulls != null && nulls[i] ? 0 : operator.applyAsLong(left[i], right[i]);
             }
             return new LongVector(results, nulls, count);
         };
@@ -122,11 +134,9 @@ final class Kernels {
             boolean[] nulls = combineNulls(arguments, count);
             double[] left = getDoubles(arguments[0]);
             double[] right = getDoubles(arguments[1]);
-            double[] results = new double[count];
+            double[] results = SharedArrays.getPool().takeDoubles(count);
             for (int i = 0; i < count; i++) {
-                if (nulls == null || !nulls[i]) {
-                    results[i] = operator.applyAsDouble(left[i], right[i]);
-                }
+                results[i] = nulls != null && nulls[i] ? 0 : operator.applyAsDouble(left[i], right[i]);
             }
             return new DoubleVector(results, nulls, count);
         };
@@ -137,11 +147,9 @@ final class Kernels {
         return (arguments, count) -> {
             boolean[] nulls = combineNulls(arguments, count);
             long[] values = getLongs(arguments[arguments.length - 1]);
-            double[] results = new double[count];
+            double[] results = SharedArrays.getPool().takeDoubles(count);
             for (int i = 0; i < count; i++) {
-                if (nulls == null || !nulls[i]) {
-                    results[i] = function.applyAsDouble(values[i]);
-                }
+                results[i] = nulls != null && nulls[i] ? 0 : function.applyAsDouble(values[i]);
             }
             return new DoubleVector(results, nulls, count);
         };
@@ -151,11 +159,9 @@ final class Kernels {
         return (arguments, count) -> {
             boolean[] nulls = arguments[0].nulls();
             double[] values = getDoubles(arguments[0]);
-            long[] results = new long[count];
+            long[] results = SharedArrays.getPool().takeLongs(count);
             for (int i = 0; i < count; i++) {
-                if (nulls == null || !nulls[i]) {
-                    results[i] = function.applyAsLong(values[i]);
-                }
+                results[i] = nulls != null && nulls[i] ? 0 : function.applyAsLong(values[i]);
             }
             return new LongVector(results, nulls, count);
         };
@@ -166,11 +172,11 @@ final class Kernels {
         return (arguments, count) -> {
             boolean[] nulls = combineNulls(arguments, count);
             BinaryVector values = (BinaryVector) arguments[0];
-            long[] results = new long[count];
+            long[] results = SharedArrays.getPool().takeLongs(count);
             for (int i = 0; i < count; i++) {
-                if (nulls == null || !nulls[i]) {
-                    results[i] = function.apply(values.data(), values.getStart(i), values.getEnd(i));
-                }
+                results[i] = nulls != null && nulls[i]
+                        ? 0
+                        : function.apply(values.data(), values.getStart(i), values.getEnd(i));
             }
             return new LongVector(results, nulls, count);
         };

@@ -4,7 +4,6 @@ import static com.sonmar.common.type.DataType.INTEGER;
 import static com.sonmar.common.type.DataType.NUMERIC;
 
 import com.sonmar.common.batch.LongVector;
-import com.sonmar.common.batch.Vector;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Representation;
 import com.sonmar.functions.numeric.NumericMath;
@@ -18,7 +17,6 @@ import java.util.Map;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.function.IntBinaryOperator;
-import java.util.function.IntFunction;
 import java.util.function.LongBinaryOperator;
 import java.util.function.LongUnaryOperator;
 import java.util.function.UnaryOperator;
@@ -37,8 +35,10 @@ public final class NumericFunctions {
                 registry,
                 (left, right) ->
                         Numerics.deriveType(left.precision() + right.precision(), left.scale() + right.scale()),
-                _ -> NumericFunctions::multiplyLongs,
-                DecimalKernels.multiply(NumericFunctions::multiplyLongs, combineDecimals(NumericFunctions::multiply)),
+                _ -> (arguments, _) -> LongKernels.multiplyValues((LongVector) arguments[0], (LongVector) arguments[1]),
+                Kernels.withFallback(
+                        (arguments, _) -> DecimalKernels.multiplyValues(arguments),
+                        combineDecimals(NumericFunctions::multiply)),
                 "*");
         registry.define("%", "mod")
                 .withParameters(NUMERIC, NUMERIC)
@@ -52,18 +52,25 @@ public final class NumericFunctions {
                 .withTypeRule(types -> deriveBinary(types, NumericFunctions::deriveQuotientType))
                 .implement(
                         site -> isLong(site) ? floorQuotients(site) : combineDecimals(NumericFunctions::floorQuotient));
-        defineDecimal(registry, Numerics::divide, "/");
+        registry.define("/")
+                .withParameters(NUMERIC, NUMERIC)
+                .withResult(NUMERIC)
+                .implement(_ -> Kernels.withFallback(DecimalDivision::divideValues, combineDecimals(Numerics::divide)));
         defineDecimal(
                 registry, (dividend, divisor) -> dividend.divide(checkDivisor(divisor), 0, RoundingMode.DOWN), "div");
         defineDecimal(registry, NumericFunctions::computeGcd, "gcd");
         defineDecimal(registry, NumericFunctions::computeLcm, "lcm");
         defineDecimal(registry, NumericMath::computePower, "power", "pow", "^");
         defineDecimal(registry, NumericMath::computeLogarithm, "log");
-        defineUnary(registry, (precision, _) -> precision, false, _ -> value -> value, number -> number, "+");
-        defineUnary(registry, (precision, _) -> precision, false, _ -> value -> -value, BigDecimal::negate, "-");
-        defineUnary(registry, (precision, _) -> precision, false, _ -> Math::abs, BigDecimal::abs, "abs", "@");
+        defineSignChange(registry, values -> values, number -> number, "+");
+        defineSignChange(registry, LongKernels::negateValues, BigDecimal::negate, "-");
+        defineSignChange(registry, LongKernels::computeMagnitudes, BigDecimal::abs, "abs", "@");
         defineUnary(
-                registry, (_, _) -> 1, true, _ -> Long::signum, number -> BigDecimal.valueOf(number.signum()), "sign");
+                registry,
+                (_, _) -> 1,
+                true,
+                site -> mapNumbers(site, Long::signum, number -> BigDecimal.valueOf(number.signum())),
+                "sign");
         defineRounding(registry, RoundingMode.FLOOR, Math::floorDiv, "floor");
         defineRounding(registry, RoundingMode.CEILING, Math::ceilDiv, "ceil", "ceiling");
         defineRounding(registry, RoundingMode.HALF_UP, Numerics::divideRounding, "round");
@@ -72,11 +79,7 @@ public final class NumericFunctions {
                 .forEach((name, mode) -> registry.define(name)
                         .withParameters(NUMERIC, INTEGER)
                         .withResult(NUMERIC)
-                        .implementBoxed(row -> Numerics.normalize(row.getDecimal(0)
-                                .setScale(
-                                        Math.clamp(
-                                                row.getLong(1), -Numerics.MAX_INTEGER_DIGITS - 1, Numerics.MAX_SCALE),
-                                        mode))));
+                        .implement(site -> roundToScale(site, mode)));
         registry.define("sqrt")
                 .withParameters(NUMERIC)
                 .withResult(NUMERIC)
@@ -114,7 +117,8 @@ public final class NumericFunctions {
                 registry,
                 NumericFunctions::deriveSumType,
                 site -> addLongs(getAlignmentFactor(site, 0), rightSign * getAlignmentFactor(site, 1)),
-                DecimalKernels.combineAligned(NUMERIC, addLongs(1, rightSign), combineDecimals(operator)),
+                Kernels.withFallback(
+                        (arguments, _) -> DecimalKernels.addValues(arguments, rightSign), combineDecimals(operator)),
                 name);
     }
 
@@ -144,21 +148,59 @@ public final class NumericFunctions {
                 registry,
                 (precision, scale) -> scale == 0 ? precision : precision - scale + 1,
                 true,
-                scale -> {
-                    long unit = Numerics.getPowerOfTen(scale);
-                    return value -> divide.applyAsLong(value, unit);
-                },
-                number -> number.setScale(0, mode),
+                site -> Kernels.withFallback(
+                        (arguments, _) ->
+                                DecimalKernels.roundValues(arguments[0], site.getType(0), 0, mode, site.resultType()),
+                        mapNumbers(
+                                site,
+                                value -> divide.applyAsLong(
+                                        value,
+                                        Numerics.getPowerOfTen(site.getType(0).scale())),
+                                number -> number.setScale(0, mode))),
                 names);
     }
 
-    /** {@code precisionRule} maps the operand's precision and scale to the result's precision, and {@code longOperator} takes the operand's scale. */
+    private static Kernel roundToScale(CallSite site, RoundingMode mode) {
+        Kernel general = Kernels.mapRows(
+                NUMERIC,
+                row -> Numerics.normalize(row.getDecimal(0)
+                        .setScale(
+                                Math.clamp(row.getLong(1), -Numerics.MAX_INTEGER_DIGITS - 1, Numerics.MAX_SCALE),
+                                mode)));
+        return site.findConstant(1) instanceof Long scale
+                ? Kernels.withFallback(
+                        (arguments, _) -> DecimalKernels.roundValues(arguments[0], NUMERIC, scale, mode, NUMERIC),
+                        general)
+                : general;
+    }
+
+    private static void defineSignChange(
+            FunctionRegistry registry,
+            UnaryOperator<LongVector> longOperator,
+            UnaryOperator<BigDecimal> operator,
+            String... names) {
+        Kernel longKernel = (arguments, _) -> longOperator.apply((LongVector) arguments[0]);
+        Kernel wideKernel = Kernels.withFallback(
+                (arguments, _) -> DecimalKernels.changeSigns(arguments[0], longOperator), mapDecimals(operator));
+        defineUnary(
+                registry, (precision, _) -> precision, false, site -> isLong(site) ? longKernel : wideKernel, names);
+    }
+
+    private static Kernel mapNumbers(
+            CallSite site, LongUnaryOperator longOperator, UnaryOperator<BigDecimal> operator) {
+        return isLong(site) ? Kernels.mapLongs(longOperator) : mapDecimals(operator);
+    }
+
+    private static Kernel mapDecimals(UnaryOperator<BigDecimal> operator) {
+        return Kernels.mapRows(NUMERIC, row -> operator.apply(row.getDecimal(0)));
+    }
+
+    /** {@code precisionRule} maps the operand's precision and scale to the result's precision. */
     private static void defineUnary(
             FunctionRegistry registry,
             IntBinaryOperator precisionRule,
             boolean isIntegerResult,
-            IntFunction<LongUnaryOperator> longOperator,
-            UnaryOperator<BigDecimal> operator,
+            Function<CallSite, Kernel> kernelFactory,
             String... names) {
         registry.define(names)
                 .withParameters(NUMERIC)
@@ -173,9 +215,7 @@ public final class NumericFunctions {
                                             isIntegerResult ? 0 : type.scale()))
                             : new Signature(List.of(NUMERIC), NUMERIC);
                 })
-                .implement(site -> isLong(site)
-                        ? Kernels.mapLongs(longOperator.apply(site.getType(0).scale()))
-                        : Kernels.mapRows(NUMERIC, row -> operator.apply(row.getDecimal(0))));
+                .implement(kernelFactory);
     }
 
     private static Signature deriveBinary(List<DataType> types, BinaryOperator<DataType> resultRule) {
@@ -213,25 +253,8 @@ public final class NumericFunctions {
     }
 
     private static Kernel addLongs(long leftFactor, long rightFactor) {
-        return (arguments, count) -> {
-            long[] left = Kernels.getLongs(arguments[0]);
-            long[] right = Kernels.getLongs(arguments[1]);
-            long[] results = new long[count];
-            for (int i = 0; i < count; i++) {
-                results[i] = left[i] * leftFactor + right[i] * rightFactor;
-            }
-            return new LongVector(results, Kernels.combineNulls(arguments, count), count);
-        };
-    }
-
-    private static Vector multiplyLongs(Vector[] arguments, int count) {
-        long[] left = Kernels.getLongs(arguments[0]);
-        long[] right = Kernels.getLongs(arguments[1]);
-        long[] results = new long[count];
-        for (int i = 0; i < count; i++) {
-            results[i] = left[i] * right[i];
-        }
-        return new LongVector(results, Kernels.combineNulls(arguments, count), count);
+        return (arguments, _) ->
+                LongKernels.addMultiples((LongVector) arguments[0], leftFactor, (LongVector) arguments[1], rightFactor);
     }
 
     private static Kernel combineAligned(CallSite site, LongBinaryOperator operator) {
@@ -247,7 +270,7 @@ public final class NumericFunctions {
     private static Kernel floorQuotients(CallSite site) {
         long leftFactor = getAlignmentFactor(site, 0);
         long rightFactor = getAlignmentFactor(site, 1);
-        return combineAligned(site, (dividend, divisor) -> {
+        Kernel general = combineAligned(site, (dividend, divisor) -> {
             long quotient = Math.floorDiv(dividend, IntegerFunctions.checkDivisor(divisor));
             long distanceToNextMultiple = Math.abs((quotient + 1) * divisor - dividend);
             if (distanceToNextMultiple > Math.abs(dividend) >> 46) {
@@ -260,6 +283,13 @@ public final class NumericFunctions {
                                     divisor / rightFactor, site.getType(1).scale()))
                     .longValueExact();
         });
+        // The dividends that divideValues accepts are below 10^16, so no quotient is rounded to an integer.
+        return leftFactor == 1 && site.findConstant(1) instanceof Long divisor
+                ? Kernels.withFallback(
+                        (arguments, _) -> LongKernels.divideValues(
+                                (LongVector) arguments[0], divisor * rightFactor, RoundingMode.FLOOR),
+                        general)
+                : general;
     }
 
     private static Kernel combineDecimals(BinaryOperator<BigDecimal> operator) {
