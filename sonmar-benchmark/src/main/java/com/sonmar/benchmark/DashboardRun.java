@@ -89,20 +89,22 @@ final class DashboardRun implements AutoCloseable {
         return measureInterval(queryRate, warmUp, () -> {});
     }
 
-    /** Sends queries for {@code warmUp} and then for the measured interval, at whose start {@code action} runs. */
     Measurement measureInterval(double queryRate, Duration warmUp, Runnable action) {
+        return measureInterval(queryRate, warmUp, options.duration(), action);
+    }
+
+    /** Sends queries for {@code warmUp} and then for the measured {@code duration}, at whose start {@code action} runs. */
+    Measurement measureInterval(double queryRate, Duration warmUp, Duration duration, Runnable action) {
         long loadStart = Timeline.roundUpToPeriod(Micros.readClock() + START_DELAY_MICROS);
         long start = loadStart + Micros.fromDuration(warmUp);
-        MeasuredInterval interval = new MeasuredInterval(start, start + Micros.fromDuration(options.duration()));
+        MeasuredInterval interval = new MeasuredInterval(start, start + Micros.fromDuration(duration));
         DashboardLoad dashboards = new DashboardLoad(
                 workload.createSource(client, queryRate, loadStart, computeHourShiftSeconds(interval)),
                 options.seed(),
                 loadStart,
                 options.timeout());
         ingest.startMeasuring(interval);
-        console.printProgress(
-                "Warming up for %d s, then measuring for %d s",
-                warmUp.toSeconds(), options.duration().toSeconds());
+        console.printProgress("Warming up for %d s, then measuring for %d s", warmUp.toSeconds(), duration.toSeconds());
         Micros.sleepUntil(loadStart);
         try (AnalystLoad analysts = new AnalystLoad(client, dataset, options.seed(), options.analystCount(), interval);
                 ClusterMonitor monitor = monitorFactory.apply(interval);

@@ -2,43 +2,72 @@ package com.sonmar.benchmark;
 
 import static java.util.Objects.requireNonNull;
 
+import com.sonmar.benchmark.data.Micros;
+import com.sonmar.benchmark.load.ColdStart;
 import com.sonmar.benchmark.load.Console;
 import com.sonmar.benchmark.load.Latencies;
 import com.sonmar.benchmark.load.Target;
+import com.sonmar.benchmark.load.Timeline;
 import com.sonmar.benchmark.target.GatewayAccess;
 import com.sonmar.benchmark.target.LoadBalancer;
+import com.sonmar.common.concurrent.TaskGroup;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.localcluster.LocalCluster;
-import com.sonmar.localcluster.NodeStatus;
-import com.sonmar.metadata.Role;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Kills or pauses one node at the start of the measured interval. The node stays down. */
+/** Kills or pauses nodes and brings them back, one fault after another under continuous load. */
 public final class Failover extends Scenario {
-    private final Role role;
-    private final int nodeNumber;
-    private final Signal signal;
+    private static final int NORMAL_P99_MILLIS = 500;
+    private static final String ROW_FORMAT = "%-36s %9s %9s %9s %7s %14s %15s";
+
+    private final List<NodeFault> faults;
+    private final List<Phase> phases = new ArrayList<>();
     private @Nullable Cluster cluster;
     private @Nullable LoadBalancer loadBalancer;
 
-    public enum Signal {
-        KILL,
-        STOP
+    /** A loss or a return, and the time until the next one. Times count from the start of the measured interval. */
+    private record Phase(String label, Consumer<LocalCluster> action, long startMicros, long endMicros) {}
+
+    /** Each fault lasts for {@code downtime}, and the return is measured for the duration of {@code options}. */
+    public Failover(DashboardBenchmark.Options options, List<NodeFault> faults, Duration downtime, Console console) {
+        super(options, console);
+        this.faults = faults;
+        for (NodeFault fault : faults) {
+            addPhase(fault.label(), fault::stopNodes, downtime);
+            addPhase("  return", fault::restoreNodes, options.duration());
+        }
     }
 
-    /** {@code nodeNumber} counts the nodes of {@code role} from 1. */
-    public Failover(DashboardBenchmark.Options options, Role role, int nodeNumber, Signal signal, Console console) {
-        super(options, console);
-        this.role = role;
-        this.nodeNumber = nodeNumber;
-        this.signal = signal;
+    private void addPhase(String label, Consumer<LocalCluster> action, Duration duration) {
+        long start = phases.isEmpty() ? 0 : phases.getLast().endMicros;
+        phases.add(new Phase(label, action, start, start + Timeline.roundUpToPeriod(Micros.fromDuration(duration))));
+    }
+
+    private Duration getMeasuredDuration() {
+        return Duration.of(phases.getLast().endMicros, ChronoUnit.MICROS);
+    }
+
+    @Override
+    Duration getLoadDuration() {
+        return options.warmUp().plus(getMeasuredDuration());
     }
 
     @Override
     Target attachCluster(Cluster attached) {
         cluster = attached;
-        if (getNode().role() != Role.GATEWAY) {
+        for (NodeFault fault : faults) {
+            if (fault.listNodeNames(attached.nodes().getProcesses()).isEmpty()) {
+                throw SqlState.INVALID_PARAMETER_VALUE.toException(
+                        "the fault %s selects no node of the cluster", fault.label());
+            }
+        }
+        if (faults.stream().noneMatch(NodeFault::selectsSingleGateway)) {
             return attached.target();
         }
         loadBalancer = new LoadBalancer(
@@ -52,35 +81,64 @@ public final class Failover extends Scenario {
     @Override
     String measureLoad(DashboardRun run) {
         DashboardRun.Measurement measurement =
-                run.measureInterval(options.queryRate(), options.warmUp(), this::injectFault);
+                run.measureInterval(options.queryRate(), options.warmUp(), getMeasuredDuration(), this::runPhases);
         run.printReport(measurement);
         if (loadBalancer != null) {
             console.printLine("Requests moved off the lost gateway's connections: %,d", loadBalancer.getMovedCount());
         }
+        console.printLine(
+                "%n" + ROW_FORMAT,
+                "panels due after",
+                "p50 ms",
+                "p99 ms",
+                "max ms",
+                "errors",
+                "normal after s",
+                "write stall ms");
+        double worstP99Millis = 0;
+        for (Phase phase : phases) {
+            worstP99Millis = Math.max(worstP99Millis, printPhase(phase, run, measurement));
+        }
         return "p99 %s ms, %d errors, longest write stall %s ms"
                 .formatted(
-                        Latencies.formatMillis(run.getP99Millis(measurement)),
+                        Latencies.formatMillis(Math.max(worstP99Millis, run.getP99Millis(measurement))),
                         measurement.getQueryLatencies().getFailureCount(),
                         Latencies.formatMillis(measurement.acknowledgements().getMillis(100)));
     }
 
-    private NodeStatus getNode() {
-        List<NodeStatus> nodes = requireNonNull(cluster).nodes().getNodes(role);
-        if (nodeNumber > nodes.size()) {
-            throw SqlState.INVALID_PARAMETER_VALUE.toException(
-                    "the node number is %d, but the cluster has %d %s nodes",
-                    nodeNumber, nodes.size(), role.getLabel());
-        }
-        return nodes.get(nodeNumber - 1);
+    /** Returns the p99 of the phase's panels, in milliseconds. */
+    private double printPhase(Phase phase, DashboardRun run, DashboardRun.Measurement measurement) {
+        long start = measurement.interval().startMicros() + phase.startMicros;
+        long end = measurement.interval().startMicros() + phase.endMicros;
+        Timeline timeline = measurement.dashboards().getTimeline();
+        Latencies panels = timeline.mergePeriods(start, end);
+        OptionalLong settlingSeconds =
+                ColdStart.fromTimeline(timeline, start, end).findSettlingSeconds(NORMAL_P99_MILLIS);
+        console.printLine(
+                ROW_FORMAT,
+                phase.label,
+                Latencies.formatMillis(panels.getMillis(50)),
+                Latencies.formatMillis(panels.getMillis(99)),
+                Latencies.formatMillis(panels.getMillis(100)),
+                panels.getFailureCount(),
+                settlingSeconds.isPresent() ? settlingSeconds.getAsLong() : "-",
+                Latencies.formatMillis(
+                        run.getIngest().getTimeline().mergePeriods(start, end).getMillis(100)));
+        return panels.getMillis(99);
     }
 
-    private void injectFault() {
-        String name = getNode().name();
-        LocalCluster processes = requireNonNull(cluster).nodes().getProcesses();
-        console.printProgress("Sending SIG%s to %s", signal, name);
-        switch (signal) {
-            case KILL -> processes.killNode(name);
-            case STOP -> processes.pauseNode(name);
+    /** Each action has its own thread, so that a slow start of a node does not delay the next phase. */
+    private void runPhases() {
+        long startMicros = Micros.readClock();
+        try (TaskGroup actions = new TaskGroup(phases.size())) {
+            for (Phase phase : phases) {
+                actions.submit(() -> {
+                    Micros.sleepUntil(startMicros + phase.startMicros);
+                    console.printProgress("Fault: %s", phase.label.strip());
+                    phase.action.accept(requireNonNull(cluster).nodes().getProcesses());
+                });
+            }
+            actions.awaitCompletion();
         }
     }
 }

@@ -4,13 +4,13 @@ import com.sonmar.benchmark.DashboardBenchmark;
 import com.sonmar.benchmark.Failover;
 import com.sonmar.benchmark.FixedRate;
 import com.sonmar.benchmark.LongTail;
+import com.sonmar.benchmark.NodeFault;
 import com.sonmar.benchmark.RateSearch;
 import com.sonmar.benchmark.clickhouse.ClickHouseTarget;
 import com.sonmar.benchmark.data.Dataset;
 import com.sonmar.benchmark.data.Table;
 import com.sonmar.benchmark.load.Console;
 import com.sonmar.benchmark.target.TemporaryCluster;
-import com.sonmar.metadata.Role;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -188,20 +188,22 @@ final class DashboardCommands {
     @Command(
             name = "failover",
             description =
-                    "Lose one node under the dashboards' load. The figures are the p99, the errors and the longest write stall.")
+                    "Lose and bring back nodes under the dashboards' load. The figures are the worst p99, the errors and the longest write stall.")
     static final class FailoverCommand extends DashboardWorkload {
         @Option(
-                names = "--role",
-                paramLabel = "ROLE",
-                description = "The role of the node that is lost (default log).",
-                converter = ClusterCommand.RoleConverter.class)
-        Role role = Role.LOG;
+                names = "--faults",
+                paramLabel = "SIGNAL:NODES",
+                split = ",",
+                defaultValue = "kill:log-1",
+                description = "The faults in order (default ${DEFAULT-VALUE}). SIGNAL is kill or stop. NODES is all, or"
+                        + " nodes and roles joined by +, such as log-1+metadata-1 or object-store.")
+        List<NodeFault> faults = new ArrayList<>();
 
-        @Option(names = "--node", paramLabel = "N", description = "Which node of that role, from 1 (default 1).")
-        int nodeNumber = 1;
-
-        @Option(names = "--signal", paramLabel = "SIGNAL", description = "kill (default) or stop.")
-        Failover.Signal signal = Failover.Signal.KILL;
+        @Option(
+                names = "--downtime",
+                paramLabel = "DURATION",
+                description = "How long each fault lasts (default 30s). The return is measured for --duration.")
+        Duration downtime = Duration.ofSeconds(30);
 
         FailoverCommand() {
             super(Duration.ofSeconds(30));
@@ -209,11 +211,10 @@ final class DashboardCommands {
 
         @Override
         boolean runWorkload(Console console) {
-            checkRange("--node", nodeNumber, 1, 1000);
-
+            checkRange("--downtime in seconds", downtime.toSeconds(), 1, 3600);
             TemporaryCluster.Options clusterOptions = cluster.toOptions(DashboardBenchmark.SETTINGS);
-            clusterOptions.cluster().setMinNodeCount(role, 2);
-            return new DashboardBenchmark(new Failover(toOptions(), role, nodeNumber, signal, console))
+            faults.forEach(fault -> fault.requireNodes(clusterOptions.cluster()));
+            return new DashboardBenchmark(new Failover(toOptions(), faults, downtime, console))
                     .runWorkload(clusterOptions, DashboardBenchmark.Workload.STANDARD);
         }
     }

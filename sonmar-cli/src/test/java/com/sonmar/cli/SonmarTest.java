@@ -62,8 +62,9 @@ class SonmarTest {
 
     @Test
     void unknownRoleIsAUsageError() {
-        assertThat(runCommand("bench", "failover", "--role", "unknown")).isEqualTo(2);
-        assertThat(output.toString()).contains("'unknown' is not a role");
+        assertThat(runCommand("bench", "failover", "--faults", "kill:unknown-1"))
+                .isEqualTo(2);
+        assertThat(output.toString()).contains("kill:unknown-1", "expected one of [metadata, log");
     }
 
     private int runCommand(String... arguments) {

@@ -17,4 +17,13 @@ public final class Timeline {
     public Latencies getLatencies(long timeMicros) {
         return periods.computeIfAbsent(timeMicros / PERIOD_MICROS, _ -> new Latencies());
     }
+
+    /** Returns the sum of the periods from {@code startMicros}, which is the start of one, to {@code endMicros}. */
+    public Latencies mergePeriods(long startMicros, long endMicros) {
+        Latencies merged = new Latencies();
+        for (long time = startMicros; time < endMicros; time += PERIOD_MICROS) {
+            merged.addEncoded(getLatencies(time).encodeText());
+        }
+        return merged;
+    }
 }
