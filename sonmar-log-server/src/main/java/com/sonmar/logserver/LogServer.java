@@ -80,7 +80,8 @@ public final class LogServer {
                 environment.writeExecutor(),
                 environment.readExecutor(),
                 environment.random(),
-                LogServerSettings.getWalOptions(settings));
+                LogServerSettings.getWalOptions(settings),
+                EntryStore::createStateBuilder);
         EntryStore store = new EntryStore(loop, wal, shardCount, LogServerSettings.getCacheBytes(settings));
         ReplicationOptions options = LogServerSettings.getReplicationOptions(settings, shardCount);
         context = new ReplicationContext(
@@ -130,8 +131,8 @@ public final class LogServer {
     }
 
     /**
-     * Returns whether, at some time since this start, every shard was open on three live replicas that had all its
-     * sealed entries. By then no epoch depends on this node's earlier incarnations. It is thread-safe.
+     * Returns whether, at some time since this start, every shard was open on three live replicas that had verified all
+     * its sealed entries. By then no epoch depends on this node's earlier incarnations. It is thread-safe.
      */
     public boolean isReady() {
         return isReady;
@@ -254,7 +255,10 @@ public final class LogServer {
         }
         shards.values().forEach(Shard::runTick);
         context.store().updateDiskSpace();
-        if (!isReady && shards.size() == shardCount && shards.values().stream().allMatch(Shard::isHealthy)) {
+        if (!isReady
+                && context.wal().isVerified()
+                && shards.size() == shardCount
+                && shards.values().stream().allMatch(Shard::isHealthy)) {
             LOGGER.info("log node {} is ready", context.self().name());
             isReady = true;
         }

@@ -158,8 +158,9 @@ public final class Shard {
                         .noneMatch(holder -> holder.name().equals(context.self().name()));
     }
 
+    /** An unverified copy may be corrupt, so it lets no node become ready or drop its own copy. */
     public PeerProtocol.ShardStatus getStatus() {
-        boolean isComplete = context.store().countMissingEntries(record) == 0;
+        boolean isComplete = context.wal().isVerified() && context.store().countMissingEntries(record) == 0;
         return new PeerProtocol.ShardStatus(
                 record.version(), isComplete ? record.epoch().number() : 0);
     }

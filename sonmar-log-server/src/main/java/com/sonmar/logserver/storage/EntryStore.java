@@ -2,12 +2,16 @@ package com.sonmar.logserver.storage;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.RangeSet;
 import com.google.common.collect.Sets;
 import com.sonmar.log.protocol.ShardRecord;
 import com.sonmar.log.runtime.EventLoop;
 import com.sonmar.logserver.wal.EntryKey;
 import com.sonmar.logserver.wal.EntryLocation;
+import com.sonmar.logserver.wal.LogId;
 import com.sonmar.logserver.wal.LogKind;
+import com.sonmar.logserver.wal.ReplayTarget;
+import com.sonmar.logserver.wal.StateBuilder;
 import com.sonmar.logserver.wal.WriteAheadLog;
 import java.io.IOException;
 import java.time.Duration;
@@ -39,22 +43,11 @@ public final class EntryStore {
         epochsByShard = Stream.<NavigableMap<Long, StoredEpoch>>generate(TreeMap::new)
                 .limit(shardCount)
                 .toList();
-        wal.replay(this::restoreEntry);
+        wal.replay(new Restorer());
     }
 
-    private void restoreEntry(EntryKey key, byte[] entry, EntryLocation location) {
-        StoredEpoch epoch = getEpoch(key.shard(), key.epoch());
-        if (key.kind() == LogKind.ENTRIES && epoch.entries().getHighestEnd() == 0) {
-            // The shard's record is not known yet, but a run starts where its manifest once ended.
-            epochsByShard
-                    .get(key.shard())
-                    .tailMap(key.epoch())
-                    .values()
-                    .forEach(later -> epoch.history()
-                            .getKeyedRecords()
-                            .discardBefore(later.keyRuns().getLastStartPosition()));
-        }
-        epoch.getLog(key.kind()).restoreEntry(key.position(), entry, location);
+    public static StateBuilder createStateBuilder(LogKind kind) {
+        return kind == LogKind.ENTRIES ? new HistorySummary.Builder() : KeyBlockSummary.createEmpty();
     }
 
     /** Returns an epoch that the record last given to {@link #applyRecord} lists. */
@@ -134,8 +127,7 @@ public final class EntryStore {
     public void updateDiskSpace() {
         // A disk that was full writes entries that are trimmed already.
         if (hasDiscardedEntries || !wal.isWritable()) {
-            hasDiscardedEntries = false;
-            wal.reclaimSegments(key -> {
+            hasDiscardedEntries = !wal.reclaimSegments(key -> {
                 EpochLog log = findLog(key);
                 return log != null && key.position() >= log.getFirstPosition();
             });
@@ -154,5 +146,51 @@ public final class EntryStore {
         return epochsByShard.stream()
                 .flatMap(epochs -> epochs.values().stream())
                 .map(StoredEpoch::history);
+    }
+
+    private final class Restorer implements ReplayTarget {
+        @Override
+        public void visitEntry(EntryKey key, byte[] entry, EntryLocation location) {
+            prepareEpoch(key.getLogId()).getLog(key.kind()).restoreEntry(key.position(), entry, location);
+        }
+
+        @Override
+        public void restoreState(LogId log, byte[] state, KeyReader keyReader) throws IOException {
+            StoredEpoch epoch = prepareEpoch(log);
+            if (log.kind() == LogKind.ENTRIES) {
+                HistorySummary.restoreState(epoch.history(), state, keyReader, loop.getNanos());
+            } else {
+                KeyBlockSummary.restoreState(epoch.keyRuns(), state);
+            }
+        }
+
+        @Override
+        public void addUnverifiedEntries(LogId log, int segmentId, RangeSet<Long> positions) {
+            prepareEpoch(log).getLog(log.kind()).addUnverifiedEntries(segmentId, positions);
+        }
+
+        @Override
+        public void finishVerification(
+                LogId log, int segmentId, RangeSet<Long> positions, List<VerifiedEntry> intactEntries) {
+            StoredEpoch epoch = epochsByShard.get(log.shard()).get(log.epoch());
+            if (epoch != null) {
+                epoch.getLog(log.kind()).finishVerification(segmentId, positions, intactEntries);
+            }
+        }
+
+        private StoredEpoch prepareEpoch(LogId log) {
+            StoredEpoch epoch = getEpoch(log.shard(), log.epoch());
+            if (log.kind() == LogKind.ENTRIES && epoch.entries().getHighestEnd() == 0) {
+                // The shard's record is not known yet, but a run starts where its manifest once ended.
+                epochsByShard
+                        .get(log.shard())
+                        .tailMap(log.epoch())
+                        .values()
+                        .forEach(later -> epoch.history()
+                                .getKeyedRecords()
+                                .discardBefore(later.keyRuns().getLastStartPosition()));
+            }
+            return epoch;
+        }
     }
 }

@@ -1,10 +1,12 @@
 package com.sonmar.logserver.storage;
 
+import com.google.common.collect.RangeSet;
 import com.sonmar.log.protocol.EntryCodec;
 import com.sonmar.log.runtime.EventLoop;
 import com.sonmar.logserver.wal.EntryKey;
 import com.sonmar.logserver.wal.EntryLocation;
 import com.sonmar.logserver.wal.LogKind;
+import com.sonmar.logserver.wal.ReplayTarget.VerifiedEntry;
 import com.sonmar.logserver.wal.WriteAheadLog;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -94,7 +96,7 @@ public final class EpochLog {
     }
 
     public boolean hasEntry(long position) {
-        return unsyncedEntries.containsKey(position) || index.findLocation(position) != null;
+        return unsyncedEntries.containsKey(position) || index.hasPosition(position);
     }
 
     public boolean isInMemory(long position) {
@@ -137,6 +139,16 @@ public final class EpochLog {
         index.putLocation(position, location, EntryCodec.decodeHeader(entry).tableId());
     }
 
+    /** Counts the entries that a segment's summary lists as durable, until its verification shows otherwise. */
+    void addUnverifiedEntries(int segmentId, RangeSet<Long> positions) {
+        index.addUnverifiedPositions(segmentId, positions);
+        highestEnd = Math.max(highestEnd, positions.span().upperEndpoint());
+    }
+
+    void finishVerification(int segmentId, RangeSet<Long> positions, List<VerifiedEntry> intactEntries) {
+        index.finishVerification(segmentId, positions, intactEntries);
+    }
+
     private void registerEntry(long position, byte[] entry) {
         listener.onEntry(position, entry);
         highestEnd = Math.max(highestEnd, position + 1);
@@ -149,7 +161,8 @@ public final class EpochLog {
 
     /**
      * Passes consecutive entries from {@code fromPosition} on to {@code callback}, on the loop and at once if they are
-     * in memory. They stop at {@code endPosition}, after {@code maxBytes}, or at a missing one, so there may be none.
+     * in memory. They stop at {@code endPosition}, after {@code maxBytes}, before a further unverified segment, or at a
+     * missing entry, so there may be none.
      */
     public void readEntries(long fromPosition, long endPosition, int maxBytes, Consumer<List<byte[]>> callback) {
         readEntries(fromPosition, endPosition, maxBytes, null, callback);
@@ -180,6 +193,10 @@ public final class EpochLog {
             } else if (location != null) {
                 locations.put(key, location);
                 byteCount += location.entryBytes();
+            } else if (position == fromPosition && index.findUnverifiedSegment(position) instanceof Integer segmentId) {
+                wal.runAfterVerification(
+                        segmentId, () -> readEntries(fromPosition, endPosition, maxBytes, tableId, callback));
+                return;
             } else {
                 break;
             }

@@ -36,8 +36,7 @@ public final class KeyRunIndex {
         }
     }
 
-    void addBlock(long blockIndex, byte[] entry) {
-        KeyBlock block = KeyBlock.decodeEntry(entry);
+    void addBlock(long blockIndex, KeyBlock block) {
         long firstBlockIndex = block.run().firstBlockIndex();
         IndexedRun indexedRun = runsByFirstBlock.computeIfAbsent(firstBlockIndex, _ -> new IndexedRun(block.run()));
         int partition = (int) (blockIndex - firstBlockIndex);

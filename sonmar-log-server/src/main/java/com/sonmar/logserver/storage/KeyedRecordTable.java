@@ -77,6 +77,11 @@ public final class KeyedRecordTable {
         return IntStream.range(0, recordCount).filter(index -> getField(index, POSITION) < endPosition);
     }
 
+    /** Returns the position before which records are ignored. */
+    long getFirstPosition() {
+        return firstPosition;
+    }
+
     public long getHeapBytes() {
         return (long) recordCount * RECORD_BYTES + registrationBytes;
     }

@@ -1,10 +1,22 @@
 package com.sonmar.logserver.storage;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeMap;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.Sets;
+import com.google.common.collect.TreeRangeMap;
 import com.sonmar.logserver.wal.EntryLocation;
+import com.sonmar.logserver.wal.ReplayTarget.VerifiedEntry;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** The WAL locations and tables of one epoch's durable entries, at about 5 bytes each. Positions may be missing anywhere. */
@@ -20,10 +32,14 @@ final class PositionIndex {
     private static final int FIELD_COUNT = 4;
     private static final int MAP_ENTRY_BYTES = 64;
 
-    /** A chunk is in one of the two maps. It is packed when the contiguous end passes it. */
+    /** A chunk is in one of the two maps. It is packed once all its positions have locations. */
     private final NavigableMap<Long, int[]> mutableChunks = new TreeMap<>();
 
     private final NavigableMap<Long, PackedRows> packedChunks = new TreeMap<>();
+
+    /** The unverified segments whose summaries list a position. A repaired entry is in more than one. */
+    private final RangeMap<Long, Set<Integer>> unverifiedSegments = TreeRangeMap.create();
+
     private long packedBytes;
     private long firstPosition;
     private long contiguousEnd;
@@ -43,6 +59,49 @@ final class PositionIndex {
         return size == 0 ? null : new EntryLocation(getField(position, SEGMENT_ID), getField(position, OFFSET), size);
     }
 
+    boolean hasPosition(long position) {
+        return findLocation(position) != null || findUnverifiedSegment(position) != null;
+    }
+
+    @Nullable
+    Integer findUnverifiedSegment(long position) {
+        Set<Integer> segmentIds = unverifiedSegments.get(position);
+        return segmentIds == null ? null : Collections.min(segmentIds);
+    }
+
+    void addUnverifiedPositions(int segmentId, RangeSet<Long> positions) {
+        for (Range<Long> range : positions.asRanges()) {
+            unverifiedSegments.merge(
+                    range,
+                    Set.of(segmentId),
+                    (ids, _) -> Sets.union(ids, Set.of(segmentId)).immutableCopy());
+        }
+        advanceContiguousEnd();
+    }
+
+    /** Ignores the positions that were discarded, or never added because the epoch was discarded and created again. */
+    void finishVerification(int segmentId, RangeSet<Long> positions, List<VerifiedEntry> intactEntries) {
+        for (VerifiedEntry entry : intactEntries) {
+            if (unverifiedSegments.get(entry.position()) != null) {
+                putLocation(entry.position(), entry.location(), entry.tableId());
+            }
+        }
+        for (Range<Long> range : positions.asRanges()) {
+            unverifiedSegments.merge(
+                    range,
+                    null,
+                    (ids, _) -> ids.size() == 1
+                            ? null
+                            : Sets.difference(ids, Set.of(segmentId)).immutableCopy());
+            LongStream.range(
+                            Math.max(firstPosition, range.lowerEndpoint()),
+                            Math.min(contiguousEnd, range.upperEndpoint()))
+                    .filter(position -> !hasPosition(position))
+                    .findFirst()
+                    .ifPresent(position -> contiguousEnd = position);
+        }
+    }
+
     /** Returns true only if the entry at {@code position} is present and does not belong to {@code tableId}. */
     boolean hasOtherTable(long position, long tableId) {
         return position >= firstPosition
@@ -59,18 +118,22 @@ final class PositionIndex {
     void putLocation(long position, EntryLocation location, long tableId) {
         if (position >= firstPosition) {
             setFields(position, location, tableId);
+            packIfComplete(position / CHUNK_POSITIONS);
             advanceContiguousEnd();
         }
     }
 
     void removeLocation(long position) {
         setFields(position, new EntryLocation(0, 0, 0), 0);
-        contiguousEnd = Math.min(contiguousEnd, position);
+        if (!hasPosition(position)) {
+            contiguousEnd = Math.min(contiguousEnd, position);
+        }
     }
 
     void discardBefore(long position) {
         if (position > firstPosition) {
             firstPosition = position;
+            unverifiedSegments.remove(Range.lessThan(position));
             mutableChunks.headMap(position / CHUNK_POSITIONS).clear();
             Map<Long, PackedRows> discardedChunks = packedChunks.headMap(position / CHUNK_POSITIONS);
             discardedChunks.values().forEach(chunk -> packedBytes -= chunk.getHeapBytes());
@@ -108,15 +171,29 @@ final class PositionIndex {
         return chunk;
     }
 
+    private void packIfComplete(long chunkIndex) {
+        int[] chunk = requireNonNull(mutableChunks.get(chunkIndex));
+        long startPosition = Math.max(firstPosition, chunkIndex * CHUNK_POSITIONS);
+        // From the end, where appends leave the gap.
+        for (long position = (chunkIndex + 1) * CHUNK_POSITIONS - 1; position >= startPosition; position--) {
+            if (chunk[getFieldIndex(position) + SIZE] == 0) {
+                return;
+            }
+        }
+        PackedRows packed = new PackedRows(chunk, FIELD_COUNT);
+        mutableChunks.remove(chunkIndex);
+        packedChunks.put(chunkIndex, packed);
+        packedBytes += packed.getHeapBytes();
+    }
+
     private void advanceContiguousEnd() {
-        while (getField(contiguousEnd, SIZE) != 0) {
-            long chunkIndex = contiguousEnd / CHUNK_POSITIONS;
-            contiguousEnd++;
-            int[] chunk = contiguousEnd % CHUNK_POSITIONS == 0 ? mutableChunks.remove(chunkIndex) : null;
-            if (chunk != null) {
-                PackedRows packed = new PackedRows(chunk, FIELD_COUNT);
-                packedChunks.put(chunkIndex, packed);
-                packedBytes += packed.getHeapBytes();
+        while (true) {
+            if (getField(contiguousEnd, SIZE) != 0) {
+                contiguousEnd++;
+            } else if (unverifiedSegments.getEntry(contiguousEnd) instanceof Map.Entry<Range<Long>, ?> unverified) {
+                contiguousEnd = unverified.getKey().upperEndpoint();
+            } else {
+                return;
             }
         }
     }

@@ -13,7 +13,14 @@ public record StoredEpoch(EpochLog entries, WriteHistory history, EpochLog keyBl
         return new StoredEpoch(
                 new EpochLog(LogKind.ENTRIES, shard, epoch, loop, wal, cache, historyListener),
                 history,
-                new EpochLog(LogKind.KEY_BLOCKS, shard, epoch, loop, wal, cache, keyRuns::addBlock),
+                new EpochLog(
+                        LogKind.KEY_BLOCKS,
+                        shard,
+                        epoch,
+                        loop,
+                        wal,
+                        cache,
+                        (blockIndex, entry) -> keyRuns.addBlock(blockIndex, KeyBlock.decodeEntry(entry))),
                 keyRuns);
     }
 

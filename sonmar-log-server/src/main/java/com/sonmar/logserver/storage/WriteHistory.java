@@ -49,7 +49,7 @@ public final class WriteHistory {
         }
     }
 
-    private void addRecord(WriteRecord record) {
+    void addRecord(WriteRecord record) {
         switch (record.id()) {
             case WriteId.Keyed id -> keyedRecords.putRecord(id, record);
             case WriteId.Streamed id -> {
@@ -106,6 +106,10 @@ public final class WriteHistory {
     public long getBarrierVersion(long endPosition) {
         Map.Entry<Long, Long> barrier = barrierVersionsByPosition.lowerEntry(endPosition);
         return barrier == null ? 0 : barrier.getValue();
+    }
+
+    Map<Long, Long> getBarrierVersionsByPosition() {
+        return barrierVersionsByPosition;
     }
 
     public KeyedRecordTable getKeyedRecords() {

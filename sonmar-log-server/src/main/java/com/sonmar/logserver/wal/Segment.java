@@ -12,14 +12,12 @@ import java.util.regex.Pattern;
 final class Segment {
     private static final Pattern FILE_NAME = Pattern.compile("segment-(\\d{10})\\.wal");
 
-    private record EpochKey(int shard, long epoch) {}
-
     final int id;
     final long salt;
     final String fileName;
     final boolean isNewFile;
 
-    private final Map<EpochKey, EntryKey> lastKeys = new HashMap<>();
+    private final Map<LogId, Long> endPositions = new HashMap<>();
     private long fileBytes;
     private int endOffset = SegmentFormat.HEADER_BYTES;
 
@@ -35,21 +33,29 @@ final class Segment {
         return String.format(Locale.ROOT, "segment-%010d.wal", id);
     }
 
+    static String getSummaryName(int id) {
+        return String.format(Locale.ROOT, "segment-%010d.summary", id);
+    }
+
     static OptionalInt parseId(String fileName) {
         Matcher matcher = FILE_NAME.matcher(fileName);
         return matcher.matches() ? OptionalInt.of(Integer.parseInt(matcher.group(1))) : OptionalInt.empty();
     }
 
     void addEntry(EntryKey key, EntryLocation location) {
-        lastKeys.merge(
-                new EpochKey(key.shard(), key.epoch()), key, (old, _) -> old.position() > key.position() ? old : key);
+        extendLog(key.getLogId(), key.position() + 1);
         endOffset = location.offset() + SegmentFormat.FRAME_HEADER_BYTES + location.entryBytes();
         fileBytes = Math.max(fileBytes, endOffset);
     }
 
+    void extendLog(LogId log, long endPosition) {
+        endPositions.merge(log, endPosition, Math::max);
+    }
+
     /** Entries are discarded from the start of an epoch, so only each epoch's last one here is tested. */
     boolean hasRetainedEntry(Predicate<EntryKey> isRetained) {
-        return lastKeys.values().stream().anyMatch(isRetained);
+        return endPositions.entrySet().stream()
+                .anyMatch(end -> isRetained.test(end.getKey().toKey(end.getValue() - 1)));
     }
 
     long getFileBytes() {

@@ -15,7 +15,12 @@ import org.jspecify.annotations.Nullable;
 final class SegmentFormat {
     static final int HEADER_BYTES = 20;
     static final int FRAME_HEADER_BYTES = 28;
-    static final int FIRST_KIND_OFFSET = HEADER_BYTES + Integer.BYTES;
+
+    /** The header, and the first frame up to its log kind. */
+    static final int PREFIX_BYTES = HEADER_BYTES + Integer.BYTES + 1;
+
+    /** A frame's header and its entry's checksum, which the header's checksum covers. */
+    static final int FRAME_PREFIX_BYTES = FRAME_HEADER_BYTES + Integer.BYTES;
 
     /** A frame's log kind is the byte above its shard, which is 0 in format version 1. */
     private static final int SHARD_BITS = 24;
@@ -44,31 +49,30 @@ final class SegmentFormat {
         return OptionalLong.of(content.getLong(2 * Integer.BYTES));
     }
 
+    static boolean hasKeyBlocks(ByteBuffer prefix) {
+        return prefix.limit() == PREFIX_BYTES && prefix.get(PREFIX_BYTES - 1) == LogKind.KEY_BLOCKS.ordinal();
+    }
+
     static byte[] encodeFrameHeader(long salt, EntryKey key, byte[] entry) {
         ByteBuffer header = ByteBuffer.allocate(FRAME_HEADER_BYTES);
         header.putInt(entry.length)
                 .putInt(key.kind().ordinal() << SHARD_BITS | key.shard())
                 .putLong(key.epoch())
                 .putLong(key.position());
-        return header.putInt(computeFrameChecksum(salt, header, 0, EntryCodec.getStoredChecksum(entry)))
+        return header.putInt(computeFrameChecksum(salt, header, EntryCodec.getStoredChecksum(entry)))
                 .array();
     }
 
-    /** Returns null unless a complete frame of this salt starts at {@code offset}. Its entry may still be corrupt. */
-    static @Nullable FrameHeader decodeFrameHeader(long salt, ByteBuffer content, int offset) {
-        int availableBytes = content.limit() - offset - FRAME_HEADER_BYTES;
-        if (availableBytes < EntryCodec.HEADER_BYTES) {
-            return null;
-        }
-        ByteBuffer header = content.slice(offset, FRAME_HEADER_BYTES + Integer.BYTES);
+    /** Returns null unless {@code content} starts with a frame of this salt. Its entry may be incomplete or corrupt. */
+    static @Nullable FrameHeader decodeFrameHeader(long salt, ByteBuffer content) {
+        ByteBuffer header = content.slice(0, FRAME_PREFIX_BYTES);
         int entryBytes = header.getInt();
         int kindAndShard = header.getInt();
         long epoch = header.getLong();
         long position = header.getLong();
         int checksum = header.getInt();
         boolean isValid = entryBytes >= EntryCodec.HEADER_BYTES
-                && entryBytes <= availableBytes
-                && checksum == computeFrameChecksum(salt, content, offset, header.getInt());
+                && checksum == computeFrameChecksum(salt, content, header.getInt());
         if (!isValid) {
             return null;
         }
@@ -77,10 +81,10 @@ final class SegmentFormat {
                 new EntryKey(KINDS.get(kindAndShard >>> SHARD_BITS), shard, epoch, position), entryBytes);
     }
 
-    /** Returns the entry of the frame at {@code offset}, or null if it is corrupt. */
-    static byte @Nullable [] copyEntry(ByteBuffer content, int offset, FrameHeader header) {
-        byte[] entry = new byte[header.entryBytes()];
-        content.get(offset + FRAME_HEADER_BYTES, entry);
+    /** Returns the entry of {@code frame}, or null if it is corrupt. */
+    static byte @Nullable [] copyEntry(ByteBuffer frame) {
+        byte[] entry = new byte[frame.limit() - FRAME_HEADER_BYTES];
+        frame.get(FRAME_HEADER_BYTES, entry);
         return EntryCodec.hasValidChecksum(entry) ? entry : null;
     }
 
@@ -100,9 +104,9 @@ final class SegmentFormat {
         }
     }
 
-    private static int computeFrameChecksum(long salt, ByteBuffer content, int offset, int entryChecksum) {
+    private static int computeFrameChecksum(long salt, ByteBuffer content, int entryChecksum) {
         ByteBuffer input = ByteBuffer.allocate(Long.BYTES + FRAME_FIELD_BYTES + Integer.BYTES);
-        input.putLong(salt).put(content.slice(offset, FRAME_FIELD_BYTES)).putInt(entryChecksum);
+        input.putLong(salt).put(content.slice(0, FRAME_FIELD_BYTES)).putInt(entryChecksum);
         return computeChecksum(input, input.position());
     }
 

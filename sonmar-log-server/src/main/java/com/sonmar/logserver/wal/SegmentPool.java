@@ -98,6 +98,11 @@ final class SegmentPool {
         return true;
     }
 
+    /** Accounts for a file that the log can do without, unless that would use the reserve. */
+    boolean tryAllocateOutsideReserve(long byteCount) {
+        return byteCount <= getFreeBytes() && tryAllocate(byteCount);
+    }
+
     private boolean hasSpaceForSegment() {
         return usableBytes >= options.minFreeBytes() + options.segmentBytes();
     }
@@ -131,6 +136,7 @@ final class SegmentPool {
 
     private long maintainFiles(List<Integer> deletedIds, Optional<Integer> spareId) throws IOException {
         for (int id : deletedIds) {
+            disk.deleteFile(Segment.getSummaryName(id));
             disk.deleteFile(Segment.getFileName(id));
         }
         if (spareId.isPresent()) {

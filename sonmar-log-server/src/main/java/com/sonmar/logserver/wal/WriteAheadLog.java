@@ -14,12 +14,12 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalInt;
-import java.util.OptionalLong;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +57,8 @@ public final class WriteAheadLog {
     private final Executor readExecutor;
     private final RandomGenerator random;
     private final WalOptions options;
+    private final Function<LogKind, StateBuilder> stateBuilderFactory;
+    private final SegmentVerifier verifier;
     private final SegmentPool pool;
     private final SegmentWriter writer;
     private final Map<Integer, Segment> segments = new TreeMap<>();
@@ -64,6 +66,10 @@ public final class WriteAheadLog {
     private final Deque<Frame> queue = new ArrayDeque<>();
 
     private final Map<LogKind, Segment> activeSegments = new EnumMap<>(LogKind.class);
+
+    /** The summaries of the active segments, and those that are being written. */
+    private final Map<Integer, SummaryBuilder> pendingSummaries = new HashMap<>();
+
     private long reservedBytes;
     private long queuedBytes;
     private long batchStartNanos;
@@ -78,7 +84,8 @@ public final class WriteAheadLog {
             Executor writeExecutor,
             Executor readExecutor,
             RandomGenerator random,
-            WalOptions options)
+            WalOptions options,
+            Function<LogKind, StateBuilder> stateBuilderFactory)
             throws IOException {
         this.loop = loop;
         this.disk = disk;
@@ -86,53 +93,29 @@ public final class WriteAheadLog {
         this.readExecutor = readExecutor;
         this.random = random;
         this.options = options;
+        this.stateBuilderFactory = stateBuilderFactory;
+        verifier = new SegmentVerifier(loop, disk, readExecutor);
         pool = new SegmentPool(loop, writeExecutor, disk, options);
         writer = new SegmentWriter(disk, options.segmentBytes());
     }
 
-    /**
-     * Reads every segment, blocking, before any other call. Key blocks come first, because they tell which keys of the
-     * entries need no memory. Appends never continue a replayed segment.
-     */
-    public void replay(ReplayVisitor visitor) throws IOException {
-        List<Integer> ids = new ArrayList<>();
-        List<Integer> entrySegmentIds = new ArrayList<>();
-        for (String fileName : disk.listFiles()) {
-            OptionalInt id = Segment.parseId(fileName);
-            if (id.isPresent()) {
-                (hasKeyBlocks(fileName) ? ids : entrySegmentIds).add(id.getAsInt());
-            }
-        }
-        ids.addAll(entrySegmentIds);
-        for (int id : ids) {
-            pool.reserveId(id);
-            // After a process crash the page cache still shows writes that were never forced.
-            disk.force(Segment.getFileName(id));
-            replaySegment(id, ByteBuffer.wrap(disk.readFile(Segment.getFileName(id))), visitor);
-        }
+    /** Opens the segments, blocking, before any other call. Appends never continue a replayed segment. */
+    public void replay(ReplayTarget target) throws IOException {
+        new WalReplay(disk, pool, verifier, stateBuilderFactory, target)
+                .replaySegments()
+                .forEach(segment -> segments.put(segment.id, segment));
         loop.execute(pool::runMaintenance);
+        loop.execute(verifier::verifySegments);
     }
 
-    private boolean hasKeyBlocks(String fileName) throws IOException {
-        ByteBuffer kind = ByteBuffer.allocate(1);
-        if (disk.getFileBytes(fileName) > SegmentFormat.FIRST_KIND_OFFSET) {
-            disk.read(fileName, SegmentFormat.FIRST_KIND_OFFSET, kind);
-        }
-        return kind.get(0) == LogKind.KEY_BLOCKS.ordinal();
+    /** Returns whether every entry that was on the disk at start has been checked since. */
+    public boolean isVerified() {
+        return verifier.isFinished();
     }
 
-    private void replaySegment(int id, ByteBuffer content, ReplayVisitor visitor) {
-        OptionalLong salt = SegmentFormat.decodeSalt(Segment.getFileName(id), content);
-        if (salt.isEmpty()) {
-            pool.releaseFile(new SegmentPool.SegmentFile(id, content.limit()));
-            return;
-        }
-        Segment segment = new Segment(id, salt.getAsLong(), content.limit());
-        segments.put(id, segment);
-        SegmentScanner.scanSegment(id, segment.salt, content, (key, entry, location) -> {
-            segment.addEntry(key, location);
-            visitor.visitEntry(key, entry, location);
-        });
+    /** Verifies an unverified segment ahead of the others, and then runs {@code callback}. */
+    public void runAfterVerification(int segmentId, Runnable callback) {
+        verifier.runAfterVerification(segmentId, callback);
     }
 
     /** Queues an entry. Callers test {@link #isQueueFull} first. Callbacks run in the order of the appends. */
@@ -220,20 +203,47 @@ public final class WriteAheadLog {
     private Segment selectSegment(LogKind kind, int frameBytes) {
         Segment segment = activeSegments.get(kind);
         if (segment == null || segment.getEndOffset() + frameBytes > options.segmentBytes()) {
+            if (segment != null) {
+                writeSummary(segment);
+            }
             SegmentPool.SegmentFile file = pool.acquireFile(kind);
             segment = new Segment(file.id(), random.nextLong(), file.byteCount());
             activeSegments.put(kind, segment);
             segments.put(file.id(), segment);
+            pendingSummaries.put(file.id(), new SummaryBuilder(stateBuilderFactory));
         }
         return segment;
     }
 
+    /** Summarizes a segment that gets no more entries. No append waits for it. */
+    private void writeSummary(Segment segment) {
+        SummaryBuilder summary = requireNonNull(pendingSummaries.get(segment.id));
+        CompletableFuture<Boolean> write = CompletableFuture.supplyAsync(
+                        () -> summary.encodeFile(segment.salt), readExecutor)
+                .thenApplyAsync(
+                        content -> Optional.of(content)
+                                .filter(_ -> isWritable() && pool.tryAllocateOutsideReserve(content.length)),
+                        loop)
+                .thenApplyAsync(
+                        content -> {
+                            content.ifPresent(
+                                    bytes -> SegmentSummary.writeFile(disk, Segment.getSummaryName(segment.id), bytes));
+                            return true;
+                        },
+                        readExecutor);
+        loop.handleResult(write, _ -> pendingSummaries.remove(segment.id), failure -> {
+            throw failure;
+        });
+    }
+
     private void onBatchDurable(Segment segment, List<EntryLocation> locations) {
         hasWriteFailure = false;
+        SummaryBuilder summary = requireNonNull(pendingSummaries.get(segment.id));
         for (EntryLocation location : locations) {
             Frame frame = queue.removeFirst();
             queuedBytes -= frame.getByteCount();
             segment.addEntry(frame.key(), location);
+            summary.addEntry(frame.key(), frame.entry());
             frame.syncCallbacks().forEach(callback -> callback.accept(location));
         }
         writeNextBatch();
@@ -246,6 +256,7 @@ public final class WriteAheadLog {
         }
         hasWriteFailure = true;
         activeSegments.values().remove(segment);
+        pendingSummaries.remove(segment.id);
         if (offset == SegmentFormat.HEADER_BYTES) {
             segments.remove(segment.id);
             pool.releaseFile(new SegmentPool.SegmentFile(segment.id, 0));
@@ -281,20 +292,27 @@ public final class WriteAheadLog {
             LOGGER.warn("cannot read {} from {}: {}", key, segment.fileName, e.toString());
             return null;
         }
-        SegmentFormat.FrameHeader header = SegmentFormat.decodeFrameHeader(segment.salt, frame, 0);
-        return header != null && header.key().equals(key) ? SegmentFormat.copyEntry(frame, 0, header) : null;
+        SegmentFormat.FrameHeader header = SegmentFormat.decodeFrameHeader(segment.salt, frame);
+        return header != null && header.key().equals(key) ? SegmentFormat.copyEntry(frame) : null;
     }
 
-    /** Frees the segments that have no retained entry. */
-    public void reclaimSegments(Predicate<EntryKey> isRetained) {
+    /** Frees the segments that have no retained entry. Returns false if one must wait for its summary or verification. */
+    public boolean reclaimSegments(Predicate<EntryKey> isRetained) {
+        boolean isComplete = true;
         Iterator<Segment> iterator = segments.values().iterator();
         while (iterator.hasNext()) {
             Segment segment = iterator.next();
-            if (!activeSegments.containsValue(segment) && !segment.hasRetainedEntry(isRetained)) {
+            if (activeSegments.containsValue(segment) || segment.hasRetainedEntry(isRetained)) {
+                continue;
+            }
+            if (pendingSummaries.containsKey(segment.id) || !verifier.isVerified(segment.id)) {
+                isComplete = false;
+            } else {
                 iterator.remove();
                 pool.releaseFile(new SegmentPool.SegmentFile(segment.id, segment.getFileBytes()));
             }
         }
+        return isComplete;
     }
 
     public long getUsedBytes() {

@@ -20,6 +20,7 @@ public final class SimulatedDisk implements Disk {
     private final Map<String, byte[]> cachedFiles = new TreeMap<>();
     private final Map<String, byte[]> durableFiles = new TreeMap<>();
     private long capacityBytes = Long.MAX_VALUE / 2;
+    private long readByteCount;
     private @Nullable Runnable nextForceFault;
 
     public SimulatedDisk(Random random) {
@@ -74,10 +75,14 @@ public final class SimulatedDisk implements Disk {
         });
     }
 
-    private static byte[] flipBit(byte[] content, int offset) {
+    public static byte[] flipBit(byte[] content, int offset) {
         byte[] corrupt = content.clone();
         corrupt[offset] ^= 1;
         return corrupt;
+    }
+
+    public long getReadByteCount() {
+        return readByteCount;
     }
 
     public long getUsedBytes() {
@@ -114,6 +119,7 @@ public final class SimulatedDisk implements Disk {
         if (offset + target.remaining() > content.length) {
             throw new EOFException(name);
         }
+        readByteCount += target.remaining();
         target.put(content, (int) offset, target.remaining());
     }
 

@@ -29,6 +29,7 @@ public final class LogFaultInjector {
             host -> host.disk.setNextForceFault(() -> {}),
             host -> host.pause(drawDuration()),
             this::slowDisk,
+            this::restartOnSlowCorruptDisk,
             this::fillDisk,
             this::isolateHost,
             this::cutRandomLinks,
@@ -99,7 +100,7 @@ public final class LogFaultInjector {
         }
     }
 
-    /** The node finds only the corrupt entries that it reads, so the damage lasts until a restart has replayed all. */
+    /** The node finds only the corrupt entries that it reads, so the damage lasts until a restart has verified all. */
     private void corruptRunningDisk(LogHost host) {
         if (canDamageDisk()) {
             damagedHost = host;
@@ -110,6 +111,13 @@ public final class LogFaultInjector {
                 crashHost(host, host::kill);
             });
         }
+    }
+
+    /** The node takes part in seals long before it has verified its segments. */
+    private void restartOnSlowCorruptDisk(LogHost host) {
+        damageDisk(host, () -> host.disk.corruptFiles(0.5));
+        host.setMaxDiskDelay(Duration.ofMillis(300));
+        scheduler.schedule(MAX_FAULT_DURATION, () -> host.setMaxDiskDelay(Duration.ofMillis(2)));
     }
 
     private void slowDisk(LogHost host) {
