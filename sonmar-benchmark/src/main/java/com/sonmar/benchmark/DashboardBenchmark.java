@@ -90,7 +90,10 @@ public final class DashboardBenchmark {
         String figure;
         List<Sample> samples;
         try (TemporaryCluster cluster = TemporaryCluster.startCluster(
-                        clusterOptions, estimate.diskBytes(), estimate.memoryBytes(), console);
+                        clusterOptions,
+                        estimate.diskBytes() + scenario.getExtraDiskBytes(),
+                        estimate.memoryBytes(),
+                        console);
                 SonmarTarget target = new SonmarTarget(cluster, console)) {
             console.printLine("%s", Workloads.describeMachine(cluster));
             Target loadTarget = scenario.attachCluster(new Scenario.Cluster(cluster, target));

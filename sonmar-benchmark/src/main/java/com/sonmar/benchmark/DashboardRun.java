@@ -7,12 +7,14 @@ import com.sonmar.benchmark.load.AnalystLoad;
 import com.sonmar.benchmark.load.ColdStart;
 import com.sonmar.benchmark.load.Console;
 import com.sonmar.benchmark.load.DashboardLoad;
+import com.sonmar.benchmark.load.DashboardSource;
 import com.sonmar.benchmark.load.Latencies;
 import com.sonmar.benchmark.load.LiveIngest;
 import com.sonmar.benchmark.load.LoadPart;
 import com.sonmar.benchmark.load.MeasuredInterval;
 import com.sonmar.benchmark.load.PanelWorkload;
 import com.sonmar.benchmark.load.QueryClient;
+import com.sonmar.benchmark.load.RunningLoad;
 import com.sonmar.benchmark.load.Target;
 import com.sonmar.benchmark.load.Timeline;
 import com.sonmar.benchmark.model.Sample;
@@ -24,7 +26,9 @@ import java.time.LocalTime;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** The load of the {@code dashboards} workload on one target: continuous ingest, and any number of measured intervals. */
 final class DashboardRun implements AutoCloseable {
@@ -90,19 +94,17 @@ final class DashboardRun implements AutoCloseable {
     }
 
     Measurement measureInterval(double queryRate, Duration warmUp, Runnable action) {
-        return measureInterval(queryRate, warmUp, options.duration(), action);
+        return measureInterval(queryRate, warmUp, options.duration(), _ -> action.run());
     }
 
     /** Sends queries for {@code warmUp} and then for the measured {@code duration}, at whose start {@code action} runs. */
-    Measurement measureInterval(double queryRate, Duration warmUp, Duration duration, Runnable action) {
+    Measurement measureInterval(double queryRate, Duration warmUp, Duration duration, Consumer<RunningLoad> action) {
         long loadStart = Timeline.roundUpToPeriod(Micros.readClock() + START_DELAY_MICROS);
         long start = loadStart + Micros.fromDuration(warmUp);
         MeasuredInterval interval = new MeasuredInterval(start, start + Micros.fromDuration(duration));
-        DashboardLoad dashboards = new DashboardLoad(
-                workload.createSource(client, queryRate, loadStart, computeHourShiftSeconds(interval)),
-                options.seed(),
-                loadStart,
-                options.timeout());
+        Supplier<DashboardSource> sources =
+                () -> workload.createSource(client, queryRate, loadStart, computeHourShiftSeconds(interval));
+        DashboardLoad dashboards = new DashboardLoad(sources.get(), options.seed(), loadStart, options.timeout());
         ingest.startMeasuring(interval);
         console.printProgress("Warming up for %d s, then measuring for %d s", warmUp.toSeconds(), duration.toSeconds());
         Micros.sleepUntil(loadStart);
@@ -113,7 +115,7 @@ final class DashboardRun implements AutoCloseable {
                     .printPeriods(loadStart, interval.endMicros()));
             actions.submit(() -> {
                 Micros.sleepUntil(start);
-                action.run();
+                action.accept(new RunningLoad(interval, dataset, client, dashboards, sources));
             });
             dashboards.refreshDashboards(interval, LoadPart.WHOLE);
             ingest.waitUntilAcknowledged(

@@ -81,7 +81,7 @@ public final class Failover extends Scenario {
     @Override
     String measureLoad(DashboardRun run) {
         DashboardRun.Measurement measurement =
-                run.measureInterval(options.queryRate(), options.warmUp(), getMeasuredDuration(), this::runPhases);
+                run.measureInterval(options.queryRate(), options.warmUp(), getMeasuredDuration(), _ -> runPhases());
         run.printReport(measurement);
         if (loadBalancer != null) {
             console.printLine("Requests moved off the lost gateway's connections: %,d", loadBalancer.getMovedCount());

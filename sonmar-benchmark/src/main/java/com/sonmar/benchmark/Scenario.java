@@ -7,7 +7,7 @@ import com.sonmar.benchmark.target.TemporaryCluster;
 import java.time.Duration;
 
 /** What is measured once the history is loaded and ingest has caught up. */
-public abstract sealed class Scenario permits FixedRate, RateSearch, Failover, LongTail {
+public abstract sealed class Scenario permits FixedRate, RateSearch, Failover, LongTail, Overload {
     /** A running Sonmar cluster and its client. */
     record Cluster(TemporaryCluster nodes, SonmarTarget target) {}
 
@@ -22,6 +22,11 @@ public abstract sealed class Scenario permits FixedRate, RateSearch, Failover, L
     /** Returns about how long the queries run, which determines the disk space and the sampling of answers. */
     Duration getLoadDuration() {
         return options.warmUp().plus(options.duration());
+    }
+
+    /** Returns the disk space that it needs beyond that of the dashboards' load. */
+    double getExtraDiskBytes() {
+        return 0;
     }
 
     /** Returns the target that receives the load. It is called before {@link #measureLoad}, but not for a peer. */

@@ -62,7 +62,7 @@ final class DashboardCommands {
         @Option(
                 names = "--duration",
                 paramLabel = "DURATION",
-                description = "The measured interval (default 120s; 30s for failover and long-tail).")
+                description = "The measured interval (default 120s; 30s for failover, long-tail and overload).")
         Duration duration;
 
         @Option(

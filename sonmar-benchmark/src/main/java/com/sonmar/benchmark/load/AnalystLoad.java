@@ -8,6 +8,8 @@ import com.sonmar.common.concurrent.Futures;
 import java.time.Duration;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** Analysts who each send a new heavy query as soon as their last one ends. */
 public final class AnalystLoad implements AutoCloseable {
@@ -20,9 +22,25 @@ public final class AnalystLoad implements AutoCloseable {
 
     /** Starts the analysts, who send until the end of {@code interval}. */
     public AnalystLoad(QueryClient client, Dataset dataset, long seed, int analystCount, MeasuredInterval interval) {
+        this(
+                client,
+                dataset,
+                seed,
+                analystCount,
+                interval,
+                generator -> new Query(generator.createAdHocQuery(), Micros.readClock(), 0));
+    }
+
+    public AnalystLoad(
+            QueryClient client,
+            Dataset dataset,
+            long seed,
+            int analystCount,
+            MeasuredInterval interval,
+            Function<PanelGenerator, Query> queryFactory) {
         for (int analyst = 1; analyst <= analystCount; analyst++) {
             PanelGenerator generator = new PanelGenerator(dataset, seed + analyst);
-            threads.submit(() -> runQueries(client, generator, interval));
+            threads.submit(() -> runQueries(client, () -> queryFactory.apply(generator), interval));
         }
     }
 
@@ -42,13 +60,13 @@ public final class AnalystLoad implements AutoCloseable {
         threads.close();
     }
 
-    private void runQueries(QueryClient client, PanelGenerator generator, MeasuredInterval interval) {
+    private void runQueries(QueryClient client, Supplier<Query> queries, MeasuredInterval interval) {
         for (long start = Micros.readClock();
                 start < interval.endMicros() && !threads.isShutdown();
                 start = Micros.readClock()) {
             try {
-                long end = client.runQuery(new Query(generator.createAdHocQuery(), start, 0), start + TIMEOUT_MICROS)
-                        .arrivalMicros();
+                long end =
+                        client.runQuery(queries.get(), start + TIMEOUT_MICROS).arrivalMicros();
                 if (interval.containsTime(end)) {
                     latencies.recordLatency(end - start);
                 }

@@ -3,6 +3,8 @@ package com.sonmar.benchmark.load;
 import com.sonmar.benchmark.data.Micros;
 import com.sonmar.benchmark.load.DashboardSource.Dashboard;
 import com.sonmar.benchmark.query.QueryClass;
+import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.error.SqlState;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -34,6 +36,7 @@ public final class DashboardLoad {
     private final Queue<Refresh> schedule = new PriorityQueue<>(Comparator.comparingLong(Refresh::dueTime));
     private final Timeline timeline = new Timeline();
     private final Timeline completions = new Timeline();
+    private final Latencies refusals = new Latencies();
     private final LongAdder pendingCount = new LongAdder();
     private final Set<String> sentPanels = new HashSet<>();
     private final Set<String> sentShapes = new HashSet<>();
@@ -125,6 +128,11 @@ public final class DashboardLoad {
         return completions;
     }
 
+    /** Returns how long the panels took that were refused with SQLSTATE 53000. They count as failures everywhere else. */
+    public Latencies getRefusals() {
+        return refusals;
+    }
+
     /** Returns the number of panels that were due and have not ended. */
     public long getPendingCount() {
         return pendingCount.sum();
@@ -192,6 +200,9 @@ public final class DashboardLoad {
         try {
             return panel.runQuery(clientTime, dueTime + timeoutMicros) - dueTime;
         } catch (RuntimeException e) {
+            if (SonmarException.from(e).getState() == SqlState.INSUFFICIENT_RESOURCES) {
+                refusals.recordLatency(Micros.readClock() - dueTime);
+            }
             results.failures.recordFailure(e);
             return Latencies.FAILURE;
         }

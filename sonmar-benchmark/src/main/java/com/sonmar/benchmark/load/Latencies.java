@@ -61,6 +61,10 @@ public final class Latencies {
         return successes.getTotalCount() + failureCount;
     }
 
+    public synchronized long getSuccessCount() {
+        return successes.getTotalCount();
+    }
+
     public synchronized long getFailureCount() {
         return failureCount;
     }

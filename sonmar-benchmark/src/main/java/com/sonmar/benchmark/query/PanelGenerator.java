@@ -23,6 +23,7 @@ public final class PanelGenerator {
     private static final int REGION_DASHBOARD_PERCENTAGE = 13;
     private static final int CHANNEL_DASHBOARD_PERCENTAGE = 8;
     private static final int MIX_PERCENTAGE_STEP = 5;
+    private static final double LARGE_QUERY_ROW_COUNT = 30e6;
     private static final List<Field> CATEGORIES = List.of(
             Field.KIND,
             Field.CHANNEL,
@@ -91,13 +92,7 @@ public final class PanelGenerator {
     public Panel createAdHocQuery() {
         long length = random.nextLong(365 * Micros.DAY, 3 * 365 * Micros.DAY);
         long start = random.nextLong(dataset.getHistoryStart(), dataset.getStartMicros() - length);
-        Panel panel = Panel.create(
-                        QueryClass.AD_HOC,
-                        Table.EVENTS,
-                        new TimeScope.Range(start, start + length),
-                        Measure.REVENUE,
-                        Measure.ROW_COUNT,
-                        Measure.UNITS)
+        Panel panel = createAdHocTotals(start, length)
                 .withFilter(Filter.ofMinimum(Field.AMOUNT, random.nextInt(Retail.AMOUNT_BOUND / 10)));
         return switch (random.nextInt(4)) {
             case 0 -> panel.withGroups(Field.PRODUCT_ID).withLimit(100);
@@ -109,6 +104,28 @@ public final class PanelGenerator {
                         .withGroups(Field.CUSTOMER_ID)
                         .withLimit(100);
         };
+    }
+
+    /** Returns a window function, an aggregation or a join that holds about {@link #LARGE_QUERY_ROW_COUNT} rows, or most of the history. */
+    public Query createLargeQuery() {
+        long historyMicros = dataset.getHistoryEnd() - dataset.getHistoryStart();
+        long length = (long) (historyMicros * Math.min(0.9, LARGE_QUERY_ROW_COUNT / dataset.getHistoryRowCount()));
+        long start = dataset.getHistoryStart() + random.nextLong(historyMicros - length);
+        return new Query(
+                createAdHocTotals(start, length),
+                0,
+                0,
+                drawElement(List.of(RowSource.WINDOW, RowSource.AGGREGATION, RowSource.SELF_JOIN)));
+    }
+
+    private static Panel createAdHocTotals(long startMicros, long lengthMicros) {
+        return Panel.create(
+                QueryClass.AD_HOC,
+                Table.EVENTS,
+                new TimeScope.Range(startMicros, startMicros + lengthMicros),
+                Measure.REVENUE,
+                Measure.ROW_COUNT,
+                Measure.UNITS);
     }
 
     private PanelInstance instantiateTemplate(Panel template, Optional<Filter> scope) {

@@ -59,7 +59,7 @@ final class SqlWriter {
         panel.filters().forEach(filter -> predicates.add(filter.toSql()));
         boolean joinsStores = panel.groups().stream().anyMatch(Field::requiresStoreJoin);
         return "SELECT " + String.join(", ", columns) + "\nFROM "
-                + panel.table().getSqlName() + " f"
+                + query.rowSource().toSql(panel.table().getSqlName(), predicates) + " f"
                 + (joinsStores ? "\nJOIN stores s ON s.store_id = f.store_id" : "")
                 + calendarJoin
                 + writeClause("WHERE", " AND ", predicates)

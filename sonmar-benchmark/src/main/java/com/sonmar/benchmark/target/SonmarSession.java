@@ -27,7 +27,7 @@ import java.util.Properties;
 import java.util.function.Consumer;
 import org.postgresql.core.BaseConnection;
 
-/** A JDBC connection to a gateway. Any failure cancels its query and closes it. */
+/** A JDBC connection to a gateway. Any failure but a refusal under overload cancels its query and closes it. */
 public final class SonmarSession implements Target.Session {
     private static final long UTILITY_TIMEOUT_MICROS = 30 * Micros.SECOND;
 
@@ -85,6 +85,9 @@ public final class SonmarSession implements Target.Session {
                     Runnable::run, (int) Math.max(1, (deadlineMicros - Micros.readClock()) / 1000));
             return new Answer(statement.execute(sql) ? readRows(statement.getResultSet()) : List.of());
         } catch (SQLException e) {
+            if (SqlState.INSUFFICIENT_RESOURCES.getCode().equals(e.getSQLState())) {
+                throw new SonmarException(SqlState.INSUFFICIENT_RESOURCES, String.valueOf(e.getMessage()), e);
+            }
             cancelQuery();
             disconnect();
             throw Micros.readClock() + 1000 < deadlineMicros

@@ -50,6 +50,7 @@ public final class SonmarTarget implements Target, AutoCloseable {
     private final HttpClient http;
     private final NewestFirstPermits connectionPermits = new NewestFirstPermits(MAX_CONNECTION_COUNT);
     private final Deque<SonmarSession> idleSessions = new ConcurrentLinkedDeque<>();
+    private final AtomicInteger connectionLimit = new AtomicInteger(MAX_CONNECTION_COUNT);
     private final AtomicInteger gatewayCounter = new AtomicInteger();
 
     /** The ways to send rows. Only the HTTP formats have a request ID. */
@@ -195,6 +196,18 @@ public final class SonmarTarget implements Target, AutoCloseable {
         };
     }
 
+    /** Encodes {@code rows} once, and returns the action that appends them to {@code tableName} under a given request ID. */
+    public Consumer<String> prepareRepeatedWrite(String tableName, Rows rows) {
+        byte[] body = ArrowEncoder.encodeRows(rows);
+        return requestId -> postEvents(tableName, ARROW_CONTENT_TYPE, body, requestId);
+    }
+
+    /** Gives the pool the connections of {@code factor} times as many clients. */
+    public void multiplyConnections(int factor) {
+        int addedCount = (factor - 1) * connectionLimit.getAndUpdate(limit -> factor * limit);
+        IntStream.range(0, addedCount).forEach(_ -> connectionPermits.release());
+    }
+
     public void runInSession(Consumer<SonmarSession> action) {
         try (SonmarSession session = openSession(Micros.readClock() + Micros.fromDuration(REQUEST_TIMEOUT))) {
             action.accept(session);
@@ -206,7 +219,7 @@ public final class SonmarTarget implements Target, AutoCloseable {
         try {
             if (!connectionPermits.tryAcquire(deadlineMicros - Micros.readClock(), TimeUnit.MICROSECONDS)) {
                 throw SqlState.QUERY_CANCELED.toException(
-                        "timed out while all %d connections were busy", MAX_CONNECTION_COUNT);
+                        "timed out while all %d connections were busy", connectionLimit.get());
             }
         } catch (InterruptedException e) {
             throw Futures.toCancellation(e);
