@@ -23,6 +23,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -59,6 +60,9 @@ public final class Node implements AutoCloseable {
             throws IOException {
         this.resources = resources;
         checkListenAddress(settings);
+        if (Set.of(Role.GATEWAY, Role.WORKER, Role.SCANNER).contains(settings.get(NodeSettings.ROLE))) {
+            CarrierWatchdog.startOnce();
+        }
         String host = settings.get(NodeSettings.HOST);
         Path dataDirectory = Files.createDirectories(Path.of(settings.get(NodeSettings.DATA_DIRECTORY)));
         NettyTransport transport = new NettyTransport(settings);
