@@ -1,5 +1,6 @@
 package com.sonmar.coordinator;
 
+import com.google.common.base.Ticker;
 import com.sonmar.archive.Archive;
 import com.sonmar.archive.ObjectStore;
 import com.sonmar.common.batch.BatchStream;
@@ -27,6 +28,7 @@ import com.sonmar.rpc.RpcClient;
 import com.sonmar.union.SplitPlanner;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,6 +47,8 @@ public final class Coordinator implements AutoCloseable {
     private final QueryStatistics statistics = new QueryStatistics();
     private final MemoryPool memory;
     private final UserLimits userLimits;
+    private final CpuThrottle cpuThrottle =
+            new CpuThrottle(Runtime.getRuntime().availableProcessors(), Ticker.systemTicker(), LockSupport::parkNanos);
     private final TailEstimates tailRowCounts = new TailEstimates();
     private final JoinSideCache joinSides = new JoinSideCache(
             (long) (JOIN_SIDE_HEAP_FRACTION * Runtime.getRuntime().maxMemory()));
@@ -113,14 +117,25 @@ public final class Coordinator implements AutoCloseable {
     }
 
     private BatchStream runPlan(PlanNode plan, PinnedCut cut, QueryOptions options) {
+        try (UserLimits.Usage usage = userLimits.new Usage(options.userName());
+                QueryStatistics.Call call = statistics.new Call(options)) {
+            return cpuThrottle.runQuery(
+                    () -> memory.runQuery(budget -> runAttempt(plan, cut, options, budget, usage, call)));
+        }
+    }
+
+    private BatchStream runAttempt(
+            PlanNode plan,
+            PinnedCut cut,
+            QueryOptions options,
+            MemoryBudget budget,
+            UserLimits.Usage usage,
+            QueryStatistics.Call call) {
         EvaluationContext context = new EvaluationContext(
                 cut.getCut().timestampMicros(), options.timeZone(), cut.getCut().toToken());
-        MemoryBudget budget = memory.createBudget();
-
+        usage.resetScannedBytes();
         // The plan has run when its stream is returned, so a slow client holds nothing on the workers.
-        try (QueryExchange exchange = new QueryExchange(workers, budget);
-                UserLimits.Usage usage = userLimits.new Usage(options.userName());
-                QueryStatistics.Call call = statistics.new Call(options)) {
+        try (QueryExchange exchange = new QueryExchange(workers, budget)) {
             FragmentRunner runner = new CutFragmentRunner(
                     cut, options, archive, workers, views, budget, exchange, usage, call, tailRowCounts);
             JoinSideCache.Scope joinSideScope = options.cacheEnabled()
@@ -129,9 +144,6 @@ public final class Coordinator implements AutoCloseable {
             BatchStream rows = new PlanExecutor(runner, tableFunctions, context, budget, joinSideScope).execute(plan);
             call.recordSuccess();
             return rows.onClose(budget::close);
-        } catch (RuntimeException | Error e) {
-            budget.close();
-            throw e;
         }
     }
 

@@ -43,6 +43,11 @@ final class UserLimits {
             this.userName = userName;
         }
 
+        /** Starts another attempt of the query, which keeps its slot. */
+        synchronized void resetScannedBytes() {
+            scannedBytes = 0;
+        }
+
         /** Waits for a slot if the query has become large. Throws SQLSTATE 54000 or 53000 if a limit refuses the scan. */
         synchronized void addScannedBytes(long byteCount) {
             if (userName == null) {

@@ -329,6 +329,7 @@ public final class WorkerClient {
             for (ScanPage page = awaitReply(location.worker(), firstPage);
                     ;
                     page = call(location.worker(), WorkerProtocol.POLL, location.scanId(), attempt)) {
+                budget.reportSpilledBytes(page.spilledBytes());
                 page.batches().forEach(rows::addRows);
                 if (page.receipts() != null) {
                     return new ScanOutput(

@@ -78,7 +78,7 @@ public final class WorkerPeers implements CachePeers {
         if (isSelf(worker)) {
             return localCache.apply(request);
         }
-        try (MemoryBudget budget = memory.createBudget()) {
+        try (MemoryBudget budget = memory.createRefreshBudget()) {
             return workers.startCacheCall(worker, request, attempt).awaitResult(budget);
         }
     }

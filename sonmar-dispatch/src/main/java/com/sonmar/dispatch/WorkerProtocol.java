@@ -108,10 +108,11 @@ public final class WorkerProtocol {
             @Nullable List<SplitReceipt> receipts,
             Shuffle.@Nullable Summary retained,
             CacheResult.@Nullable Summary cached,
-            ReadCounts readCounts) {
+            ReadCounts readCounts,
+            long spilledBytes) {
         /** Creates a page other than the last. */
-        public ScanPage(List<Batch> batches) {
-            this(batches, null, null, null, ReadCounts.NONE);
+        public ScanPage(List<Batch> batches, long spilledBytes) {
+            this(batches, null, null, null, ReadCounts.NONE, spilledBytes);
         }
     }
 

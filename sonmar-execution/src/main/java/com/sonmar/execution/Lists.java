@@ -1,6 +1,6 @@
 package com.sonmar.execution;
 
-import com.sonmar.common.concurrent.TaskGroup;
+import com.sonmar.execution.memory.Cancellation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -29,6 +29,6 @@ public final class Lists {
 
     /** Applies {@code function} to the elements concurrently. The first failure interrupts the other calls. */
     static <T, R> List<R> mapConcurrently(List<T> elements, Function<T, R> function) {
-        return TaskGroup.mapConcurrently(elements, MAX_THREAD_COUNT, function);
+        return Cancellation.mapConcurrently(elements, MAX_THREAD_COUNT, function);
     }
 }

@@ -89,8 +89,8 @@ public record PartitionExecutor(ExchangeFragment fragment, MemoryBudget budget) 
                     TopNBuffer buffer =
                             new TopNBuffer(window.rows().types(), window.sortKeys(), TopNBuffer.UNLIMITED, phase);
                     reader.apply(window.rows()).forEach(buffer::addRows);
-                    wholeRowSink.accept(WindowEvaluator.appendResults(
-                            window.window(), buffer.takeAllRows(), fragment.context(), phase));
+                    WindowEvaluator.evaluateStream(
+                            window.window(), buffer.takeSortedRows(), fragment.context(), phase, wholeRowSink);
                 }
             }
         }

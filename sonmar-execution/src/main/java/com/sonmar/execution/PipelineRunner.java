@@ -5,7 +5,6 @@ import com.sonmar.common.batch.BatchStream;
 import com.sonmar.common.batch.EncodedBatch;
 import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.collect.Transforms;
-import com.sonmar.common.concurrent.TaskGroup;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.ScanBounds;
@@ -253,10 +252,7 @@ final class PipelineRunner {
                 rowCount += batch.rowCount();
             }
             int threadCount = Math.min(MAX_THREAD_COUNT, Runtime.getRuntime().availableProcessors());
-            try (TaskGroup tasks = new TaskGroup(threadCount)) {
-                IntStream.range(0, threadCount).forEach(_ -> tasks.submit(() -> sharedBatches.forEach(consumer)));
-                tasks.awaitCompletion();
-            }
+            Cancellation.runConcurrently(threadCount, threadCount, _ -> sharedBatches.forEach(consumer));
         }
     }
 

@@ -123,24 +123,6 @@ class SpillTest {
         assertThat(pool.getSpilledBytes()).isZero();
     }
 
-    @Test
-    void refusesLargeQueryButNotSmallOneInFullPool() {
-        MemoryPool pool = new MemoryPool(128_000, 128_000, null);
-        MemoryBudget first = pool.createBudget();
-        first.createPhase().createReservation().resize(90_000);
-        pool.createBudget().createReservation().resize(22_000);
-        MemoryBudget.Reservation late = pool.createBudget().createReservation();
-
-        late.resize(1000);
-        assertThatThrownBy(() -> late.resize(2000)).hasMessageContaining("other queries hold 112000");
-        first.close();
-        late.resize(2000);
-        assertThat(pool.getReservedBytes()).isEqualTo(24_000);
-        assertThatThrownBy(() -> first.createReservation().grow(1))
-                .extracting("state")
-                .isEqualTo(SqlState.QUERY_CANCELED);
-    }
-
     private void assertSpills(PlanNode plan) {
         List<List<Object>> expected = executeInPool(plan, new MemoryPool(AMPLE_BYTES, AMPLE_BYTES, null));
         assertThatThrownBy(() -> executeInPool(plan, new MemoryPool(AMPLE_BYTES, LIMIT_BYTES, null)))

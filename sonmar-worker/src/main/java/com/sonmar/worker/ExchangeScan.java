@@ -20,6 +20,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -29,15 +30,15 @@ record ExchangeScan(
     /** What one partition requests from all its producers together. */
     private static final long READ_AHEAD_BYTES = 2 << 20;
 
-    ScanResult runScan(ScanResources resources) {
-        return TaskRun.runTask(request.fragment(), request.partitioning(), resources, run -> {
+    ScanResult runScan(ScanResources resources, LongConsumer spillListener) {
+        return TaskRun.runTask(request.fragment(), request.partitioning(), resources, spillListener, run -> {
             PartitionExecutor partitions = new PartitionExecutor(request.fragment(), run.budget());
             try (TaskGroup tasks = new TaskGroup(partitions.getConcurrency())) {
                 for (int partition : request.partitions()) {
                     tasks.submit(() -> {
                         run.ticket().awaitAdmission(run.account().getUsedNanos());
                         run.account()
-                                .runStep(() -> partitions.runPartition(
+                                .runLongStep(() -> partitions.runPartition(
                                         input -> readPartition(input, partition), run.executor()));
                     });
                 }

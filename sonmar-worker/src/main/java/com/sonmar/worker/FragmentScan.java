@@ -23,6 +23,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.LongConsumer;
 
 /** Runs one fragment over its splits, on all cores. */
 final class FragmentScan {
@@ -63,12 +64,13 @@ final class FragmentScan {
         budget = run.budget();
     }
 
-    static ScanResult runScan(ScanRequest request, ScanResources resources) {
+    static ScanResult runScan(ScanRequest request, ScanResources resources, LongConsumer spillListener) {
         ReadCounter counter = new ReadCounter();
         ScanResult result = TaskRun.runTask(
                 request.fragment(),
                 request.partitioning(),
                 resources,
+                spillListener,
                 run -> new FragmentScan(request, resources.reader(), run, counter).scanSplits());
         return result.withReadCounts(counter.getCounts());
     }

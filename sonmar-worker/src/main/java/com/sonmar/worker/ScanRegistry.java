@@ -17,7 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
+import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,25 +26,32 @@ final class ScanRegistry implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(ScanRegistry.class);
     private static final long MAX_PAGE_BYTES = 8 << 20;
     private static final Duration ABANDONMENT_TIMEOUT = Duration.ofSeconds(20);
-    private static final ScanPage PENDING = new ScanPage(List.of());
 
     private final ConcurrentMap<Long, Scan> scans = new ConcurrentHashMap<>();
+
+    /** Computes a scan's result. */
+    @FunctionalInterface
+    interface Work {
+        /** {@code spillListener} receives the size of the scan's spill file as it grows. */
+        ScanResult runScan(LongConsumer spillListener);
+    }
 
     private final class Scan {
         private final long id;
         private final CompletableFuture<ScanResult> result = new CompletableFuture<>();
         private final Thread thread;
         private volatile long lastPollNanos = System.nanoTime();
+        private volatile long spilledBytes;
         private boolean isReleased;
 
-        Scan(long id, Supplier<ScanResult> work) {
+        Scan(long id, Work work) {
             this.id = id;
             thread = Thread.ofVirtual().unstarted(() -> run(work));
         }
 
-        private void run(Supplier<ScanResult> work) {
+        private void run(Work work) {
             try {
-                result.complete(work.get());
+                result.complete(work.runScan(sizeInBytes -> spilledBytes = sizeInBytes));
             } catch (RuntimeException | Error e) {
                 SonmarException failure = SonmarException.from(e);
                 if (failure.getState() == SqlState.INTERNAL_ERROR) {
@@ -58,7 +65,8 @@ final class ScanRegistry implements AutoCloseable {
             lastPollNanos = System.nanoTime();
             return result.thenApply(Optional::of)
                     .completeOnTimeout(Optional.empty(), WorkerProtocol.POLL_WAIT.toMillis(), TimeUnit.MILLISECONDS)
-                    .thenApply(finished -> finished.map(this::takePage).orElse(PENDING))
+                    .thenApply(finished ->
+                            finished.map(this::takePage).orElseGet(() -> new ScanPage(List.of(), spilledBytes)))
                     .whenComplete((page, failure) -> {
                         if (failure != null || (page.receipts() != null && page.retained() == null)) {
                             scans.remove(id, this);
@@ -92,16 +100,17 @@ final class ScanRegistry implements AutoCloseable {
                                     ? null
                                     : finished.partitions().summary(),
                             finished.cached(),
-                            finished.readCounts());
+                            finished.readCounts(),
+                            spilledBytes);
                 }
                 batches.add(batch);
                 size += batch.getSizeInBytes();
             }
-            return new ScanPage(batches);
+            return new ScanPage(batches, spilledBytes);
         }
     }
 
-    CompletableFuture<ScanPage> start(long scanId, Supplier<ScanResult> work) {
+    CompletableFuture<ScanPage> start(long scanId, Work work) {
         Scan scan = new Scan(scanId, work);
         scans.put(scan.id, scan);
         CompletableFuture<ScanPage> page = scan.poll();
@@ -118,7 +127,7 @@ final class ScanRegistry implements AutoCloseable {
                 : CompletableFuture.failedFuture(toMissingScan(scanId));
     }
 
-    /** Reads on a thread of its own, because interrupting a reader would close the spill file for all. */
+    /** Reads on a thread of its own, because a block may come from a spill file. */
     CompletableFuture<BlockPage> readBlocks(BlockRequest request) {
         return CompletableFuture.supplyAsync(
                 () -> {

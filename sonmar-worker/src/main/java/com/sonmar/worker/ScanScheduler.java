@@ -23,7 +23,7 @@ import java.util.concurrent.locks.LockSupport;
  * Shares the cores among scans so that short ones preempt long ones. A scan's first milliseconds run on its own virtual
  * threads. The rest runs on a pool of low-priority threads, which serves the scan that has had the least time so far,
  * and which the operating system preempts for cached queries, appends and the other roles. Overlong steps pause, so that
- * however many there are, they compete with the others as one thread for each core.
+ * however many there are, they compete with the others as one thread for each core that scans may use.
  */
 final class ScanScheduler implements AutoCloseable {
     private static final long INLINE_NANOS = Duration.ofMillis(3).toNanos();
@@ -55,11 +55,13 @@ final class ScanScheduler implements AutoCloseable {
     private final int threadCount;
     private final AtomicInteger pausedCount = new AtomicInteger();
     private volatile long overlongCount;
+    private volatile int usableCoreCount;
     private volatile long lastHitNanos = System.nanoTime() - HIT_PERIOD_NANOS;
     private long lastCatchUpNanos = System.nanoTime();
 
     ScanScheduler(int threadCount) {
         this.threadCount = threadCount;
+        usableCoreCount = threadCount;
         pool = new ThreadPoolExecutor(
                 threadCount,
                 threadCount,
@@ -86,7 +88,8 @@ final class ScanScheduler implements AutoCloseable {
         overlongCount = runningSteps.stream()
                 .filter(step -> !step.isForCache && now - step.startNanos > OVERLONG_STEP_TIME.toNanos())
                 .count();
-        int size = chooseThreadCount(now)
+        usableCoreCount = chooseThreadCount(now);
+        int size = usableCoreCount
                 + (int) Math.min(
                         overlongCount, MAX_OVERLONG_STEP_COUNT + Math.min(pausedCount.get(), MAX_PAUSED_STEP_COUNT));
         if (size > pool.getCorePoolSize()) {
@@ -137,12 +140,21 @@ final class ScanScheduler implements AutoCloseable {
 
         /** Runs a step of a few milliseconds that does not block, and waits for it. */
         void runStep(Runnable step) {
+            runStep(step, true);
+        }
+
+        /** Runs a step of any length, which never occupies a carrier of virtual threads. */
+        void runLongStep(Runnable step) {
+            runStep(step, false);
+        }
+
+        private void runStep(Runnable step, boolean mayRunInline) {
             Runnable timedStep = () -> {
                 long startNanos = System.nanoTime();
                 step.run();
                 usedNanos.addAndGet(System.nanoTime() - startNanos);
             };
-            if (usedNanos.get() < INLINE_NANOS && isInlineRunning.compareAndSet(false, true)) {
+            if (mayRunInline && usedNanos.get() < INLINE_NANOS && isInlineRunning.compareAndSet(false, true)) {
                 new RunningStep(isForCache).run(timedStep);
                 isInlineRunning.set(false);
                 return;
@@ -200,7 +212,7 @@ final class ScanScheduler implements AutoCloseable {
             if (isForCache || sliceNanos <= OVERLONG_STEP_TIME.toNanos()) {
                 return;
             }
-            long pauseNanos = (readCpuNanos() - sliceStartCpuNanos) * overlongCount / threadCount - sliceNanos;
+            long pauseNanos = (readCpuNanos() - sliceStartCpuNanos) * overlongCount / usableCoreCount - sliceNanos;
             if (pauseNanos > 0) {
                 pausedCount.incrementAndGet();
                 LockSupport.parkNanos(pauseNanos);

@@ -12,6 +12,7 @@ import com.sonmar.execution.memory.MemoryBudget;
 import com.sonmar.union.SplitReceipt;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One task on one worker: its share of the cores, its executor, and the destination of its output. */
@@ -22,8 +23,20 @@ record TaskRun(
             WorkerTask task,
             @Nullable OutputPartitioning output,
             ScanResources resources,
+            LongConsumer spillListener,
             Function<TaskRun, List<SplitReceipt>> feeder) {
-        MemoryBudget budget = resources.memory().createBudget();
+        Function<MemoryBudget, ScanResult> attempt = budget -> runAttempt(task, output, resources, budget, feeder);
+        return resources.isForCache()
+                ? resources.memory().createRefreshBudget().closeOnFailure(attempt)
+                : resources.memory().runTask(attempt, spillListener);
+    }
+
+    private static ScanResult runAttempt(
+            WorkerTask task,
+            @Nullable OutputPartitioning output,
+            ScanResources resources,
+            MemoryBudget budget,
+            Function<TaskRun, List<SplitReceipt>> feeder) {
         try (ScanAdmission.Ticket ticket = resources.admission().new Ticket()) {
             budget.createReservation().resize(task.countBuildBytes());
             ScanScheduler.Account account = resources.scheduler().new Account(resources.isForCache());
@@ -35,16 +48,14 @@ record TaskRun(
             ShuffleBuffer buffer = new ShuffleBuffer(output.partitioning(), output.producerCount(), budget);
             FragmentExecutor executor = new FragmentExecutor(task, output.partitioning(), budget, buffer);
             List<SplitReceipt> receipts = feeder.apply(new TaskRun(executor, account, ticket, budget));
-            executor.finish(account::runStep).forEach(buffer::addRows);
+            BatchStream lastRows = executor.finish(account::runStep);
+            account.runStep(() -> lastRows.forEach(buffer::addRows));
             Shuffle.Summary summary = buffer.finishPartitions();
             BatchStream inlineRows = buffer.takeInlineRows().onClose(budget::close);
             return summary == null
                     ? ScanResult.of(inlineRows, receipts)
                     : new ScanResult(
                             inlineRows, receipts, new ScanResult.Partitions(buffer, summary), null, ReadCounts.NONE);
-        } catch (RuntimeException | Error e) {
-            budget.close();
-            throw e;
         }
     }
 }

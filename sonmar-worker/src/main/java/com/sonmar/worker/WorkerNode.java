@@ -63,6 +63,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -151,6 +152,7 @@ public final class WorkerNode implements RoleService {
         MeterRegistry meters = context.meterRegistry();
         meters.gauge("sonmar.query.memory.bytes", resources.memory(), MemoryPool::getReservedBytes);
         meters.gauge("sonmar.query.spilled.bytes", resources.memory(), MemoryPool::getSpilledBytes);
+        meters.gauge("sonmar.query.memory.queued", resources.memory(), MemoryPool::getQueuedCount);
         meters.gauge("sonmar.worker.queued.scans", resources.admission(), ScanAdmission::getQueuedCount);
         meters.gauge("sonmar.worker.native.bytes", memory, SpillableMemory::getNativeBytes);
         meters.gauge("sonmar.worker.spilled.bytes", memory, SpillableMemory::getSpilledBytes);
@@ -164,14 +166,16 @@ public final class WorkerNode implements RoleService {
         RpcServer server = context.rpcServer();
 
         server.register(
-                WorkerProtocol.START, request -> node.scans.start(request.scanId(), () -> node.scanFragment(request)));
+                WorkerProtocol.START,
+                request -> node.scans.start(request.scanId(), spills -> node.scanFragment(request, spills)));
         server.register(
                 WorkerProtocol.CALL_CACHE,
-                message -> node.scans.start(message.scanId(), () -> ScanResult.of(node.callCache(message.request()))));
+                message -> node.scans.start(message.scanId(), _ -> ScanResult.of(node.callCache(message.request()))));
         server.register(
                 WorkerProtocol.START_EXCHANGE,
                 request -> node.scans.start(
-                        request.scanId(), () -> new ExchangeScan(request, node::readBlocks).runScan(node.resources)));
+                        request.scanId(),
+                        spills -> new ExchangeScan(request, node::readBlocks).runScan(node.resources, spills)));
         server.register(WorkerProtocol.READ_BLOCKS, node.scans::readBlocks);
         server.register(WorkerProtocol.RENEW, scanId -> CompletableFuture.completedFuture(node.scans.renew(scanId)));
         server.register(WorkerProtocol.POLL, node.scans::poll);
@@ -215,7 +219,7 @@ public final class WorkerNode implements RoleService {
 
     /** Returns the output of a scan for cubes, which has to fit in memory. */
     private List<Batch> scanHistory(TableCut cut, Fragment fragment) {
-        try (MemoryBudget budget = resources.memory().createBudget()) {
+        try (MemoryBudget budget = resources.memory().createRefreshBudget()) {
             MemoryBudget.Reservation reservation = budget.createReservation();
             List<Split> splits = SplitPlanner.planSplits(
                     archive, cut.entry(), cut.positions().toList(), fragment.bounds());
@@ -237,13 +241,13 @@ public final class WorkerNode implements RoleService {
                         .call(producer.rpcAddress(), WorkerProtocol.READ_BLOCKS, request, BLOCK_READ_TIMEOUT);
     }
 
-    private ScanResult scanFragment(WorkerProtocol.ScanRequest request) {
-
+    private ScanResult scanFragment(WorkerProtocol.ScanRequest request, LongConsumer spillListener) {
         return FragmentScan.runScan(
                 request,
                 request.purpose() == WorkerProtocol.ScanPurpose.QUERY
                         ? resources
-                        : resources.adaptForCache(fillAdmission));
+                        : resources.adaptForCache(fillAdmission),
+                spillListener);
     }
 
     private CompletableFuture<long[][]> countChanges(CountRequest[] requests) {

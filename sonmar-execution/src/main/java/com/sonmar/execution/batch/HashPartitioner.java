@@ -3,14 +3,13 @@ package com.sonmar.execution.batch;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.batch.VectorHashes;
-import com.sonmar.common.concurrent.TaskGroup;
+import com.sonmar.execution.memory.Cancellation;
 import com.sonmar.execution.memory.MemoryBudget;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.IntConsumer;
 import java.util.function.ObjIntConsumer;
-import java.util.stream.IntStream;
 
 /**
  * Divides rows by the hash of their keys.
@@ -57,9 +56,6 @@ public record HashPartitioner(int level) {
                 budget.getLimitBytes() / 4 / Math.max(1, partitionBytes),
                 1,
                 Runtime.getRuntime().availableProcessors());
-        try (TaskGroup tasks = new TaskGroup(threadCount)) {
-            IntStream.range(0, PARTITION_COUNT).forEach(partition -> tasks.submit(() -> action.accept(partition)));
-            tasks.awaitCompletion();
-        }
+        Cancellation.runConcurrently(PARTITION_COUNT, threadCount, action);
     }
 }

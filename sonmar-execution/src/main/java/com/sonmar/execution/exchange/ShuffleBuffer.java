@@ -82,7 +82,7 @@ public final class ShuffleBuffer {
         return blocksByPartition.get(partition).size();
     }
 
-    /** Returns a batch for {@link BatchCodec#decode}. Interrupting the caller makes the spilled blocks unreadable. */
+    /** Returns a batch for {@link BatchCodec#decode}. */
     public byte[] readBlock(int partition, int index) {
         Supplier<byte[]> block;
         synchronized (this) {

@@ -3,6 +3,8 @@ package com.sonmar.execution.memory;
 import static java.util.Objects.requireNonNull;
 
 import com.sonmar.common.error.SqlState;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -17,19 +19,59 @@ public final class MemoryBudget implements AutoCloseable {
     /** Guards the fields of a query's budget and of all its phases. */
     private final Object lock;
 
+    /** Null if the query cannot run again. */
+    private final LargeQueryQueue.@Nullable Ticket ticket;
+
+    private final LongConsumer spillListener;
+    private MemoryPool.Share share;
     private long reservedBytes;
     private @Nullable SpillFile spillFile;
     private boolean isClosed;
 
     /** Creates a budget outside the process's pool, for short work. It does not spill and need not be closed. */
     public MemoryBudget(long limitBytes) {
-        this(new MemoryPool(Runtime.getRuntime().maxMemory() / 3, limitBytes, null), null);
+        this(
+                new MemoryPool(Runtime.getRuntime().maxMemory() / 3, limitBytes, null),
+                MemoryPool.Share.SMALL,
+                null,
+                _ -> {});
     }
 
-    MemoryBudget(MemoryPool pool, @Nullable MemoryBudget parent) {
+    MemoryBudget(
+            MemoryPool pool,
+            MemoryPool.Share share,
+            LargeQueryQueue.@Nullable Ticket ticket,
+            LongConsumer spillListener) {
         this.pool = pool;
+        this.share = share;
+        this.ticket = ticket;
+        this.spillListener = spillListener;
+        parent = null;
+        lock = new Object();
+    }
+
+    private MemoryBudget(MemoryBudget parent) {
         this.parent = parent;
-        lock = parent == null ? new Object() : parent.lock;
+        pool = parent.pool;
+        share = parent.share;
+        ticket = parent.ticket;
+        spillListener = parent.spillListener;
+        lock = parent.lock;
+    }
+
+    /** Passes this budget to {@code query}, whose result takes it over. */
+    public <T> T closeOnFailure(Function<MemoryBudget, T> query) {
+        try {
+            return query.apply(this);
+        } catch (RuntimeException | Error e) {
+            close();
+            throw e;
+        }
+    }
+
+    /** Reports the size of one of the query's spill files, on any node. It throws if the query has to queue. */
+    public void reportSpilledBytes(long sizeInBytes) {
+        spillListener.accept(sizeInBytes);
     }
 
     public long getLimitBytes() {
@@ -38,7 +80,7 @@ public final class MemoryBudget implements AutoCloseable {
 
     /** Returns a budget whose memory counts towards this one, and which can be closed earlier. */
     public MemoryBudget createPhase() {
-        return new MemoryBudget(pool, this);
+        return new MemoryBudget(this);
     }
 
     public Reservation createReservation() {
@@ -60,7 +102,7 @@ public final class MemoryBudget implements AutoCloseable {
                 return parent.getSpillFile();
             }
             if (spillFile == null) {
-                spillFile = new SpillFile(requireNonNull(pool.getSpillSpace()));
+                spillFile = new SpillFile(requireNonNull(pool.getSpillSpace()), spillListener);
             }
             return spillFile;
         }
@@ -77,8 +119,38 @@ public final class MemoryBudget implements AutoCloseable {
         }
     }
 
-    private long getQueryBytes() {
-        return parent == null ? reservedBytes : parent.getQueryBytes();
+    private boolean shouldSpill(long additionalBytes, double maxLimitFraction) {
+        if (parent != null) {
+            return parent.shouldSpill(additionalBytes, maxLimitFraction);
+        }
+        updateShare(additionalBytes);
+        return reservedBytes + additionalBytes > maxLimitFraction * getLimitBytes()
+                || pool.isUnderPressure(share, additionalBytes, reservedBytes + additionalBytes);
+    }
+
+    private void updateShare(long additionalBytes) {
+        if (share == MemoryPool.Share.SMALL && !pool.isSmall(reservedBytes + additionalBytes)) {
+            moveToShare(MemoryPool.Share.SHARED);
+        }
+    }
+
+    private void moveToShare(MemoryPool.Share newShare) {
+        pool.addBytes(share, -reservedBytes);
+        share = newShare;
+        pool.addBytes(share, reservedBytes);
+    }
+
+    private void reserveBytes(long additionalBytes) {
+        pool.checkQueryLimit(reservedBytes + additionalBytes);
+        updateShare(additionalBytes);
+        if (ticket != null && pool.isContended(share, additionalBytes)) {
+            ticket.requireExclusivePermit();
+            moveToShare(MemoryPool.Share.EXCLUSIVE);
+        }
+        if ((ticket == null || share == MemoryPool.Share.EXCLUSIVE) && !pool.hasRoom(share, additionalBytes)) {
+            throw pool.toExhaustion(reservedBytes + additionalBytes);
+        }
+        pool.addBytes(share, additionalBytes);
     }
 
     private void addBytes(long difference) {
@@ -90,9 +162,9 @@ public final class MemoryBudget implements AutoCloseable {
         if (parent != null) {
             parent.addBytes(difference);
         } else if (difference > 0) {
-            pool.reserveBytes(difference, reservedBytes + difference);
+            reserveBytes(difference);
         } else {
-            pool.releaseBytes(-difference);
+            pool.addBytes(share, difference);
         }
         reservedBytes += difference;
     }
@@ -132,9 +204,7 @@ public final class MemoryBudget implements AutoCloseable {
             long difference = newSizeInBytes - sizeInBytes;
             if (difference > 0 && pool.getSpillSpace() != null) {
                 synchronized (lock) {
-                    long queryBytes = getQueryBytes() + difference;
-                    if (queryBytes > maxLimitFraction * getLimitBytes()
-                            || pool.isUnderPressure(difference, queryBytes)) {
+                    if (shouldSpill(difference, maxLimitFraction)) {
                         return false;
                     }
                 }

@@ -1,52 +1,131 @@
 package com.sonmar.execution.memory;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Maps;
+import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.settings.Settings;
 import com.sonmar.execution.ExecutionSettings;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.EnumSet;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The memory of all queries in one process. Above half of its capacity, operators that can spill do so. The last eighth
- * is only for small queries, so that they pass while large ones are refused. Thread-safe.
+ * The memory of all queries in one process. Above half of its capacity, operators that can spill do so. A query that finds no
+ * room for the rest {@link #runQuery queues}, and refreshes have a reserve whatever the others hold. Thread-safe.
  */
 public final class MemoryPool {
     private static final double SPILL_FRACTION = 0.5;
+    private static final double SHARED_FRACTION = 0.625;
     private static final double MAX_QUERY_FRACTION = 0.75;
-    private static final double LARGE_QUERIES_FRACTION = 0.875;
+    private static final double RESERVE_FRACTION = 0.125;
     private static final double SMALL_QUERY_FRACTION = 1.0 / 128;
+
+    /** The reserves and the exclusive query do not wait until the shared ones have given way, so the pool can be overcommitted. */
+    private static final double MAX_TOTAL_FRACTION = 1.375;
 
     private final long capacityBytes;
     private final long queryLimitBytes;
     private final @Nullable SpillSpace spillSpace;
-    private final AtomicLong reservedBytes = new AtomicLong();
+    private final LargeQueryQueue queue;
+    private final Map<Share, AtomicLong> bytesByShare = Maps.toMap(EnumSet.allOf(Share.class), _ -> new AtomicLong());
+
+    /** The rule by which a budget gets memory. */
+    enum Share {
+        /** A query that has never asked for more than {@link #SMALL_QUERY_FRACTION}, such as a refresh on a gateway. */
+        SMALL,
+        /** A worker's work for refreshes, of any size. */
+        REFRESH,
+        SHARED,
+        /** One query at a time may grow to its limit, so that each one ends. */
+        EXCLUSIVE
+    }
 
     /** Without {@code spillSpace}, a query that needs more than {@code queryLimitBytes} fails. */
     public MemoryPool(long capacityBytes, long queryLimitBytes, @Nullable SpillSpace spillSpace) {
+        this(capacityBytes, queryLimitBytes, spillSpace, new LargeQueryQueue(1, Duration.ofMinutes(1)));
+    }
+
+    private MemoryPool(
+            long capacityBytes, long queryLimitBytes, @Nullable SpillSpace spillSpace, LargeQueryQueue queue) {
         this.capacityBytes = capacityBytes;
         this.queryLimitBytes = Math.min(queryLimitBytes, (long) (MAX_QUERY_FRACTION * capacityBytes));
         this.spillSpace = spillSpace;
+        this.queue = queue;
     }
 
     public static MemoryPool create(Settings settings, Path spillDirectory) {
         return new MemoryPool(
                 (long) (Runtime.getRuntime().maxMemory() * settings.get(ExecutionSettings.HEAP_FRACTION)),
                 settings.get(ExecutionSettings.QUERY_MEMORY_LIMIT),
-                new SpillSpace(spillDirectory, settings.get(ExecutionSettings.SPILL_LIMIT)));
+                new SpillSpace(spillDirectory, settings.get(ExecutionSettings.SPILL_LIMIT)),
+                new LargeQueryQueue(
+                        settings.get(ExecutionSettings.MAX_SPILLING_QUERIES),
+                        settings.get(ExecutionSettings.MEMORY_TIMEOUT)));
     }
 
+    /** Returns a budget that fails with SQLSTATE 53200 if the pool has no room. */
     public MemoryBudget createBudget() {
-        return new MemoryBudget(this, null);
+        return new MemoryBudget(this, Share.SMALL, null, _ -> {});
+    }
+
+    /** Like {@link #createBudget}, for work that dashboards wait for. */
+    public MemoryBudget createRefreshBudget() {
+        return new MemoryBudget(this, Share.REFRESH, null, _ -> {});
+    }
+
+    /**
+     * Runs a query, whose result takes over the budget. If it lacks memory because of other queries, or spills while too many
+     * others do, it releases all that it holds, waits for them, and runs again. So waiting queries cannot deadlock.
+     */
+    public <T> T runQuery(Function<MemoryBudget, T> query) {
+        try (LargeQueryQueue.Ticket ticket = queue.new Ticket()) {
+            long unqueuedBytes = spillSpace == null ? Long.MAX_VALUE : spillSpace.getUnqueuedBytes();
+            return runAttempts(query, ticket, spilledBytes -> {
+                if (spilledBytes > unqueuedBytes) {
+                    ticket.requireSpillPermit();
+                }
+            });
+        }
+    }
+
+    /** Like {@link #runQuery} for a worker's task. Its query's gateway decides on the sizes that {@code spillListener} receives. */
+    public <T> T runTask(Function<MemoryBudget, T> task, LongConsumer spillListener) {
+        try (LargeQueryQueue.Ticket ticket = queue.new Ticket()) {
+            return runAttempts(task, ticket, spillListener);
+        }
+    }
+
+    private <T> T runAttempts(
+            Function<MemoryBudget, T> query, LargeQueryQueue.Ticket ticket, LongConsumer spillListener) {
+        while (true) {
+            try {
+                return new MemoryBudget(this, Share.SMALL, ticket, spillListener).closeOnFailure(query);
+            } catch (SonmarException e) {
+                if (!ticket.acquireMissingPermits()) {
+                    throw e;
+                }
+            }
+        }
     }
 
     public long getReservedBytes() {
-        return reservedBytes.get();
+        return getBytes(Share.SMALL) + getBytes(Share.REFRESH) + getBytes(Share.SHARED) + getBytes(Share.EXCLUSIVE);
     }
 
     /** Returns the size of the spill files that exist now. */
     public long getSpilledBytes() {
         return spillSpace == null ? 0 : spillSpace.getUsedBytes();
+    }
+
+    public int getQueuedCount() {
+        return queue.getQueuedCount();
     }
 
     long getQueryLimitBytes() {
@@ -58,13 +137,40 @@ public final class MemoryPool {
         return spillSpace;
     }
 
-    /** Returns whether a query that would then hold {@code queryBytes} should spill rather than grow. */
-    boolean isUnderPressure(long additionalBytes, long queryBytes) {
-        return !isSmall(queryBytes) && reservedBytes.get() + additionalBytes > SPILL_FRACTION * capacityBytes;
+    boolean isSmall(long queryBytes) {
+        return queryBytes <= SMALL_QUERY_FRACTION * capacityBytes;
     }
 
-    /** Reserves {@code additionalBytes} for a query that then holds {@code queryBytes}, or throws SQLSTATE 53200. */
-    void reserveBytes(long additionalBytes, long queryBytes) {
+    /** Returns whether a budget that would then hold {@code queryBytes} should spill rather than grow. */
+    boolean isUnderPressure(Share share, long additionalBytes, long queryBytes) {
+        return isSmall(queryBytes)
+                ? !hasRoom(share, additionalBytes)
+                : getReservedBytes() + additionalBytes > SPILL_FRACTION * capacityBytes
+                        && !fitsReserve(share, additionalBytes, SPILL_FRACTION);
+    }
+
+    boolean hasRoom(Share share, long additionalBytes) {
+        long totalBytes = getReservedBytes() + additionalBytes;
+        return switch (share) {
+            case SMALL, REFRESH -> totalBytes <= capacityBytes || fitsReserve(share, additionalBytes, 1);
+            case SHARED -> totalBytes <= capacityBytes;
+            case EXCLUSIVE ->
+                getBytes(Share.SHARED) + getBytes(share) + additionalBytes <= MAX_TOTAL_FRACTION * capacityBytes;
+        };
+    }
+
+    /** Returns whether a query that can queue has to become the exclusive one to grow. */
+    boolean isContended(Share share, long additionalBytes) {
+        return !hasRoom(share, additionalBytes)
+                || (share == Share.SHARED && getBytes(share) + additionalBytes > SHARED_FRACTION * capacityBytes);
+    }
+
+    void addBytes(Share share, long difference) {
+        getCounter(share).addAndGet(difference);
+    }
+
+    /** Throws SQLSTATE 53200 if one query may not hold {@code queryBytes}. */
+    void checkQueryLimit(long queryBytes) {
         if (queryBytes > queryLimitBytes) {
             throw SqlState.OUT_OF_MEMORY.toException(
                     "the query needs at least %d bytes of memory, but the limit is %d bytes (%s and %s)",
@@ -73,20 +179,24 @@ public final class MemoryPool {
                     ExecutionSettings.QUERY_MEMORY_LIMIT.key(),
                     ExecutionSettings.HEAP_FRACTION.key());
         }
-        long totalBytes = reservedBytes.addAndGet(additionalBytes);
-        if (totalBytes > capacityBytes * (isSmall(queryBytes) ? 1 : LARGE_QUERIES_FRACTION)) {
-            reservedBytes.addAndGet(-additionalBytes);
-            throw SqlState.OUT_OF_MEMORY.toException(
-                    "the query needs %d bytes of memory, but other queries hold %d of this node's %d bytes (%s); retry later",
-                    queryBytes, totalBytes - queryBytes, capacityBytes, ExecutionSettings.HEAP_FRACTION.key());
-        }
     }
 
-    void releaseBytes(long byteCount) {
-        reservedBytes.addAndGet(-byteCount);
+    SonmarException toExhaustion(long queryBytes) {
+        return SqlState.OUT_OF_MEMORY.toException(
+                "the query needs %d bytes of memory, but queries already hold %d of this node's %d bytes (%s); retry later",
+                queryBytes, getReservedBytes(), capacityBytes, ExecutionSettings.HEAP_FRACTION.key());
     }
 
-    private boolean isSmall(long queryBytes) {
-        return queryBytes <= SMALL_QUERY_FRACTION * capacityBytes;
+    private boolean fitsReserve(Share share, long additionalBytes, double fraction) {
+        return (share == Share.SMALL || share == Share.REFRESH)
+                && getBytes(share) + additionalBytes <= fraction * RESERVE_FRACTION * capacityBytes;
+    }
+
+    private long getBytes(Share share) {
+        return getCounter(share).get();
+    }
+
+    private AtomicLong getCounter(Share share) {
+        return requireNonNull(bytesByShare.get(share));
     }
 }

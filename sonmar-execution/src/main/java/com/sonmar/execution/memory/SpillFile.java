@@ -2,28 +2,32 @@ package com.sonmar.execution.memory;
 
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.codec.BatchCodec;
+import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
-import java.io.EOFException;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.channels.ClosedChannelException;
-import java.nio.channels.FileChannel;
+import java.io.RandomAccessFile;
+import java.util.function.LongConsumer;
 
 /** The batches that one query has moved out of memory. The file only grows until the query ends. Thread-safe. */
 final class SpillFile implements AutoCloseable {
     private final SpillSpace space;
-    private final FileChannel channel;
+    private final LongConsumer sizeListener;
+
+    /** Interrupting one thread would close a channel for all, whose errors would then hide the cause. */
+    private final RandomAccessFile file;
+
     private long sizeInBytes;
     private boolean isClosed;
 
     /** The location of one batch. */
     record Extent(long offset, int length) {}
 
-    SpillFile(SpillSpace space) {
+    SpillFile(SpillSpace space, LongConsumer sizeListener) {
         this.space = space;
+        this.sizeListener = sizeListener;
         try {
-            channel = space.openFile();
+            file = space.openFile();
         } catch (IOException e) {
             throw toException(e);
         }
@@ -33,13 +37,15 @@ final class SpillFile implements AutoCloseable {
         return writeBytes(BatchCodec.encodeTransient(batch));
     }
 
-    Extent writeBytes(byte[] content) {
-        ByteBuffer bytes = ByteBuffer.wrap(content);
+    synchronized Extent writeBytes(byte[] content) {
+        checkOpen();
+        sizeListener.accept(sizeInBytes + content.length);
+        space.reserveBytes(content.length);
+        Extent extent = new Extent(sizeInBytes, content.length);
+        sizeInBytes += content.length;
         try {
-            Extent extent = allocateExtent(bytes.remaining());
-            while (bytes.hasRemaining()) {
-                channel.write(bytes, extent.offset() + bytes.position());
-            }
+            file.seek(extent.offset());
+            file.write(content);
             return extent;
         } catch (IOException e) {
             throw toException(e);
@@ -50,18 +56,16 @@ final class SpillFile implements AutoCloseable {
         return BatchCodec.decode(readBytes(extent));
     }
 
-    byte[] readBytes(Extent extent) {
-        ByteBuffer bytes = ByteBuffer.allocate(extent.length());
+    synchronized byte[] readBytes(Extent extent) {
+        checkOpen();
+        byte[] bytes = new byte[extent.length()];
         try {
-            while (bytes.hasRemaining()) {
-                if (channel.read(bytes, extent.offset() + bytes.position()) < 0) {
-                    throw new EOFException("the file ends before " + extent);
-                }
-            }
+            file.seek(extent.offset());
+            file.readFully(bytes);
+            return bytes;
         } catch (IOException e) {
             throw toException(e);
         }
-        return bytes.array();
     }
 
     @Override
@@ -70,25 +74,20 @@ final class SpillFile implements AutoCloseable {
         space.releaseBytes(sizeInBytes);
         sizeInBytes = 0;
         try {
-            channel.close();
+            file.close();
         } catch (IOException e) {
             throw toException(e);
         }
     }
 
-    private synchronized Extent allocateExtent(int length) throws ClosedChannelException {
+    private void checkOpen() {
+        Futures.checkInterrupted();
         if (isClosed) {
-            throw new ClosedChannelException();
+            throw SqlState.QUERY_CANCELED.toException("the query has ended");
         }
-        space.reserveBytes(length);
-        sizeInBytes += length;
-        return new Extent(sizeInBytes - length, length);
     }
 
-    /** Interrupting any of the query's threads closes the channel. */
     private static SonmarException toException(IOException cause) {
-        return cause instanceof ClosedChannelException
-                ? new SonmarException(SqlState.QUERY_CANCELED, "the operation was canceled", cause)
-                : new SonmarException(SqlState.IO_ERROR, "cannot use the query's temporary file: " + cause, cause);
+        return new SonmarException(SqlState.IO_ERROR, "cannot use the query's temporary file: " + cause, cause);
     }
 }

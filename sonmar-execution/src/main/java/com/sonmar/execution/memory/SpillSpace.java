@@ -3,10 +3,9 @@ package com.sonmar.execution.memory;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.execution.ExecutionSettings;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -30,15 +29,17 @@ public final class SpillSpace {
         return usedBytes.get();
     }
 
+    /** Returns the size up to which a file needs no permit of the {@link LargeQueryQueue}. */
+    long getUnqueuedBytes() {
+        return limitBytes / 512;
+    }
+
     /** The file has no name, so it disappears with the process. */
-    FileChannel openFile() throws IOException {
+    RandomAccessFile openFile() throws IOException {
         Path path = Files.createDirectories(directory).resolve("query-" + UUID.randomUUID() + ".spill");
-        return FileChannel.open(
-                path,
-                StandardOpenOption.CREATE_NEW,
-                StandardOpenOption.READ,
-                StandardOpenOption.WRITE,
-                StandardOpenOption.DELETE_ON_CLOSE);
+        RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw");
+        Files.delete(path);
+        return file;
     }
 
     /** Throws SQLSTATE 53100 if there is no room. */
