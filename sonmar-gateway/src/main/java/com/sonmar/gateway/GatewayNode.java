@@ -17,7 +17,9 @@ import com.sonmar.gateway.security.AccountTables;
 import com.sonmar.gateway.security.Authenticator;
 import com.sonmar.gateway.session.ClusterSessions;
 import com.sonmar.gateway.session.GatewaySession;
+import com.sonmar.gateway.session.LoadShedder;
 import com.sonmar.gateway.session.QueryAdmission;
+import com.sonmar.gateway.session.QueryLog;
 import com.sonmar.gateway.session.QueryStatisticsTable;
 import com.sonmar.gateway.session.QueryTable;
 import com.sonmar.gateway.session.SessionServices;
@@ -69,6 +71,7 @@ public final class GatewayNode implements RoleService {
         MemoryPool queryMemory = MemoryPool.create(settings, context.dataDirectory());
         context.meterRegistry().gauge("sonmar.query.memory.bytes", queryMemory, MemoryPool::getReservedBytes);
         context.meterRegistry().gauge("sonmar.query.spilled.bytes", queryMemory, MemoryPool::getSpilledBytes);
+        context.meterRegistry().gauge("sonmar.query.memory.queued", queryMemory, MemoryPool::getQueuedCount);
         Archive archive = new Archive(objectStore);
         coordinator = Coordinator.start(metadata, context.rpcClient(), log, archive, queryMemory, settings);
         writeService = new LogWriteService(log, coordinator.getCutResolver(), coordinator.getQueryRunner(), settings);
@@ -93,6 +96,8 @@ public final class GatewayNode implements RoleService {
         SessionServices services = new SessionServices(
                 new Planner(),
                 admission,
+                new LoadShedder(settings.get(GatewaySettings.OVERLOAD_LATENCY), Ticker.systemTicker()),
+                new QueryLog(settings.get(GatewaySettings.SLOW_QUERY_TIME)),
                 coordinator.getCutResolver(),
                 coordinator.getQueryRunner(),
                 writeService,

@@ -25,8 +25,22 @@ public final class GatewaySettings {
             1_000_000,
             "A gateway runs this many slow queries at once, plus one for each query that ended in the last second. Others wait for up to a minute.");
 
-    public static final List<Setting<?>> ALL =
-            List.of(MAX_CONNECTIONS, MIN_CONCURRENT_QUERIES, MAX_MESSAGE_SIZE, MAX_HTTP_RESULT_SIZE, DRAIN_TIMEOUT);
+    public static final Setting<Duration> OVERLOAD_LATENCY = Setting.ofDuration(
+            "gateway.overload-latency",
+            "500ms",
+            "If normally fast queries take this long after a surge of their rate, or for a minute, the gateway refuses the excess with SQLSTATE 53000; 0s refuses none.");
+
+    public static final Setting<Duration> SLOW_QUERY_TIME = Setting.ofDuration(
+            "gateway.slow-query-time", "10s", "A query that takes this long is logged, as a failed one is.");
+
+    public static final List<Setting<?>> ALL = List.of(
+            MAX_CONNECTIONS,
+            MIN_CONCURRENT_QUERIES,
+            OVERLOAD_LATENCY,
+            SLOW_QUERY_TIME,
+            MAX_MESSAGE_SIZE,
+            MAX_HTTP_RESULT_SIZE,
+            DRAIN_TIMEOUT);
 
     private GatewaySettings() {}
 }

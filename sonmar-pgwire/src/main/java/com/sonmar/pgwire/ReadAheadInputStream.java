@@ -2,33 +2,42 @@ package com.sonmar.pgwire;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
 import java.util.concurrent.locks.ReentrantLock;
 
 /** A socket's input whose end another thread can wait for, without taking bytes from the connection's own thread. */
 final class ReadAheadInputStream extends InputStream {
     private static final int END = -1;
-    private static final int NONE = -2;
+
+    /** Drivers send a Terminate message before they close a connection, also after a timeout. */
+    private static final byte[] TERMINATE_MESSAGE = {'X', 0, 0, 0, 4};
 
     private final InputStream input;
     private final ReentrantLock lock = new ReentrantLock();
-    private int nextByte = NONE;
+    private final ByteBuffer pendingBytes =
+            ByteBuffer.allocate(TERMINATE_MESSAGE.length + 1).limit(0);
+    private boolean hasEnded;
 
     ReadAheadInputStream(InputStream input) {
         this.input = input;
     }
 
-    /** Blocks until a byte arrives or the input ends, and returns whether it ended. Returns false if a read is in progress. */
+    /** Blocks until more than a Terminate message arrives or the input ends, and returns whether it ended. Returns false if a read is in progress. */
     boolean waitForEnd() {
         if (!lock.tryLock()) {
             return false;
         }
         try {
-            if (nextByte == NONE) {
-                nextByte = input.read();
+            while (!hasEnded
+                    && (!pendingBytes.hasRemaining() || pendingBytes.equals(ByteBuffer.wrap(TERMINATE_MESSAGE)))) {
+                byte[] bytes = new byte[pendingBytes.capacity() - pendingBytes.remaining()];
+                int byteCount = input.read(bytes);
+                hasEnded = byteCount == END;
+                pendingBytes.compact().put(bytes, 0, Math.max(0, byteCount)).flip();
             }
-            return nextByte == END;
+            return hasEnded;
         } catch (IOException e) {
-            nextByte = END;
+            hasEnded = true;
             return true;
         } finally {
             lock.unlock();
@@ -45,15 +54,12 @@ final class ReadAheadInputStream extends InputStream {
     public int read(byte[] target, int offset, int length) throws IOException {
         lock.lock();
         try {
-            if (nextByte == NONE || length == 0) {
-                return input.read(target, offset, length);
+            if (!pendingBytes.hasRemaining()) {
+                return hasEnded && length > 0 ? END : input.read(target, offset, length);
             }
-            if (nextByte == END) {
-                return END;
-            }
-            target[offset] = (byte) nextByte;
-            nextByte = NONE;
-            return 1;
+            int byteCount = Math.min(length, pendingBytes.remaining());
+            pendingBytes.get(target, offset, byteCount);
+            return byteCount;
         } finally {
             lock.unlock();
         }

@@ -60,10 +60,7 @@ public final class HttpApi implements HttpHandler {
         String path = exchange.getRequestURI().getPath();
         if (path.equals("/v1/query")) {
             requireMethod(exchange, "POST");
-            return new HttpReply(
-                    HttpURLConnection.HTTP_OK,
-                    HttpReply.JSON,
-                    queryEndpoint.runQuery(user, exchange.getRemoteAddress(), exchange.getRequestBody()));
+            return new HttpReply(HttpURLConnection.HTTP_OK, HttpReply.JSON, queryEndpoint.runQuery(user, exchange));
         }
         Matcher eventsPath = EVENTS_PATH.matcher(path);
         if (eventsPath.matches()) {

@@ -8,18 +8,20 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BatchStream;
+import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.gateway.security.User;
 import com.sonmar.gateway.session.GatewaySession;
 import com.sonmar.gateway.session.SessionServices;
 import com.sonmar.pgwire.ResultColumn;
-import com.sonmar.pgwire.SessionStatement;
 import com.sonmar.pgwire.StatementResult;
+import com.sonmar.sql.statement.DataStatement;
+import com.sonmar.sql.statement.Statement;
+import com.sun.net.httpserver.HttpExchange;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
-import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Map;
 
@@ -30,31 +32,47 @@ record QueryEndpoint(SessionServices services, HttpApi.Limits limits) {
             .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
             .build();
 
-    byte[] runQuery(User user, InetSocketAddress client, InputStream body) throws IOException {
-        JsonNode request = readRequest(body);
+    byte[] runQuery(User user, HttpExchange exchange) throws IOException {
+        JsonNode request = readRequest(exchange.getRequestBody());
         String sql = getText(request, "sql");
         String cut = request.hasNonNull("cut") ? getText(request, "cut") : "";
         ByteArrayOutputStream output = new ByteArrayOutputStream();
-        try (var _ = services.sessions().trackHttpStatement(user.name(), client, sql);
+        try (var _ = services.sessions().trackHttpStatement(user.name(), exchange.getRemoteAddress(), sql);
                 GatewaySession session =
                         new GatewaySession(services, user, Map.of("sonmar.cut", cut), new RequestClient());
                 JsonGenerator json = MAPPER.createGenerator(output)) {
-            SessionStatement statement = session.createStatement(RequestStatements.parseStatement(sql, cut), sql);
-            json.writeStartObject();
-            switch (statement.execute(List.of())) {
-                case StatementResult.Rows rows -> writeRows(rows.columns(), rows.batches(), json, output);
-                case StatementResult.Completion completion -> {
-                    writeRows(List.of(), BatchStream.of(List.of()), json, output);
-                    json.writeStringField(
-                            "tag",
-                            session.hasWriteGroup() ? session.commitWriteGroup().getFirst() : completion.tag());
+            Statement statement = RequestStatements.parseStatement(sql, cut);
+            try {
+                json.writeStartObject();
+                switch (executeStatement(session, statement, sql, exchange)) {
+                    case StatementResult.Rows rows -> writeRows(rows.columns(), rows.batches(), json, output);
+                    case StatementResult.Completion completion -> {
+                        writeRows(List.of(), BatchStream.of(List.of()), json, output);
+                        json.writeStringField(
+                                "tag",
+                                session.hasWriteGroup()
+                                        ? session.commitWriteGroup().getFirst()
+                                        : completion.tag());
+                    }
                 }
+                json.writeStringField("cut", session.getLastCutToken());
+                json.writePOJOField("tables", session.listLastScannedTables());
+                json.writeEndObject();
+            } catch (SonmarException e) {
+                session.logFailure(e);
+                throw e;
             }
-            json.writeStringField("cut", session.getLastCutToken());
-            json.writePOJOField("tables", session.listLastScannedTables());
-            json.writeEndObject();
         }
         return output.toByteArray();
+    }
+
+    /** Cancels a query whose client disconnects. A write goes on, since its client need not wait for the reply. */
+    private static StatementResult executeStatement(
+            GatewaySession session, Statement statement, String sql, HttpExchange exchange) {
+        boolean isRead = statement instanceof DataStatement data && data.kind().isRead();
+        try (var _ = isRead ? DisconnectWatcher.watchClient(exchange) : null) {
+            return session.createStatement(statement, sql).execute(List.of());
+        }
     }
 
     private JsonNode readRequest(InputStream body) throws IOException {

@@ -37,24 +37,22 @@ public final class ClusterSessions {
     private static final RpcMethod<CancelKey, Boolean> CANCEL =
             new RpcMethod<>("gateway.cancel", CancelKey.class, Boolean.class);
 
+    /** The start of a statement whose options may include a password. */
+    private static final Pattern SECRET_PREFIX =
+            Pattern.compile("(?is)(\\b(?:create|alter)\\b.*?\\b(?:user|role|kafka)\\b).*");
+
     private final Membership membership;
     private final RpcClient rpc;
     private final Multiset<SessionActivity> httpStatements = ConcurrentHashMultiset.create();
 
     public record GatewayActivity(Member gateway, SessionActivity activity) {
-        /** The start of a statement whose options may include a password. */
-        private static final Pattern SECRET_PREFIX =
-                Pattern.compile("(?is)(\\b(?:create|alter)\\b.*?\\b(?:user|role|kafka)\\b).*");
 
         /** Hides passwords from everyone, and other users' statements from all but superusers. */
         GatewayActivity redactFor(Permissions reader) {
             boolean isVisible = activity.userName().equals(reader.user().name()) || reader.isSuperuser();
             return new GatewayActivity(
                     gateway,
-                    activity.withQuery(
-                            isVisible
-                                    ? SECRET_PREFIX.matcher(activity.query()).replaceFirst("$1 ...")
-                                    : "<insufficient privilege>"));
+                    activity.withQuery(isVisible ? redactSecrets(activity.query()) : "<insufficient privilege>"));
         }
     }
 
@@ -65,6 +63,10 @@ public final class ClusterSessions {
     public ClusterSessions(Membership membership, RpcClient rpc) {
         this.membership = membership;
         this.rpc = rpc;
+    }
+
+    static String redactSecrets(String sql) {
+        return SECRET_PREFIX.matcher(sql).replaceFirst("$1 ...");
     }
 
     /** Answers other gateways for the sessions of {@code server}, and forwards the CancelRequests that are for theirs. */

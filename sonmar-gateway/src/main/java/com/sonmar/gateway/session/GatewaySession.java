@@ -36,12 +36,15 @@ public final class GatewaySession implements Session {
     private final SessionVariables variables;
     private final SessionCuts cuts;
     private final Transaction transaction;
+    private final LoadShedder.Ticket loadTicket;
     private @Nullable PlanNode lastQueryPlan;
+    private QueryLog.@Nullable Entry logEntry;
 
     public GatewaySession(SessionServices services, User user, Map<String, String> settings, Client client) {
         this.user = user;
         this.services = services;
         this.client = client;
+        loadTicket = services.loadShedder().new Ticket();
         variables = new SessionVariables(services.clusterSettings(), settings);
         variables.setIdentity(user.name(), getPermissions().isSuperuser());
         cuts = new SessionCuts(services.cutResolver());
@@ -60,6 +63,9 @@ public final class GatewaySession implements Session {
 
     @Override
     public List<SessionStatement> parse(String sql) {
+        startLogEntry(sql);
+        // A refusal must come before the costs of parsing, of a cut and of planning.
+        loadTicket.startQuery(QueryAdmission.hashShape(sql));
         List<Statement> statements;
         try {
             statements = services.planner().parseStatements(sql);
@@ -95,6 +101,8 @@ public final class GatewaySession implements Session {
 
     @Override
     public void endImplicitTransaction() {
+        logEntry = null;
+        loadTicket.endQuery();
         if (!transaction.isInBlock()) {
             checkState(!hasWriteGroup(), "the write group is not committed");
             transaction.commit();
@@ -104,11 +112,14 @@ public final class GatewaySession implements Session {
     @Override
     public void abort(SonmarException error) {
         services.metrics().recordError(error.getState());
+        logFailure(error);
+        loadTicket.endQuery();
         transaction.abort();
     }
 
     @Override
     public void onInputExhausted() {
+        loadTicket.endQuery();
         cuts.releaseSharedCut();
     }
 
@@ -157,18 +168,35 @@ public final class GatewaySession implements Session {
                         .toList();
     }
 
+    /** Logs {@code error} with the last statement that was parsed or executed. */
+    public void logFailure(SonmarException error) {
+        if (logEntry != null) {
+            logEntry.recordFailure(error);
+        }
+    }
+
+    QueryLog.Entry startLogEntry(String sql) {
+        logEntry = services.queryLog().new Entry(user.name(), sql);
+        return logEntry;
+    }
+
     void setLastQueryPlan(PlanNode plan) {
         lastQueryPlan = plan;
     }
 
     @Override
     public void close() {
+        loadTicket.endQuery();
         transaction.rollBack();
         transaction.getCursors().closeAll();
     }
 
     SessionServices getServices() {
         return services;
+    }
+
+    LoadShedder.Ticket getLoadTicket() {
+        return loadTicket;
     }
 
     User getUser() {

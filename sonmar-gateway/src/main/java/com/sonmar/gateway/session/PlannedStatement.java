@@ -98,9 +98,13 @@ final class PlannedStatement implements SessionStatement {
         if (parameters.size() < statement.parameterCount()) {
             throw SqlState.UNDEFINED_PARAMETER.toException("there is no parameter $%d", statement.parameterCount());
         }
-        if (isRead()) {
-            return executeRead(parameters);
-        }
+        QueryLog.Entry logEntry = session.startLogEntry(sql);
+        StatementResult result = isRead() ? executeRead(parameters) : executeWrite(parameters);
+        logEntry.recordSuccess();
+        return result;
+    }
+
+    private StatementResult executeWrite(List<Value> parameters) {
         session.getTransaction().checkWritable(statement.kind().name().replace('_', ' '));
         BoundStatement bound = planStatement(session.getCuts().getSharedCut());
         List<Value> values =
@@ -127,6 +131,7 @@ final class PlannedStatement implements SessionStatement {
     }
 
     private StatementResult executeRead(List<Value> parameters) {
+        session.getLoadTicket().startQuery(shapeHash);
         long startNanos = System.nanoTime();
         boolean hasFreshCut =
                 findCutToken() == null && !session.getTransaction().isRepeatableRead();
@@ -138,6 +143,7 @@ final class PlannedStatement implements SessionStatement {
             }
             StatementResult result = readAtCut(parameters, startNanos);
             permit.recordSuccess();
+            session.getLoadTicket().recordSuccess(shapeHash);
             return result;
         }
     }

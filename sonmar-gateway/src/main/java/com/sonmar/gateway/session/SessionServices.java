@@ -23,6 +23,8 @@ import java.util.Map;
 public record SessionServices(
         Planner planner,
         QueryAdmission admission,
+        LoadShedder loadShedder,
+        QueryLog queryLog,
         CutResolver cutResolver,
         QueryRunner queryRunner,
         WriteService writeService,

@@ -18,6 +18,7 @@ import com.sonmar.pgwire.StatementResult;
 import com.sonmar.sql.Planner;
 import com.sonmar.union.Cut;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
@@ -30,6 +31,8 @@ class GatewaySessionTest {
             new SessionServices(
                     new Planner(),
                     new QueryAdmission(1, Ticker.systemTicker()),
+                    new LoadShedder(Duration.ofSeconds(1), Ticker.systemTicker()),
+                    new QueryLog(Duration.ofMinutes(1)),
                     resolver,
                     this::runQuery,
                     null,

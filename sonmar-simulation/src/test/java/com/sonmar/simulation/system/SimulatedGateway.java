@@ -10,12 +10,15 @@ import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BatchStream;
 import com.sonmar.coordinator.Coordinator;
 import com.sonmar.execution.memory.MemoryPool;
+import com.sonmar.gateway.GatewaySettings;
 import com.sonmar.gateway.pgcatalog.PostgresCatalog;
 import com.sonmar.gateway.security.Authenticator;
 import com.sonmar.gateway.security.User;
 import com.sonmar.gateway.session.ClusterSessions;
 import com.sonmar.gateway.session.GatewaySession;
+import com.sonmar.gateway.session.LoadShedder;
 import com.sonmar.gateway.session.QueryAdmission;
+import com.sonmar.gateway.session.QueryLog;
 import com.sonmar.gateway.session.SessionServices;
 import com.sonmar.gateway.session.StatementMetrics;
 import com.sonmar.gateway.system.SystemTables;
@@ -71,6 +74,8 @@ final class SimulatedGateway implements AutoCloseable {
         services = new SessionServices(
                 new Planner(),
                 new QueryAdmission(2, Ticker.systemTicker()),
+                new LoadShedder(context.settings().get(GatewaySettings.OVERLOAD_LATENCY), Ticker.systemTicker()),
+                new QueryLog(context.settings().get(GatewaySettings.SLOW_QUERY_TIME)),
                 coordinator.getCutResolver(),
                 coordinator.getQueryRunner(),
                 new LogWriteService(

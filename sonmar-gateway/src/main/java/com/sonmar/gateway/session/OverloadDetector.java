@@ -1,0 +1,108 @@
+package com.sonmar.gateway.session;
+
+import com.google.common.collect.EvictingQueue;
+import com.google.common.math.Quantiles;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Queue;
+
+/**
+ * Decides once a second, from the queries that are normally fast, whether a gateway is offered more than it can serve. Slow answers
+ * alone do not show that: they also follow a cold start or a node's failure, whose backlogs end by themselves. Not thread-safe.
+ */
+final class OverloadDetector {
+    private static final long WINDOW_NANOS = Duration.ofSeconds(1).toNanos();
+    private static final int NORMAL_WINDOW_COUNT = 21;
+    private static final int MIN_SURGE_WINDOW_COUNT = 2;
+    private static final int MAX_SLOW_WINDOW_COUNT = 60;
+    private static final int RECOVERY_WINDOW_COUNT = 2;
+    private static final double MIN_REFUSED_FRACTION = 0.05;
+
+    /** The loss of another gateway at most doubles the rate. */
+    private static final double MIN_SURGE_FACTOR = 2.5;
+
+    /** A rate this far above the normal one is the start of a load, whose views and code are cold. */
+    private static final double MAX_SURGE_FACTOR = 30;
+
+    private final long slowNanos;
+    private final Queue<Double> normalRates = EvictingQueue.create(NORMAL_WINDOW_COUNT);
+    private Window window;
+    private int slowWindowCount;
+    private int recoveredWindowCount;
+    private double congestedSeconds;
+    private long congestedAnswerCount;
+    private double answerRate;
+    private boolean isOverloaded;
+
+    private static final class Window {
+        private final long startNanos;
+        private int answerCount;
+        private int slowCount;
+        private int refusalCount;
+
+        Window(long startNanos) {
+            this.startNanos = startNanos;
+        }
+    }
+
+    OverloadDetector(long slowNanos, long nowNanos) {
+        this.slowNanos = slowNanos;
+        window = new Window(nowNanos);
+        normalRates.addAll(Collections.nCopies(NORMAL_WINDOW_COUNT, 0.0));
+    }
+
+    void recordAnswer(long latencyNanos) {
+        window.answerCount++;
+        window.slowCount += latencyNanos > slowNanos ? 1 : 0;
+    }
+
+    void recordRefusal() {
+        window.refusalCount++;
+    }
+
+    boolean isOverloaded() {
+        return isOverloaded;
+    }
+
+    double getAnswersPerSecond() {
+        return answerRate;
+    }
+
+    /** {@code pendingCount} queries have arrived and not ended. */
+    void advanceTime(long nowNanos, int pendingCount) {
+        double seconds = (double) (nowNanos - window.startNanos) / WINDOW_NANOS;
+        if (seconds < 1) {
+            return;
+        }
+        answerRate = window.answerCount / seconds;
+        if (isOverloaded) {
+            recoveredWindowCount = window.refusalCount > MIN_REFUSED_FRACTION * window.answerCount
+                    ? (int) seconds - 1
+                    : recoveredWindowCount + (int) seconds;
+            isOverloaded = recoveredWindowCount < RECOVERY_WINDOW_COUNT;
+        } else if (window.answerCount == 0 ? pendingCount > 0 : 2 * window.slowCount > window.answerCount) {
+            extendCongestion(seconds, pendingCount);
+        } else {
+            normalRates.addAll(Collections.nCopies((int) Math.min(seconds, NORMAL_WINDOW_COUNT), answerRate));
+            slowWindowCount = 0;
+            congestedSeconds = 0;
+            congestedAnswerCount = 0;
+        }
+        window = new Window(nowNanos);
+    }
+
+    /** The offered rate is a mean over the whole congestion, so the backlog of an outage does not raise it. */
+    private void extendCongestion(double seconds, int pendingCount) {
+        slowWindowCount += window.answerCount > 0 ? 1 : 0;
+        congestedSeconds += seconds;
+        congestedAnswerCount += window.answerCount;
+        double surgeFactor = (congestedAnswerCount + pendingCount)
+                / congestedSeconds
+                / Quantiles.median().compute(normalRates);
+        recoveredWindowCount = 0;
+        isOverloaded = slowWindowCount
+                >= (surgeFactor > MIN_SURGE_FACTOR && surgeFactor < MAX_SURGE_FACTOR
+                        ? MIN_SURGE_WINDOW_COUNT
+                        : MAX_SLOW_WINDOW_COUNT);
+    }
+}

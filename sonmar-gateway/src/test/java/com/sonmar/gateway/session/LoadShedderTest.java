@@ -1,0 +1,77 @@
+package com.sonmar.gateway.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Ticker;
+import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.error.SqlState;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.junit.jupiter.api.Test;
+
+/** A simulated cluster answers queries in their order of arrival. Rates are in queries a millisecond. */
+class LoadShedderTest {
+    private static final long PANEL_SHAPE = 7;
+    private static final int CAPACITY = 2;
+
+    private long nowNanos;
+    private final LoadShedder shedder = new LoadShedder(Duration.ofMillis(500), new Ticker() {
+        @Override
+        public long read() {
+            return nowNanos;
+        }
+    });
+    private final Deque<LoadShedder.Ticket> backlog = new ArrayDeque<>();
+
+    private record Counts(int answerCount, int refusalCount) {}
+
+    @Test
+    void surgeIsServedAtCapacityAndLeavesNoBacklog() {
+        runLoad(30, 1, CAPACITY);
+        runLoad(15, 5, CAPACITY);
+        assertThat(runLoad(10, 5, CAPACITY)).isEqualTo(new Counts(20_000, 30_000));
+        assertThat(backlog).hasSizeLessThan(400);
+        assertThat(runLoad(5, 1, CAPACITY).refusalCount).isZero();
+        assertThat(runLoad(1, 4, CAPACITY).refusalCount).isZero();
+    }
+
+    @Test
+    void backlogOfAnOutageIsNotRefused() {
+        runLoad(30, 1, CAPACITY);
+        assertThat(runLoad(20, 1, 0).refusalCount).isZero();
+        assertThat(runLoad(30, 1, CAPACITY)).isEqualTo(new Counts(50_000, 0));
+    }
+
+    @Test
+    void coldStartIsRefusedOnlyAfterAMinute() {
+        runLoad(1, 1, CAPACITY);
+        assertThat(runLoad(55, 3, CAPACITY).refusalCount).isZero();
+        assertThat(runLoad(10, 3, CAPACITY).refusalCount).isPositive();
+        runLoad(40, 3, CAPACITY);
+        assertThat(backlog).hasSizeLessThan(400);
+    }
+
+    private Counts runLoad(int seconds, int arrivalRate, int capacity) {
+        int answerCount = 0;
+        int refusalCount = 0;
+        for (int millis = 0; millis < 1000 * seconds; millis++) {
+            for (int index = 0; index < arrivalRate; index++) {
+                LoadShedder.Ticket ticket = shedder.new Ticket();
+                try {
+                    ticket.startQuery(PANEL_SHAPE);
+                    backlog.add(ticket);
+                } catch (SonmarException e) {
+                    assertThat(e.getState()).isEqualTo(SqlState.INSUFFICIENT_RESOURCES);
+                    refusalCount++;
+                }
+            }
+            nowNanos += Duration.ofMillis(1).toNanos();
+            for (int index = 0; index < capacity && !backlog.isEmpty(); index++) {
+                backlog.remove().recordSuccess(PANEL_SHAPE);
+                answerCount++;
+            }
+        }
+        return new Counts(answerCount, refusalCount);
+    }
+}
