@@ -60,10 +60,25 @@ class UnscaledDecimalTest {
                         createCall(
                                 "greatest", operand, TestPlans.createConstant(DataType.NUMERIC, new BigDecimal("1.0"))),
                         createCall("abs", operand),
+                        createCall(
+                                "-",
+                                createCall(
+                                        "/",
+                                        RIGHT,
+                                        createCall(
+                                                "nullif",
+                                                LEFT,
+                                                TestPlans.createConstant(DataType.NUMERIC, BigDecimal.ZERO))),
+                                operand),
+                        createCall("*", RIGHT, operand),
+                        createCall(
+                                "<=",
+                                operand,
+                                createCall("round", operand, TestPlans.createConstant(DataType.INTEGER, 6L))),
                         createCall("floor", operand),
                         createCall("ceil", operand),
                         createCall("round", operand, TestPlans.createConstant(DataType.INTEGER, 7L)),
-                        createCall("round", operand, TestPlans.createConstant(DataType.INTEGER, 8L)),
+                        createCall("round", operand, TestPlans.createConstant(DataType.INTEGER, 6L)),
                         createCall("trunc", operand, TestPlans.createConstant(DataType.INTEGER, -2L)),
                         Expressions.cast(operand, DataType.DOUBLE)));
     }

@@ -51,3 +51,9 @@ SELECT sum((amount * quantity)::numeric(5,2)) FROM facts -- fails
 SELECT sum((amount * 100)::smallint) FROM facts -- fails
 SELECT sum(ratio * 1e308) FROM facts -- fails
 SELECT sum(extreme * 1e-300) FROM facts -- fails
+SELECT kind, sum(discount / nullif(amount, 0) * 100), sum(1 - amount / 7), sum(amount / 3 - discount / 7), sum(ceil(amount / 3 * 3 - amount)), count(*) FILTER (WHERE amount / 3 * 3 < amount) FROM facts GROUP BY 1
+SELECT zone, max(amount / 7), min(discount / nullif(amount, 0)), min(coalesce(discount, 0)), max(amount / 3 * 3 - amount), max(kind), min(coupon) FROM facts GROUP BY 1
+SELECT width_bucket(amount, -10.5, 300, 7), width_bucket(discount, 200, 0, 4), count(*) FROM facts GROUP BY 1, 2
+SELECT to_char(at, 'HH24:MI'), to_char(at AT TIME ZONE 'America/New_York', 'hh24 ss'), count(*) FROM facts GROUP BY 1, 2
+SELECT to_char(at, 'ms'), count(*) FROM facts GROUP BY 1
+SELECT floor(date_part('epoch', at) / 15), extract(epoch FROM at)::bigint / 15, count(*) FROM facts GROUP BY 1, 2

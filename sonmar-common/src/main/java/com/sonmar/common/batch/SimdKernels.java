@@ -25,9 +25,8 @@ public final class SimdKernels {
     private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final int VECTOR_BITS =
             Math.min(512, VectorShape.preferredShape().vectorBitSize());
-    private static final VectorSpecies<Byte> BYTES =
-            VectorShape.forBitSize(VECTOR_BITS).withLanes(byte.class);
-    private static final VectorSpecies<Integer> INTS = BYTES.withLanes(int.class);
+    static final VectorSpecies<Byte> BYTES = VectorShape.forBitSize(VECTOR_BITS).withLanes(byte.class);
+    static final VectorSpecies<Integer> INTS = BYTES.withLanes(int.class);
     static final VectorSpecies<Long> LONGS = BYTES.withLanes(long.class);
 
     /** A process that decodes only short arrays, such as log entries, never has to compile the vector loops. */
@@ -35,7 +34,7 @@ public final class SimdKernels {
 
     private static final int[] LANE_INDEXES = IntStream.range(0, INTS.length()).toArray();
 
-    private static final Unpacker[] LONG_UNPACKERS = new Unpacker[2 * (MAX_UNALIGNED_WIDTH + 1)];
+    private static final Unpacker[] LONG_UNPACKERS = new Unpacker[2 * (Long.SIZE + 1)];
     private static final Unpacker[] INT_UNPACKERS = new Unpacker[MAX_UNALIGNED_INT_WIDTH + 1];
 
     static {
@@ -67,7 +66,9 @@ public final class SimdKernels {
 
     /** Writes {@code base} plus each of {@code count} packed values to {@code values}. */
     public static void unpackLongs(byte[] bytes, int start, int width, long base, long[] values, int count) {
-        int end = width > MAX_UNALIGNED_WIDTH ? 0 : getUnpackedEnd(bytes.length - start, width, count);
+        int end = width > MAX_UNALIGNED_WIDTH && width < Long.SIZE
+                ? 0
+                : getUnpackedEnd(bytes.length - start, width, count);
         for (int lane = 0; lane < Byte.SIZE && end > 0; lane += LONGS.length()) {
             unpackLanes(bytes, start, width, base, values, lane, end);
         }

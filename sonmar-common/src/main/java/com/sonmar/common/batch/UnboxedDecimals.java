@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 public record UnboxedDecimals(
         LongVector unscaled, int scale, long @Nullable [] displayScales, long @Nullable [] fractions) {
     public static final int FRACTION_DIGIT_COUNT = 16;
+    public static final long FRACTION_BASE = 10_000_000_000_000_000L;
 
     public UnboxedDecimals(LongVector unscaled, int scale) {
         this(unscaled, scale, null, null);
@@ -32,6 +33,13 @@ public record UnboxedDecimals(
 
     public ObjectVector toVector() {
         return new ObjectVector(this);
+    }
+
+    /** Returns whether two rows have the same number and display scale. */
+    public boolean areIdentical(int row, int otherRow) {
+        return unscaled.values()[row] == unscaled.values()[otherRow]
+                && (displayScales == null || displayScales[row] == displayScales[otherRow])
+                && (fractions == null || fractions[row] == fractions[otherRow]);
     }
 
     boolean isUniform() {

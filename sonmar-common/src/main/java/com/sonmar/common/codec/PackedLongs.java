@@ -5,6 +5,7 @@ import com.sonmar.common.batch.EncodedColumn;
 import com.sonmar.common.batch.LongSummary;
 import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.batch.SimdKernels;
+import com.sonmar.common.batch.SimdSelections;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
@@ -85,6 +86,9 @@ final class PackedLongs {
         Span span = findSpan(rows, count);
         if (rows == null) {
             SimdKernels.unpackLongs(loadBytes(span, pool), getArrayStart(span), bitWidth, base, values, count);
+        } else if (SimdSelections.isDense(count, span.size, bitWidth, Long.SIZE)) {
+            SimdSelections.unpackLongs(
+                    loadBytes(span, pool), getRowZeroStart(span), bitWidth, base, rows, values, count);
         } else if (count > span.size / MAX_DENSE_STRIDE) {
             long[] allValues = pool.getScratchLongs(span.size);
             SimdKernels.unpackLongs(loadBytes(span, pool), getArrayStart(span), bitWidth, base, allValues, span.size);
@@ -106,6 +110,9 @@ final class PackedLongs {
         Span span = findSpan(rows, count);
         if (rows == null) {
             SimdKernels.unpackInts(loadBytes(span, pool), getArrayStart(span), bitWidth, (int) base, values, count);
+        } else if (SimdSelections.isDense(count, span.size, bitWidth, Integer.SIZE)) {
+            SimdSelections.unpackInts(
+                    loadBytes(span, pool), getRowZeroStart(span), bitWidth, (int) base, rows, values, count);
         } else if (count > span.size / MAX_DENSE_STRIDE / 2) {
             int[] allValues = pool.getScratchInts(span.size);
             SimdKernels.unpackInts(
@@ -159,6 +166,11 @@ final class PackedLongs {
 
     private int getArrayStart(Span span) {
         return buffer.hasArray() ? buffer.arrayOffset() + getBufferStart(span) : 0;
+    }
+
+    /** Returns where row 0 would be in the array of {@link #loadBytes}, which may be before its start. */
+    private int getRowZeroStart(Span span) {
+        return getArrayStart(span) - (getBufferStart(span) - start);
     }
 
     private int getBufferStart(Span span) {

@@ -1,10 +1,13 @@
 package com.sonmar.execution.aggregate;
 
+import static java.util.Objects.requireNonNull;
+
 import com.sonmar.common.batch.ArrayPool;
 import com.sonmar.common.batch.LongSummary;
 import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.batch.RowCodes;
 import com.sonmar.common.batch.SharedArrays;
+import com.sonmar.common.batch.SimdSelections;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +29,7 @@ final class BatchSums {
     /** The rows from this one on use their code's first slot. */
     private final int stripedRowCount;
 
-    private int @Nullable [] slotCounts;
+    private int @Nullable [] codeCounts;
 
     /** The arrays that later calls use are taken from {@code pool}. */
     BatchSums(RowCodes rows, ArrayPool pool) {
@@ -36,16 +39,14 @@ final class BatchSums {
         rowCount = rows.rowCount();
         stripeBits = codeCount > 1 && codeCount <= rowCount / MIN_ROWS_PER_STRIPED_CODE ? STRIPE_BITS : 0;
         stripedRowCount = stripeBits == 0 ? 0 : rowCount & -STRIPE_COUNT;
-        slotCounts = codeCount == 1 ? new int[] {rowCount} : null;
+        codeCounts = codeCount == 1 ? new int[] {rowCount} : null;
     }
 
     int getCount(int code) {
-        int[] counts = getSlotCounts();
-        int count = 0;
-        for (int slot = code << stripeBits; slot < (code + 1) << stripeBits; slot++) {
-            count += counts[slot];
+        if (codeCounts == null) {
+            countSlots();
         }
-        return count;
+        return requireNonNull(codeCounts)[code];
     }
 
     /** Returns the sum of each code, or null if one may overflow. If the values leave room, their low bits count the rows as well. */
@@ -59,28 +60,28 @@ final class BatchSums {
         if (codeCount == 1) {
             return new long[] {sumAll(values, rowCount)};
         }
-        int countBits = slotCounts == null && freeBits >= rowCountBits ? rowCountBits : 0;
+        int countBits = codeCounts == null && freeBits >= rowCountBits ? rowCountBits : 0;
         int slotCount = codeCount << stripeBits;
         long[] slots = SharedArrays.getPool().takeLongs(slotCount);
         Arrays.fill(slots, 0, slotCount, 0);
         addValues(slots, values, countBits, Integer.signum(countBits));
-        if (countBits > 0) {
-            slotCounts = pool.takeInts(slotCount);
-            for (int slot = 0; slot < slotCount; slot++) {
-                slotCounts[slot] = (int) (slots[slot] & ((1L << countBits) - 1));
-            }
-        }
-        for (int slot = 0; slot < slotCount; slot++) {
-            long sum = slots[slot] >> countBits;
+        for (int slot = 1; stripeBits > 0 && slot < slotCount; slot++) {
+            slots[slot >> STRIPE_BITS] += slots[slot];
             slots[slot] = 0;
-            slots[slot >> stripeBits] += sum;
+        }
+        if (countBits > 0) {
+            codeCounts = pool.takeInts(codeCount);
+            for (int code = 0; code < codeCount; code++) {
+                codeCounts[code] = (int) (slots[code] & ((1L << countBits) - 1));
+                slots[code] >>= countBits;
+            }
         }
         return slots;
     }
 
     /** Returns the rows in the order of their codes. */
     int[] sortRows() {
-        int[] counts = getSlotCounts();
+        int[] counts = countSlots();
         int[] positions = new int[codeCount << stripeBits];
         for (int slot = 1; slot < positions.length; slot++) {
             positions[slot] = positions[slot - 1] + counts[slot - 1];
@@ -98,14 +99,8 @@ final class BatchSums {
         return rows;
     }
 
-    private int[] getSlotCounts() {
-        if (slotCounts == null) {
-            slotCounts = countRows();
-        }
-        return slotCounts;
-    }
-
-    private int[] countRows() {
+    /** Returns the number of rows in each slot, and sets {@link #codeCounts}. */
+    private int[] countSlots() {
         int[] counts = pool.takeInts(codeCount << stripeBits);
         Arrays.fill(counts, 0, codeCount << stripeBits, 0);
         for (int row = 0; row < stripedRowCount; row += STRIPE_COUNT) {
@@ -117,17 +112,24 @@ final class BatchSums {
         for (int row = stripedRowCount; row < rowCount; row++) {
             counts[codes[row] << stripeBits]++;
         }
+        codeCounts = pool.takeInts(codeCount);
+        Arrays.fill(codeCounts, 0, codeCount, 0);
+        for (int slot = 0; slot < codeCount << stripeBits; slot++) {
+            codeCounts[slot >> stripeBits] += counts[slot];
+        }
         return counts;
     }
 
     private void addValues(long[] slots, long[] values, int shift, int increment) {
-        for (int row = 0; row < stripedRowCount; row += STRIPE_COUNT) {
+        int firstRow = SimdSelections.sumPrefixByCode(
+                new RowCodes(codes, codeCount, rowCount), values, shift, increment, slots, stripeBits);
+        for (int row = firstRow; row < stripedRowCount; row += STRIPE_COUNT) {
             slots[codes[row] << STRIPE_BITS] += (values[row] << shift) + increment;
             slots[(codes[row + 1] << STRIPE_BITS) + 1] += (values[row + 1] << shift) + increment;
             slots[(codes[row + 2] << STRIPE_BITS) + 2] += (values[row + 2] << shift) + increment;
             slots[(codes[row + 3] << STRIPE_BITS) + 3] += (values[row + 3] << shift) + increment;
         }
-        for (int row = stripedRowCount; row < rowCount; row++) {
+        for (int row = Math.max(firstRow, stripedRowCount); row < rowCount; row++) {
             slots[codes[row] << stripeBits] += (values[row] << shift) + increment;
         }
     }

@@ -4,9 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BinaryVector;
+import com.sonmar.common.batch.DictionaryVector;
 import com.sonmar.common.batch.GrowthLimit;
-import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.batch.ObjectVector;
+import com.sonmar.common.batch.RowCodes;
+import com.sonmar.common.batch.UnboxedDecimals;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.batch.VectorBuilder;
 import com.sonmar.common.type.ByteString;
@@ -49,24 +51,34 @@ final class BoxedExtremumAccumulator implements Accumulator {
 
     @Override
     public void addValues(RowGroups groups, Vector values) {
-        if (!(ObjectVector.getDecimals(values) instanceof ObjectVector.Decimals decimals)
-                || !groups.partitionValues(
-                        decimals.unscaled(),
-                        (group, sorted, start, end) -> addValues(
-                                new int[] {group},
-                                LongVector.of(findExtremum(((LongVector) sorted).values(), start, end))
-                                        .toWideNumeric(decimals.scale())))) {
+        if (values instanceof DictionaryVector encoded
+                && groups.countPairs(
+                        RowCodes.ofDictionary(encoded),
+                        (group, entry, _) -> addValues(
+                                new int[] {group}, encoded.dictionary().selectShared(new int[] {entry}, 1)))) {
+            return;
+        }
+        if (ObjectVector.getUnboxed(values) == null || !groups.partitionValues(values, this::addDecimals)) {
             addValues(groups.getGroups(), values);
         }
     }
 
-    private long findExtremum(long[] values, int start, int end) {
+    /** Boxes only the rows that have the best unscaled value. */
+    private void addDecimals(int group, Vector values, int start, int end) {
+        UnboxedDecimals decimals = requireNonNull(ObjectVector.getUnboxed(values));
+        long[] unscaled = decimals.unscaled().values();
         long orderMask = sign >> 1;
         long minimum = Long.MAX_VALUE;
         for (int row = start; row < end; row++) {
-            minimum = Math.min(minimum, values[row] ^ orderMask);
+            minimum = Math.min(minimum, unscaled[row] ^ orderMask);
         }
-        return minimum ^ orderMask;
+        int addedRow = -1;
+        for (int row = start; row < end; row++) {
+            if ((unscaled[row] ^ orderMask) == minimum && (addedRow < 0 || !decimals.areIdentical(row, addedRow))) {
+                addValues(new int[] {group}, values.select(new int[] {row}, 1));
+                addedRow = row;
+            }
+        }
     }
 
     private void addValues(int[] groups, Vector values) {

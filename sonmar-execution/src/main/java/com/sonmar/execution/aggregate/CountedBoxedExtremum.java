@@ -4,11 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
 import com.google.common.io.ByteArrayDataOutput;
+import com.sonmar.common.batch.DictionaryVector;
 import com.sonmar.common.batch.ObjectVector;
+import com.sonmar.common.batch.UnboxedDecimals;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.batch.VectorBuilder;
 import com.sonmar.common.type.DataType;
-import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.util.Comparator;
 import java.util.NavigableMap;
@@ -51,7 +52,11 @@ final class CountedBoxedExtremum implements GroupState {
 
     @Override
     public boolean tryAddRange(Vector values, int start, int end) {
-        if (!(ObjectVector.getDecimals(values) instanceof ObjectVector.Decimals decimals)) {
+        if (values instanceof DictionaryVector encoded && encoded.dictionary().size() < end - start) {
+            addEntries(encoded, start, end);
+            return true;
+        }
+        if (!(ObjectVector.getUnboxed(values) instanceof UnboxedDecimals decimals)) {
             return false;
         }
         long[] unscaled = decimals.unscaled().values();
@@ -60,15 +65,37 @@ final class CountedBoxedExtremum implements GroupState {
         long bestOmitted = Long.MIN_VALUE;
         for (int row = start; row < end; row++) {
             long value = unscaled[row] ^ orderMask;
-            if (value <= bestOmitted && bestOmitted != Long.MIN_VALUE) {
+            if (value < bestOmitted) {
                 omittedCount++;
-            } else {
-                BigDecimal number = BigDecimal.valueOf(unscaled[row], decimals.scale());
-                addCount(number, 1);
-                bestOmitted = isOmitted(number) ? value : bestOmitted;
+                continue;
             }
+            int runLength = countIdenticalRows(decimals, row, end);
+            Object number = requireNonNull(values.getObject(row));
+            addCount(number, runLength);
+            bestOmitted = isOmitted(number) ? value : bestOmitted;
+            row += runLength - 1;
         }
         return true;
+    }
+
+    private static int countIdenticalRows(UnboxedDecimals decimals, int start, int end) {
+        int row = start + 1;
+        while (row < end && decimals.areIdentical(row, start)) {
+            row++;
+        }
+        return row - start;
+    }
+
+    private void addEntries(DictionaryVector values, int start, int end) {
+        int[] entryCounts = new int[values.dictionary().size()];
+        for (int row = start; row < end; row++) {
+            entryCounts[values.indexes()[row]]++;
+        }
+        for (int entry = 0; entry < entryCounts.length; entry++) {
+            if (entryCounts[entry] > 0) {
+                addCount(requireNonNull(values.dictionary().getObject(entry)), entryCounts[entry]);
+            }
+        }
     }
 
     @Override

@@ -62,11 +62,13 @@ final class CountedLongExtremum implements GroupState {
 
     private void addBlock(long[] bits, int start, int length) {
         long best = Long.MIN_VALUE;
+        long differingBits = 0;
         for (int row = start; row < start + length; row++) {
             best = Math.max(best, bits[row] ^ orderMask);
+            differingBits |= bits[row] ^ bits[start];
         }
-        if (best <= threshold && omittedCount != 0) {
-            omittedCount += length;
+        if (differingBits == 0 || (best <= threshold && omittedCount != 0)) {
+            addCount(best, length);
             return;
         }
         for (int row = start; row < start + length; row++) {

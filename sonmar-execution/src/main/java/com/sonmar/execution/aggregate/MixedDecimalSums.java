@@ -2,7 +2,6 @@ package com.sonmar.execution.aggregate;
 
 import com.sonmar.common.batch.SharedArrays;
 import com.sonmar.common.batch.UnboxedDecimals;
-import com.sonmar.functions.numeric.Numerics;
 import java.math.BigDecimal;
 import java.util.Arrays;
 
@@ -15,7 +14,7 @@ final class MixedDecimalSums {
     private static final int DISPLAY_SCALE = 3;
     private static final int SLOTS_PER_GROUP = 4;
 
-    private static final long FRACTION_BASE = Numerics.getPowerOfTen(UnboxedDecimals.FRACTION_DIGIT_COUNT);
+    private static final long FRACTION_BASE = UnboxedDecimals.FRACTION_BASE;
     private static final long MAX_FRACTION_SUM = Long.MAX_VALUE - FRACTION_BASE;
 
     private final int scale;

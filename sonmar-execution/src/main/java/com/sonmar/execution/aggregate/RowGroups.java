@@ -37,6 +37,11 @@ final class RowGroups {
         void addSum(int group, long count, long sum);
     }
 
+    @FunctionalInterface
+    interface PairConsumer {
+        void addCount(int group, int valueCode, int count);
+    }
+
     RowGroups(RowCodes codes, int @Nullable [] groupsByCode) {
         this.codes = codes;
         this.groupsByCode = groupsByCode;
@@ -86,6 +91,22 @@ final class RowGroups {
         for (int row = 0; row < getRowCount(); row++) {
             counts[rowGroups[row]]++;
         }
+    }
+
+    /** Counts the rows of each pair of a group and one of {@code valueCodes}. Returns false, and does not, if the pairs are too many. */
+    boolean countPairs(RowCodes valueCodes, PairConsumer consumer) {
+        if ((long) codes.codeCount() * valueCodes.codeCount() > getRowCount() / MIN_ROWS_PER_CODE) {
+            return false;
+        }
+        RowCodes pairs = codes.combineWith(valueCodes);
+        BatchSums counts = new BatchSums(pairs, SharedArrays.getPool());
+        for (int pair = 0; pair < pairs.codeCount(); pair++) {
+            if (counts.getCount(pair) > 0) {
+                consumer.addCount(
+                        getGroup(pair / valueCodes.codeCount()), pair % valueCodes.codeCount(), counts.getCount(pair));
+            }
+        }
+        return true;
     }
 
     /** Returns false, without calling {@code consumer}, if the codes are too many or a value is too large. */

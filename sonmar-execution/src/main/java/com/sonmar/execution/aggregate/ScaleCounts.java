@@ -3,6 +3,7 @@ package com.sonmar.execution.aggregate;
 import com.sonmar.common.batch.BinaryVector;
 import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.batch.ObjectVector;
+import com.sonmar.common.batch.RowCodes;
 import com.sonmar.common.batch.SharedArrays;
 import com.sonmar.common.batch.UnboxedDecimals;
 import com.sonmar.common.batch.Vector;
@@ -55,6 +56,15 @@ final class ScaleCounts {
                 : Arrays.stream(((ObjectVector) values).values(), 0, values.size())
                         .mapToLong(value -> ((BigDecimal) value).scale())
                         .toArray();
+        LongVector column = new LongVector(scales, null, values.size());
+        if (values.size() > 0
+                && RowCodes.findOffsets(column, DENSE_SCALE_COUNT) instanceof RowCodes offsets
+                && rowGroups.countPairs(
+                        offsets,
+                        (group, offset, count) ->
+                                addCount(group, (int) scales[0] - offsets.codes()[0] + offset, count))) {
+            return;
+        }
         int[] groups = rowGroups.getGroups();
         for (int row = 0; row < rowGroups.getRowCount(); row++) {
             addCount(groups[row], (int) scales[row], 1);

@@ -22,6 +22,7 @@ import com.sonmar.functions.time.Dates;
 import com.sonmar.functions.time.SqlTimeZone;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -133,6 +134,12 @@ public final class TimeGranules {
                     ? getAlignment(seconds % 60 * SECOND)
                     : NONE;
         }
+        if (call.function().equals("to_char")) {
+            return isShiftedColumn(arguments.getFirst())
+                            && findConstant(arguments.get(1)) instanceof ByteString template
+                    ? findTemplateMicros(template.toString().toUpperCase(Locale.ROOT))
+                    : NONE;
+        }
         if (!isShiftedColumn(arguments.get(1))) {
             return NONE;
         }
@@ -155,6 +162,14 @@ public final class TimeGranules {
             }
             default -> NONE;
         };
+    }
+
+    /** Literal text that looks like a pattern only makes the result shorter. */
+    private static long findTemplateMicros(String template) {
+        if (Stream.of("MS", "US", "FF").anyMatch(template::contains)) {
+            return NONE;
+        }
+        return template.contains("SS") ? SECOND : MINUTE;
     }
 
     /** Returns whether {@code expression} is the column plus whole minutes, whose number is constant in each minute. */

@@ -19,7 +19,7 @@ public final class Numerics {
 
     public static final int MAX_INTEGER_DIGITS = 131_072;
     private static final int MAX_RESULT_SCALE = 1000;
-    private static final int MIN_SIGNIFICANT_DIGITS = 16;
+    public static final int MIN_SIGNIFICANT_DIGITS = 16;
     /** PostgreSQL stores a numeric in base 10,000, and its scale rules count in those digits. */
     public static final int GROUP_DIGITS = 4;
 
@@ -196,8 +196,8 @@ public final class Numerics {
     }
 
     /** Returns the scale of an inexact result whose leading digit has about the decimal exponent {@code weight}. */
-    public static int selectScale(int weight, int inputScale) {
-        return Math.min(Math.max(MIN_SIGNIFICANT_DIGITS - weight, Math.max(inputScale, 0)), MAX_RESULT_SCALE);
+    static int selectScale(int weight, int inputScale) {
+        return Math.clamp(Math.max(MIN_SIGNIFICANT_DIGITS - weight, inputScale), 0, MAX_RESULT_SCALE);
     }
 
     /** Returns the base-10,000 exponent of the leading digit group. */

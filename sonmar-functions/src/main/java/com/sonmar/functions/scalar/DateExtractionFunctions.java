@@ -9,6 +9,7 @@ import static com.sonmar.common.type.DataType.TIME;
 import static com.sonmar.common.type.DataType.TIMESTAMP;
 import static com.sonmar.common.type.DataType.TIMESTAMPTZ;
 
+import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Interval;
@@ -72,7 +73,10 @@ final class DateExtractionFunctions {
         if (field == DateField.EPOCH) {
             kernel = type.equals(INTERVAL)
                     ? Kernels.mapRows(DOUBLE, row -> toSeconds(row.getInterval(0)))
-                    : Kernels.mapLongsToDoubles(micros -> micros / 1e6);
+                    : Kernels.withFallback(
+                            (arguments, _) ->
+                                    LongKernels.convertToDoubles((LongVector) arguments[arguments.length - 1], 6),
+                            Kernels.mapLongsToDoubles(micros -> micros / 1e6));
         } else {
             double unit = Numerics.getPowerOfTen(getResultType(field, type).scale());
             kernel = Kernels.chain(createKernel(field, type, site), Kernels.mapLongsToDoubles(value -> {
@@ -97,8 +101,12 @@ final class DateExtractionFunctions {
             return Kernels.mapRows(resultType, row -> extractFromInterval(field, row.getInterval(0)));
         }
         if (field == DateField.EPOCH) {
-            return Kernels.mapLongs(
-                    type.equals(DATE) ? day -> day * 86_400 : micros -> Numerics.checkRange(micros, resultType));
+            return type.equals(DATE)
+                    ? Kernels.mapLongs(day -> day * 86_400)
+                    : Kernels.withFallback(
+                            (arguments, _) ->
+                                    DecimalKernels.canHold(resultType, (LongVector) arguments[0]) ? arguments[0] : null,
+                            Kernels.mapLongs(micros -> Numerics.checkRange(micros, resultType)));
         }
         if (type.equals(DATE)) {
             return Kernels.mapLongs(

@@ -23,9 +23,13 @@ public final class DecimalKernels {
     /** Two operands, and their unscaled values at the larger {@code scale}. */
     private record Aligned(
             UnboxedDecimals left, UnboxedDecimals right, LongVector first, LongVector second, int scale) {
+        boolean hasFractions() {
+            return left.fractions() != null || right.fractions() != null;
+        }
+
         static @Nullable Aligned find(Vector[] arguments) {
-            if (findShort(arguments[0]) instanceof UnboxedDecimals left
-                    && findShort(arguments[1]) instanceof UnboxedDecimals right) {
+            if (ObjectVector.getUnboxed(arguments[0]) instanceof UnboxedDecimals left
+                    && ObjectVector.getUnboxed(arguments[1]) instanceof UnboxedDecimals right) {
                 int scale = Math.max(left.scale(), right.scale());
                 if (raiseScale(left, scale) instanceof LongVector first
                         && raiseScale(right, scale) instanceof LongVector second) {
@@ -45,12 +49,17 @@ public final class DecimalKernels {
 
     /** Returns the unscaled values at {@code scale}, which is at least that of {@code decimals}. */
     public static @Nullable LongVector raiseScale(UnboxedDecimals decimals, int scale) {
-        return LongKernels.shiftDigits(decimals.unscaled(), (long) scale - decimals.scale(), RoundingMode.DOWN);
+        return decimals.fractions() != null && scale != decimals.scale()
+                ? null
+                : LongKernels.shiftDigits(decimals.unscaled(), (long) scale - decimals.scale(), RoundingMode.DOWN);
     }
 
     static @Nullable Vector multiplyValues(Vector[] arguments) {
-        if (!(findShort(arguments[0]) instanceof UnboxedDecimals left)
-                || !(findShort(arguments[1]) instanceof UnboxedDecimals right)
+        int shortIndex = findShort(arguments[1]) == null ? 0 : 1;
+        if (!(ObjectVector.getUnboxed(arguments[1 - shortIndex]) instanceof UnboxedDecimals left)
+                || !(findShort(arguments[shortIndex]) instanceof UnboxedDecimals right)
+                || (left.fractions() != null
+                        && LongKernels.countBits(right.unscaled()) > FractionKernels.MAX_FACTOR_BIT_COUNT)
                 || left.scale() + right.scale() > Numerics.MAX_SCALE
                 || LongKernels.countBits(left.unscaled()) + LongKernels.countBits(right.unscaled())
                         > LongKernels.MAX_BIT_COUNT) {
@@ -61,11 +70,13 @@ public final class DecimalKernels {
         if (scales != null && LongSummary.of(scales).max() > Numerics.MAX_SCALE) {
             return null;
         }
+        LongVector products = LongKernels.multiplyValues(left.unscaled(), right.unscaled());
+        long[] fractions = left.fractions() == null
+                ? null
+                : FractionKernels.multiplyFractions(
+                        left.fractions(), right.unscaled().values(), products);
         return new UnboxedDecimals(
-                        LongKernels.multiplyValues(left.unscaled(), right.unscaled()),
-                        left.scale() + right.scale(),
-                        scales == null ? null : scales.values(),
-                        null)
+                        products, left.scale() + right.scale(), scales == null ? null : scales.values(), fractions)
                 .toVector();
     }
 
@@ -78,23 +89,38 @@ public final class DecimalKernels {
                 : LongKernels.selectExtremes(
                                 ComparisonOperator.GREATER, getScales(operands.left), getScales(operands.right))
                         .values();
-        return new UnboxedDecimals(
-                        LongKernels.addMultiples(operands.first, 1, operands.second, rightSign),
-                        operands.scale,
-                        scales,
-                        null)
-                .toVector();
+        LongVector sums = LongKernels.addMultiples(operands.first, 1, operands.second, rightSign);
+        long[] fractions = null;
+        if (operands.hasFractions()) {
+            fractions = LongKernels.addMultiples(
+                            FractionKernels.getFractions(operands.left),
+                            1,
+                            FractionKernels.getFractions(operands.right),
+                            rightSign)
+                    .values();
+            FractionKernels.normalizeFractions(sums, fractions);
+        }
+        return new UnboxedDecimals(sums, operands.scale, scales, fractions).toVector();
     }
 
     static @Nullable Vector compareValues(ComparisonOperator operator, Vector[] arguments) {
-        return Aligned.find(arguments) instanceof Aligned operands
-                ? LongKernels.compareValues(operator, operands.first, operands.second)
-                : null;
+        if (!(Aligned.find(arguments) instanceof Aligned operands)) {
+            return null;
+        }
+        LongVector results = LongKernels.compareValues(operator, operands.first, operands.second);
+        if (!operands.hasFractions()) {
+            return results;
+        }
+        LongVector ties = LongKernels.compareValues(ComparisonOperator.EQUAL, operands.first, operands.second);
+        LongVector tieResults = LongKernels.compareValues(
+                operator, FractionKernels.getFractions(operands.left), FractionKernels.getFractions(operands.right));
+        return new LongVector(
+                LongKernels.blendValues(ties, tieResults.values(), results.values()), results.nulls(), results.size());
     }
 
     /** Like {@link LongKernels#selectExtremes}. Of equal values, the result has the first one's display scale. */
     static @Nullable Vector selectExtremes(ComparisonOperator operator, Vector[] arguments) {
-        if (!(Aligned.find(arguments) instanceof Aligned operands)) {
+        if (!(Aligned.find(arguments) instanceof Aligned operands) || operands.hasFractions()) {
             return null;
         }
         long[] scales = LongKernels.blendValues(
@@ -121,15 +147,13 @@ public final class DecimalKernels {
     static @Nullable Vector roundValues(
             Vector vector, DataType source, long scale, RoundingMode mode, DataType target) {
         UnboxedDecimals decimals = findUnboxed(vector, source);
-        // Only the first dropped digit decides these modes.
         if (decimals == null
                 || scale > Numerics.MAX_SCALE
-                || (decimals.fractions() != null
-                        && !(scale < decimals.scale()
-                                && (mode == RoundingMode.HALF_UP || mode == RoundingMode.DOWN)))) {
+                || (decimals.fractions() != null && scale > decimals.scale() - 2)) {
             return null;
         }
-        LongVector rounded = LongKernels.shiftDigits(decimals.unscaled(), scale - decimals.scale(), mode);
+        LongVector rounded =
+                LongKernels.shiftDigits(FractionKernels.roundToOdd(decimals), scale - decimals.scale(), mode);
         if (rounded != null && scale < 0) {
             rounded = LongKernels.shiftDigits(rounded, -scale, mode);
         }
@@ -147,7 +171,27 @@ public final class DecimalKernels {
                 : null;
     }
 
-    private static boolean canHold(DataType type, LongVector unscaled) {
+    /** Computes {@code width_bucket} with constant bounds. */
+    static @Nullable Vector findWidthBuckets(Vector[] arguments, long bucketCount) {
+        if (arguments[0].size() == 0
+                || !(addValues(arguments, -1) instanceof Vector offsets)
+                || !(multiplyValues(new Vector[] {offsets, ((LongVector) arguments[3]).toWideNumeric(0)})
+                        instanceof Vector dividends)
+                || !(addValues(new Vector[] {arguments[2], arguments[1]}, -1) instanceof Vector widths)
+                || !(Aligned.find(new Vector[] {dividends, widths}) instanceof Aligned operands)
+                || !(LongKernels.divideValues(operands.first, operands.second.values()[0], RoundingMode.FLOOR)
+                        instanceof LongVector buckets)) {
+            return null;
+        }
+        long[] indexes = buckets.values();
+        for (int i = 0; i < buckets.size(); i++) {
+            indexes[i] = Math.min(Math.max(indexes[i], -1), bucketCount) + 1;
+        }
+        return buckets;
+    }
+
+    /** May return false although {@code type} holds every value. */
+    static boolean canHold(DataType type, LongVector unscaled) {
         return type.getRepresentation() != Representation.LONG
                 || LongKernels.combineMagnitudes(unscaled.values(), unscaled.size()) < Numerics.getMaximum(type);
     }

@@ -9,7 +9,7 @@ import java.util.function.DoubleBinaryOperator;
 final class DoubleKernels {
     private DoubleKernels() {}
 
-    /** Returns the kernel of the operator {@code symbol}. Only a result that is zero or not finite is passed to {@code checkedOperator}, which may fail. */
+    /** Returns the kernel of the operator {@code symbol}. Only a row that may have overflowed or underflowed is passed to {@code checkedOperator}, which may fail. */
     static Kernel createOperator(String symbol, DoubleBinaryOperator checkedOperator) {
         Loop loop = switch (symbol) {
             case "+" -> DoubleKernels::addValues;
@@ -24,9 +24,9 @@ final class DoubleKernels {
             double[] right = Kernels.getDoubles(arguments[1]);
             double[] results = SharedArrays.getPool().takeDoubles(count);
             loop.run(left, right, results, count);
-            for (int i = findDoubtfulResult(results, 0, count);
+            for (int i = findDoubtfulResult(left, right, results, 0, count);
                     i < count;
-                    i = findDoubtfulResult(results, i + 1, count)) {
+                    i = findDoubtfulResult(left, right, results, i + 1, count)) {
                 if (nulls == null || !nulls[i]) {
                     results[i] = checkedOperator.applyAsDouble(left[i], right[i]);
                 }
@@ -50,13 +50,20 @@ final class DoubleKernels {
         void run(double[] left, double[] right, double[] results, int count);
     }
 
-    private static int findDoubtfulResult(double[] results, int start, int end) {
+    private static int findDoubtfulResult(double[] left, double[] right, double[] results, int start, int end) {
         for (int i = start; i < end; i++) {
-            if (results[i] == 0 || !Double.isFinite(results[i])) {
+            long result = getMagnitudeBits(results[i]);
+            // Sign bits avoid a branch on zeros, which are common and unpredictable.
+            long underflow = (result - 1) & -getMagnitudeBits(left[i]) & -getMagnitudeBits(right[i]);
+            if ((underflow | (getMagnitudeBits(Double.MAX_VALUE) - result)) < 0) {
                 return i;
             }
         }
         return end;
+    }
+
+    private static long getMagnitudeBits(double value) {
+        return Double.doubleToRawLongBits(value) & Long.MAX_VALUE;
     }
 
     private static void addValues(double[] left, double[] right, double[] results, int count) {

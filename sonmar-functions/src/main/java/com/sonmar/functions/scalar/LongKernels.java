@@ -69,7 +69,13 @@ final class LongKernels {
     }
 
     static LongVector computeMagnitudes(LongVector vector) {
-        return selectExtremes(ComparisonOperator.GREATER, vector, negateValues(vector));
+        LongVector output = createOutput(vector);
+        long[] values = vector.values();
+        long[] results = output.values();
+        for (int i = 0; i < output.size(); i++) {
+            results[i] = Math.abs(values[i]);
+        }
+        return output;
     }
 
     /** Returns the {@code GREATER} or the {@code LESS} of each pair, and NULL if either is. */

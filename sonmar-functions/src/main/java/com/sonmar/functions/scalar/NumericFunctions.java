@@ -107,8 +107,7 @@ public final class NumericFunctions {
         registry.define("width_bucket")
                 .withParameters(NUMERIC, NUMERIC, NUMERIC, INTEGER)
                 .withResult(INTEGER)
-                .implementBoxed(row ->
-                        computeWidthBucket(row.getDecimal(0), row.getDecimal(1), row.getDecimal(2), row.getLong(3)));
+                .implement(NumericFunctions::createWidthBucketKernel);
     }
 
     private static void defineSum(
@@ -322,6 +321,20 @@ public final class NumericFunctions {
     private static BigDecimal checkDivisor(BigDecimal divisor) {
         IntegerFunctions.checkDivisor(divisor.signum());
         return divisor;
+    }
+
+    private static Kernel createWidthBucketKernel(CallSite site) {
+        Kernel general = Kernels.mapRows(
+                INTEGER,
+                row -> computeWidthBucket(row.getDecimal(0), row.getDecimal(1), row.getDecimal(2), row.getLong(3)));
+        return site.findConstant(1) != null
+                        && site.findConstant(2) != null
+                        && site.findConstant(3) instanceof Long bucketCount
+                        && bucketCount > 0
+                        && bucketCount < Integer.MAX_VALUE
+                ? Kernels.withFallback(
+                        (arguments, _) -> DecimalKernels.findWidthBuckets(arguments, bucketCount), general)
+                : general;
     }
 
     private static long computeWidthBucket(BigDecimal value, BigDecimal first, BigDecimal last, long bucketCount) {
