@@ -75,6 +75,7 @@ public final class GatewayNode implements RoleService {
         Archive archive = new Archive(objectStore);
         coordinator = Coordinator.start(metadata, context.rpcClient(), log, archive, queryMemory, settings);
         writeService = new LogWriteService(log, coordinator.getCutResolver(), coordinator.getQueryRunner(), settings);
+        context.meterRegistry().gauge("sonmar.write.queued", writeService, LogWriteService::getQueuedCount);
         readinessProbe = new ReadinessProbe(coordinator.getCutResolver(), metadata.getMembership());
         SystemTables systemTables = new SystemTables();
         new ClusterTables(metadata, context.rpcClient()).registerTables(systemTables);

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** Evaluates and validates each command when it is added, and appends the resulting parts at the commit. */
 final class BufferedTransaction implements WriteTransaction {
     private final WriteContext context;
+    private final WriteAdmission.Permit permit;
     private final WriteMemoryPool.Reservation memory;
     private final WriteOutcome outcome = new WriteOutcome();
     private final List<BufferedWrite> writes = new ArrayList<>();
@@ -36,8 +37,9 @@ final class BufferedTransaction implements WriteTransaction {
     private record TableWrites(
             TableDefinition firstDefinition, BufferedRows indexedRows, Deque<BufferedWrite> unindexedWrites) {}
 
-    BufferedTransaction(WriteContext context, WriteMemoryPool.Reservation memory) {
+    BufferedTransaction(WriteContext context, WriteAdmission.Permit permit, WriteMemoryPool.Reservation memory) {
         this.context = context;
+        this.permit = permit;
         this.memory = memory;
     }
 
@@ -100,13 +102,14 @@ final class BufferedTransaction implements WriteTransaction {
         writes.clear();
         writesByTableId.clear();
         memory.close();
+        permit.close();
     }
 
     private List<Long> appendWrites(BufferedWrite.CountChange countChange) {
         checkState(usable, "the transaction has failed or ended");
         usable = false;
         try {
-            writes.forEach(BufferedWrite::getParts);
+            waitForWindow();
             List<Long> rowCounts = new ArrayList<>();
             for (BufferedWrite write : writes) {
                 rowCounts.addAll(write.append(countChange));
@@ -117,12 +120,26 @@ final class BufferedTransaction implements WriteTransaction {
         }
     }
 
+    private void waitForWindow() {
+        if (writes.isEmpty()) {
+            return;
+        }
+        permit.resumeComputing();
+        permit.acquireWindow(writes.stream()
+                .mapToLong(write -> Part.sumSizes(write.getParts()))
+                .sum());
+        if (!writes.stream().allMatch(UnconditionalWrite.class::isInstance)) {
+            // After a conflict it waits for workers and for other writers, which must not delay plain appends.
+            permit.close();
+        }
+    }
+
     private long addCommand(
             WriteCommand command, WriteOptions options, @Nullable IdempotentRequest request, CutEvaluator cut) {
         TableDefinition table = command.table();
         String timeZone = options.timeZone();
         if (command instanceof WriteCommand.Load load) {
-            return addRows(table, request, output -> StatementRows.readInput(load, timeZone, memory, output));
+            return addRows(table, request, new LoadReader(load, timeZone, permit, memory));
         }
         KeyedStatement keyed = StatementRows.createKeyedStatement(command, memory);
         checkReads(command);

@@ -19,6 +19,7 @@ public final class LogWriteService implements WriteService {
             Thread.ofPlatform().name("ingest-encoder-", 0).daemon().factory());
     private final WriteContext context;
     private final WriteMemoryPool memory;
+    private final WriteAdmission admission;
 
     public LogWriteService(LogClient log, CutResolver cuts, QueryRunner queries, Settings settings) {
         context = new WriteContext(
@@ -32,11 +33,18 @@ public final class LogWriteService implements WriteService {
                 encoders,
                 settings.get(IngestSettings.CONFLICT_TIMEOUT));
         memory = new WriteMemoryPool(settings);
+        admission = new WriteAdmission(settings, System::nanoTime);
+    }
+
+    /** Returns the number of writes that wait for a core, for memory or for the log. */
+    public int getQueuedCount() {
+        return admission.getQueuedCount();
     }
 
     @Override
     public WriteTransaction beginTransaction() {
-        return new BufferedTransaction(context, memory.createReservation());
+        WriteAdmission.Permit permit = admission.createPermit();
+        return new BufferedTransaction(context, permit, memory.createReservation(permit));
     }
 
     /**
@@ -50,13 +58,16 @@ public final class LogWriteService implements WriteService {
         long routingSeed = Hashing.murmur3_128()
                 .hashUnencodedChars(batch.part() + batch.idempotencyKey())
                 .asLong();
-        try (WriteMemoryPool.Reservation reservation = memory.createReservation()) {
+        try (WriteAdmission.Permit permit = admission.createPermit();
+                WriteMemoryPool.Reservation reservation = memory.createReservation(permit)) {
             PartBuilder builder =
                     new PartBuilder(table, context.log().getShardCount(), routingSeed, encoders, reservation);
+            List<Part> parts = builder.splitWithoutChunks(rows);
+            permit.acquireWindow(Part.sumSizes(parts));
             PartAppender.appendAll(
                     context,
                     table,
-                    builder.splitWithoutChunks(rows).stream()
+                    parts.stream()
                             .map(part -> new PartAppender.Append(part, batch, null, null))
                             .toList(),
                     new WriteOutcome());

@@ -3,6 +3,7 @@ package com.sonmar.ingest;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.log.entry.BucketRouter;
 import com.sonmar.log.entry.RowChanges;
+import java.util.List;
 
 /** The rows of a write that go to one shard in one log entry. */
 sealed interface Part {
@@ -18,6 +19,10 @@ sealed interface Part {
     RowChanges getChanges();
 
     long getSizeInBytes();
+
+    static long sumSizes(List<Part> parts) {
+        return parts.stream().mapToLong(Part::getSizeInBytes).sum();
+    }
 
     /** A part that is encoded when it is sent, so that it can share an entry with others. */
     record Unencoded(TableDefinition table, int shard, RowChanges changes, long[] keyHashes) implements Part {

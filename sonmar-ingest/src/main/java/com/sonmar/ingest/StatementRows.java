@@ -1,18 +1,12 @@
 package com.sonmar.ingest;
 
-import com.sonmar.common.concurrent.Futures;
-import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.ingest.format.InputRows;
-import com.sonmar.ingest.format.RowReader;
-import java.io.IOException;
 import java.util.HashSet;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Produces the validated rows of each kind of command. */
@@ -45,30 +39,6 @@ final class StatementRows {
         return action == null || !table.isKeyed() || InsertOnConflict.replacesWholeRow(table, action)
                 ? null
                 : new InsertOnConflict(table, source, action, memory);
-    }
-
-    static long readInput(
-            WriteCommand.Load load, String timeZone, WriteMemoryPool.Reservation memory, Consumer<InputRows> output) {
-        RowValidator validator = new RowValidator(load.table());
-        AtomicLong readerBytes = new AtomicLong();
-        LongConsumer reserveMemory = bytes -> {
-            memory.reserve(bytes);
-            readerBytes.addAndGet(bytes);
-        };
-        try (RowReader reader = RowReader.open(load.format(), load.input(), load.table(), timeZone, reserveMemory)) {
-            for (InputRows rows = reader.readNext(); rows != null; rows = reader.readNext()) {
-                Futures.checkInterrupted();
-                output.accept(validator.validate(rows));
-            }
-        } catch (IOException e) {
-            Futures.checkInterrupted();
-            throw new SonmarException(
-                    SqlState.CONNECTION_FAILURE,
-                    "could not read the input after row " + validator.getRowCount() + ": " + e,
-                    e);
-        }
-        memory.release(readerBytes.get());
-        return validator.getRowCount();
     }
 
     /** Evaluates an INSERT for which {@link #createKeyedStatement} returns null. */

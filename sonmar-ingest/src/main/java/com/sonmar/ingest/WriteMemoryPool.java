@@ -32,13 +32,18 @@ final class WriteMemoryPool {
         timeout = settings.get(IngestSettings.MEMORY_TIMEOUT);
     }
 
-    Reservation createReservation() {
-        return new Reservation();
+    Reservation createReservation(WriteAdmission.Permit permit) {
+        return new Reservation(permit);
     }
 
     /** The memory of one request. */
     final class Reservation implements AutoCloseable {
+        private final WriteAdmission.Permit permit;
         private long heldBytes;
+
+        private Reservation(WriteAdmission.Permit permit) {
+            this.permit = permit;
+        }
 
         /** Blocks until the memory is available. */
         void reserve(long bytes) {
@@ -49,11 +54,9 @@ final class WriteMemoryPool {
             }
             lock.lock();
             try {
-                waitForMemory(bytes);
-                usedPoolBytes += largeRequest == this ? 0 : bytes;
-                heldBytes += bytes;
-            } catch (InterruptedException e) {
-                throw Futures.toCancellation(e);
+                if (!tryReserve(bytes)) {
+                    permit.runMemoryWait(() -> waitForMemory(bytes));
+                }
             } finally {
                 lock.unlock();
             }
@@ -78,21 +81,34 @@ final class WriteMemoryPool {
             release(heldBytes);
         }
 
-        private void waitForMemory(long bytes) throws InterruptedException {
+        private boolean tryReserve(long bytes) {
             long limit = heldBytes + bytes <= SMALL_REQUEST_BYTES ? poolBytes : poolBytes - poolBytes / 8;
-            long remainingNanos = timeout.toNanos();
-            while (largeRequest != this && usedPoolBytes + bytes > limit) {
-                if (largeRequest == null) {
-                    largeRequest = this;
-                    usedPoolBytes -= heldBytes;
-                    released.signalAll();
-                } else if (remainingNanos > 0) {
-                    remainingNanos = released.awaitNanos(remainingNanos);
-                } else {
-                    throw SqlState.OUT_OF_MEMORY.toException(
-                            "other writes held the gateway's %d bytes of %s for %d ms; retry later",
-                            poolBytes, IngestSettings.MEMORY.key(), timeout.toMillis());
+            if (largeRequest != this && usedPoolBytes + bytes > limit) {
+                if (largeRequest != null) {
+                    return false;
                 }
+                largeRequest = this;
+                usedPoolBytes -= heldBytes;
+                released.signalAll();
+            }
+            usedPoolBytes += largeRequest == this ? 0 : bytes;
+            heldBytes += bytes;
+            return true;
+        }
+
+        private void waitForMemory(long bytes) {
+            try {
+                long remainingNanos = timeout.toNanos();
+                while (!tryReserve(bytes)) {
+                    if (remainingNanos <= 0) {
+                        throw SqlState.OUT_OF_MEMORY.toException(
+                                "other writes held the gateway's %d bytes of %s for %d ms; retry later",
+                                poolBytes, IngestSettings.MEMORY.key(), timeout.toMillis());
+                    }
+                    remainingNanos = released.awaitNanos(remainingNanos);
+                }
+            } catch (InterruptedException e) {
+                throw Futures.toCancellation(e);
             }
         }
     }

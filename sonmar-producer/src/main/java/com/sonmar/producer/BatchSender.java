@@ -19,6 +19,10 @@ import java.util.concurrent.ThreadLocalRandom;
 /** Posts one batch at a time, and retries it on the next gateway under the same idempotency key. */
 final class BatchSender {
     private static final long MAX_BACKOFF_MILLIS = 2000;
+    private static final long MIN_OVERLOAD_BACKOFF_MILLIS = 1000;
+
+    /** With SQLSTATE class 53 the cluster lacks a resource, and has written nothing. */
+    private static final String OVERLOAD_ERROR_PREFIX = "{\"error\":{\"code\":\"53";
 
     private final HttpClient client;
     private final List<HttpRequest.Builder> requestTemplates = new ArrayList<>();
@@ -71,7 +75,11 @@ final class BatchSender {
                     // privilege.
                     throw new DeliveryException(mayBeWritten ? Outcome.UNKNOWN : classifyRefusal(status), failure);
                 }
-                mayBeWritten |= status >= HttpURLConnection.HTTP_INTERNAL_ERROR;
+                if (response.body().startsWith(OVERLOAD_ERROR_PREFIX)) {
+                    backoffMillis = Math.max(backoffMillis, MIN_OVERLOAD_BACKOFF_MILLIS);
+                } else {
+                    mayBeWritten |= status >= HttpURLConnection.HTTP_INTERNAL_ERROR;
+                }
             } catch (IOException e) {
                 failure = request.uri() + " failed: " + e;
                 mayBeWritten |= !(e instanceof ConnectException);

@@ -109,6 +109,9 @@ public final class HttpApi implements HttpHandler {
         if (HttpFailure.getStatus(error) == HttpURLConnection.HTTP_UNAUTHORIZED) {
             exchange.getResponseHeaders().set("WWW-Authenticate", BasicAuthentication.CHALLENGE);
         }
+        if (error.getState() == SqlState.INSUFFICIENT_RESOURCES) {
+            exchange.getResponseHeaders().set("Retry-After", "1");
+        }
         if (isIcebergRequest(exchange)) {
             return IcebergCatalog.createErrorReply(error);
         }

@@ -99,6 +99,27 @@ class EventProducerTest {
         }
     }
 
+    @Test
+    void anOverloadedGatewayIsRetriedAfterADelayAndHasWrittenNothing() throws Exception {
+        proxy = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0, "/", exchange -> {
+            try (exchange) {
+                requestCount.incrementAndGet();
+                exchange.sendResponseHeaders(503, 0);
+                exchange.getResponseBody().write("{\"error\":{\"code\":\"53000\"}}".getBytes(StandardCharsets.UTF_8));
+            }
+        });
+        proxy.start();
+        try (EventProducer producer = new EventProducer(
+                getProxyUris(),
+                "events",
+                new ProducerOptions().setTimeouts(Duration.ofMinutes(1), Duration.ofMillis(400)))) {
+            producer.sendEvent("{}");
+            assertThat(catchThrowableOfType(DeliveryException.class, producer::flushEvents))
+                    .returns(Outcome.NOT_WRITTEN, DeliveryException::getOutcome);
+        }
+        assertThat(requestCount).hasValueBetween(1, 2);
+    }
+
     /** Forwards every request, and closes the connection without a reply if {@code losesReply} accepts its number. */
     private List<URI> startProxy(IntPredicate losesReply) throws IOException {
         proxy = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0, "/", exchange -> {
@@ -118,6 +139,10 @@ class EventProducerTest {
             }
         });
         proxy.start();
+        return getProxyUris();
+    }
+
+    private List<URI> getProxyUris() {
         return List.of(URI.create("http://127.0.0.1:" + proxy.getAddress().getPort()));
     }
 }

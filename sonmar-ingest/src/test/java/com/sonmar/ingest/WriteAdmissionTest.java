@@ -1,0 +1,165 @@
+package com.sonmar.ingest;
+
+import static com.sonmar.ingest.WriteAdmission.MIN_QUEUE_LIMIT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.sonmar.common.error.SqlState;
+import com.sonmar.common.settings.Settings;
+import com.sonmar.ingest.format.InputFormat;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class WriteAdmissionTest extends WriteFixture {
+    private static final int WINDOW_WRITE_COUNT = 8;
+
+    private final Settings settings =
+            new Settings(Map.of("ingest.cores", "1", "ingest.max-in-flight-size", "64KiB", "ingest.memory", "64KiB"));
+    private final LogWriteService limited = new LogWriteService(cluster, cluster, cluster, settings);
+    private final ExecutorService clients = Executors.newVirtualThreadPerTaskExecutor();
+    private final CompletableFuture<Void> resumed = new CompletableFuture<>();
+    private final AtomicInteger appendCount = new AtomicInteger();
+    private final List<Future<Long>> results = new ArrayList<>();
+
+    @AfterEach
+    void stopClients() {
+        resumed.complete(null);
+        clients.shutdownNow();
+        limited.close();
+    }
+
+    @Test
+    void aStalledLogQueuesStatementsAndRefusesExcessLoadsUntilItResumes() throws Exception {
+        fillWindow();
+        startWrite(createInsert(UNBUCKETED, null, 1, 1));
+        waitUntilQueued(1);
+        startLoads(MIN_QUEUE_LIMIT - 1, 1);
+        waitUntilQueued(MIN_QUEUE_LIMIT);
+
+        assertFails(SqlState.INSUFFICIENT_RESOURCES, () -> limited.execute(createLoad(UNBUCKETED, 5), WITH_KEY))
+                .hasMessageContaining("ingest.max-queue-delay");
+        startWrite(createInsert(UNBUCKETED, null, 1, 1));
+        waitUntilQueued(MIN_QUEUE_LIMIT + 1);
+        assertThat(appendCount).hasValue(WINDOW_WRITE_COUNT);
+
+        resumed.complete(null);
+        for (Future<Long> result : results) {
+            assertThat(result.get()).isEqualTo(1);
+        }
+        assertThat(limited.execute(createLoad(UNBUCKETED, 2), WITH_KEY)).isEqualTo(2);
+        assertThat(cluster.readRows(UNBUCKETED)).hasSize(results.size() + 2);
+    }
+
+    @Test
+    void aCanceledWriteLeavesTheQueueWithoutWriting() {
+        fillWindow();
+        startWrite(createInsert(UNBUCKETED, null, 1, 1));
+        waitUntilQueued(1);
+        results.getLast().cancel(true);
+        waitUntilQueued(0);
+        resumed.complete(null);
+        clients.close();
+        assertThat(cluster.readRows(UNBUCKETED)).hasSize(WINDOW_WRITE_COUNT);
+    }
+
+    @Test
+    void aStalledClientAndAnOpenTransactionHoldNoCore() {
+        CompletableFuture<Void> readStarted = new CompletableFuture<>();
+        InputStream stalledInput = new InputStream() {
+            @Override
+            public int read() {
+                readStarted.complete(null);
+                resumed.join();
+                return -1;
+            }
+
+            @Override
+            public int read(byte[] target, int offset, int length) {
+                return read();
+            }
+        };
+        startWrite(new WriteCommand.Load(UNBUCKETED, new InputFormat.JsonLines(), stalledInput));
+        readStarted.join();
+        try (WriteTransaction open = limited.beginTransaction()) {
+            open.add(createLoad(UNBUCKETED, 1), NO_KEY);
+            assertThat(limited.execute(createLoad(UNBUCKETED, 3), NO_KEY)).isEqualTo(3);
+        }
+    }
+
+    @Test
+    void loadsThatWaitForMemoryCountAsQueued() {
+        try (WriteTransaction large = limited.beginTransaction()) {
+            large.add(createLoad(UNBUCKETED, 3000), NO_KEY);
+            startLoads(MIN_QUEUE_LIMIT, 3000);
+            waitUntilQueued(MIN_QUEUE_LIMIT);
+            await().untilAsserted(() -> assertThat(
+                            clients.submit(() -> limited.execute(createLoad(UNBUCKETED, 3000), NO_KEY)))
+                    .failsWithin(1, TimeUnit.SECONDS)
+                    .withThrowableThat()
+                    .withMessageContaining("overloaded"));
+        }
+        clients.close();
+        assertThat(results).extracting(Future::resultNow).containsOnly(3000L);
+    }
+
+    @Test
+    void theQueueLimitFollowsTheRecentThroughput() {
+        AtomicLong nanos = new AtomicLong();
+        WriteAdmission admission = new WriteAdmission(settings, nanos::get);
+        int startedCount = 2 * MIN_QUEUE_LIMIT;
+        try (WriteAdmission.Permit running = admission.createPermit()) {
+            for (int count = 0; count < startedCount; count++) {
+                running.acquireCore(true);
+            }
+            for (int count = 1; count < startedCount; count++) {
+                clients.execute(() -> {
+                    try (WriteAdmission.Permit permit = admission.createPermit()) {
+                        permit.acquireCore(true);
+                    }
+                });
+            }
+            await().until(() -> admission.getQueuedCount() == startedCount - 1);
+            nanos.set(TimeUnit.SECONDS.toNanos(1));
+            assertFails(
+                    SqlState.INSUFFICIENT_RESOURCES,
+                    () -> admission.createPermit().acquireCore(true));
+        }
+        clients.close();
+    }
+
+    private void fillWindow() {
+        cluster.appendHandler = request -> {
+            appendCount.incrementAndGet();
+            return resumed.thenCompose(_ -> cluster.log.append(request));
+        };
+        startLoads(WINDOW_WRITE_COUNT, 1);
+        await().until(() -> appendCount.get() == WINDOW_WRITE_COUNT);
+    }
+
+    private void startLoads(int loadCount, int rowCount) {
+        for (int count = 0; count < loadCount; count++) {
+            startWrite(createLoad(UNBUCKETED, rowCount));
+        }
+    }
+
+    /** The idempotency key keeps the write from sharing an entry. */
+    private void startWrite(WriteCommand command) {
+        WriteOptions options = new WriteOptions("UTC", "write-" + results.size());
+        results.add(clients.submit(() -> limited.execute(command, options)));
+    }
+
+    private void waitUntilQueued(int expectedCount) {
+        await().until(() -> limited.getQueuedCount() == expectedCount);
+    }
+}
