@@ -1,5 +1,6 @@
 package com.sonmar.incremental.segment;
 
+import com.google.common.math.LongMath;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.execution.fragment.Fragment;
 import com.sonmar.execution.fragment.FragmentExecutor;
@@ -9,7 +10,9 @@ import com.sonmar.incremental.request.CacheRequest;
 import com.sonmar.incremental.request.CacheResult;
 import com.sonmar.incremental.request.ChangeWindow;
 import com.sonmar.incremental.request.Positions;
+import com.sonmar.incremental.time.TimeColumn;
 import com.sonmar.incremental.time.TimeRanges;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -21,6 +24,9 @@ final class DeltaEvaluator {
     private static final int SEGMENT_COST = 1000;
 
     private static final int TASK_COST = 1_000_000;
+
+    /** A bound that has moved finds its rows resident through a minute without the object store. */
+    private static final Duration MOVING_BOUND_LOOKAHEAD = Duration.ofSeconds(90);
 
     private final SegmentStore store;
     private final CacheRequest.Delta request;
@@ -51,8 +57,20 @@ final class DeltaEvaluator {
         Optional<CacheOutcome> miss = planAdditions().or(this::planRemoval);
         if (miss.isEmpty() || miss.get() == CacheOutcome.COLD) {
             store.getLoader().prefetchTimes(describeRows(request.upcomingTimes(), fragment));
+            if (request.removal() instanceof CacheRequest.Removal removal) {
+                prefetchBeyond(removal.rows().times().unite(request.addedTimes()), fragment);
+            }
         }
         return miss.map(CacheResult::of).orElseGet(this::runScans);
+    }
+
+    private void prefetchBeyond(TimeRanges edges, Fragment fragment) {
+        long lookahead = TimeColumn.fromDuration(fragment.table(), MOVING_BOUND_LOOKAHEAD);
+        TimeRanges.Builder times = new TimeRanges.Builder();
+        for (int range = 0; range < edges.getRangeCount(); range++) {
+            times.addRange(edges.getEnd(range), LongMath.saturatedAdd(edges.getEnd(range), lookahead));
+        }
+        store.getLoader().prefetchTimes(describeRows(times.build(), fragment));
     }
 
     private Optional<CacheOutcome> planAdditions() {

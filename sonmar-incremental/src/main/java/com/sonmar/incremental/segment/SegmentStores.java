@@ -131,7 +131,7 @@ public final class SegmentStores implements AutoCloseable {
         });
     }
 
-    /** Runs until the store falls idle, its table's key changes, or a step has failed for {@link #ACTIVE_PERIOD}. */
+    /** Runs until the store falls idle, its table's key changes, or a step keeps failing. */
     private void maintainStore(Key key, SegmentStore store) {
         StoreMaintenance maintenance = new StoreMaintenance(store);
         try (store;
@@ -174,8 +174,13 @@ public final class SegmentStores implements AutoCloseable {
                 step.run();
                 lastSuccessNanos = System.nanoTime();
             } catch (SonmarException e) {
-                if (e.getState() != SqlState.SYSTEM_ERROR
-                        || System.nanoTime() - lastSuccessNanos > ACTIVE_PERIOD.toNanos()) {
+                Duration retryPeriod = switch (e.getState()) {
+                    // Dropped rows could not be loaded again during an outage of the object store or the log.
+                    case IO_ERROR, CANNOT_CONNECT_NOW -> IDLE_TIMEOUT;
+                    case SYSTEM_ERROR -> ACTIVE_PERIOD;
+                    default -> Duration.ZERO;
+                };
+                if (System.nanoTime() - lastSuccessNanos > retryPeriod.toNanos()) {
                     throw e;
                 }
             }

@@ -28,6 +28,7 @@ final class StoreMaintenance {
 
     private volatile Positions foldedPositions;
     private @Nullable TableCut pendingSnapshot;
+    private List<Integer> preloadedColumns = List.of();
     private long nextPreloadNanos = System.nanoTime();
 
     StoreMaintenance(SegmentStore store) {
@@ -67,7 +68,9 @@ final class StoreMaintenance {
             return;
         }
         pendingSnapshot = newest;
-        if (!candidate.entry().equals(source.getCut().entry()) || System.nanoTime() - nextPreloadNanos >= 0) {
+        if (!candidate.entry().equals(source.getCut().entry())
+                || !preloadedColumns.equals(source.getColumns())
+                || System.nanoTime() - nextPreloadNanos >= 0) {
             adoptSnapshot(candidate);
         }
     }
@@ -75,16 +78,18 @@ final class StoreMaintenance {
     /** Reads through the snapshot of {@code newest} from now on, once no change will wait for its files. */
     private void adoptSnapshot(TableCut newest) {
         StoreContext context = source.getContext();
+        List<Integer> columns = source.getColumns();
         if (source.getTable().isKeyed()) {
             context.changes()
                     .preloadFiles(
                             newest.entry(),
                             source.getShards(),
-                            source.getColumns(),
+                            columns,
                             context.maxPreloadedRowCount(),
                             context.scheduler()::runInBackground);
         }
         source.setCut(newest);
+        preloadedColumns = columns;
         nextPreloadNanos = System.nanoTime() + PRELOAD_INTERVAL.toNanos();
     }
 

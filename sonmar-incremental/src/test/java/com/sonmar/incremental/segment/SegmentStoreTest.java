@@ -3,10 +3,13 @@ package com.sonmar.incremental.segment;
 import static com.sonmar.incremental.TableFixture.NOW;
 import static com.sonmar.incremental.TableFixture.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import com.sonmar.common.batch.Batch;
+import com.sonmar.common.error.SqlState;
 import com.sonmar.execution.aggregate.RetractableTable;
+import com.sonmar.execution.fragment.Fragment;
 import com.sonmar.execution.memory.MemoryBudget;
 import com.sonmar.incremental.TableFixture;
 import com.sonmar.incremental.plan.ViewPlan;
@@ -26,6 +29,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.Gatherers;
@@ -211,6 +215,48 @@ class SegmentStoreTest {
             upsertRecentRows(0, 1000);
             cuts.forEach(positions -> checkQuery(panel, positions, evaluator));
         }
+    }
+
+    @Test
+    void keepsItsRowsThroughOutagesOfTheObjectStoreAndTheLog() {
+        upsertRecentRows(0, 100);
+        List<SqlState> failures = List.of(SqlState.IO_ERROR, SqlState.CANNOT_CONNECT_NOW);
+        AtomicInteger roundCount = new AtomicInteger();
+        try (SegmentStores stores = new SegmentStores(tables.getContext(), () -> {
+            int round = roundCount.getAndIncrement();
+            if (round < failures.size()) {
+                throw failures.get(round).toException("round %d has failed", round);
+            }
+            return tables.getPositions();
+        })) {
+            checkQuery(TOTALS, tables.getPositions(), delta -> stores.computeDelta(delta, new MemoryBudget(1 << 26)));
+
+            await().atMost(Duration.ofSeconds(30)).until(() -> roundCount.get() > failures.size());
+
+            assertThat(stores.getSizeInBytes(Medium.MEMORY)).isPositive();
+        }
+    }
+
+    @Test
+    void loadsMoreThanAMinuteAheadOfAMovingBound() {
+        upsertRecentRows(0, 100);
+        TableCut cut = tables.getCut("orders");
+        Fragment fragment = tables.planView(TOTALS, NOW).createStateFragment();
+        long bound = NOW - 120 * SECOND;
+        ChangeWindow removed = new ChangeWindow(TimeRanges.of(bound - 5 * SECOND, bound), cut.positions());
+
+        computeDelta(new CacheRequest.Delta(
+                cut,
+                cut.listShards(),
+                fragment,
+                List.of(),
+                TimeRanges.NONE,
+                new CacheRequest.Removal(fragment, removed),
+                TimeRanges.NONE,
+                true,
+                Medium.MEMORY));
+
+        await().until(() -> Partition.uniteTimes(listPartitions()).encloses(bound, bound + 80 * SECOND));
     }
 
     /** An import or a schema change closes a store while requests still use it. */
