@@ -69,7 +69,13 @@ public final class WorkerClient {
         workerTimeout = settings.get(DispatchSettings.WORKER_TIMEOUT);
         retryTimeout = settings.get(DispatchSettings.RETRY_TIMEOUT);
 
-        directory = new WorkerDirectory(membership, settings);
+        directory = new WorkerDirectory(membership, settings, this::probeWorker);
+    }
+
+    private boolean probeWorker(Member worker) {
+        return startCall(worker, WorkerProtocol.RENEW, createScanId(), Attempt.FIRST)
+                .handle((_, failure) -> failure == null)
+                .join();
     }
 
     /** The number of attempts that failed, and when the first of them did. */

@@ -10,11 +10,12 @@ import com.sonmar.metadata.Membership;
 import com.sonmar.metadata.Role;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The workers as one node sees them: the membership, less those that recently failed to reply. */
 final class WorkerDirectory {
-    private static final Duration SUSPICION_PERIOD = Duration.ofSeconds(5);
+    private static final Duration PROBE_INTERVAL = Duration.ofSeconds(5);
     private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration MEMBERSHIP_POLL_INTERVAL = Duration.ofMillis(100);
 
@@ -23,13 +24,12 @@ final class WorkerDirectory {
     private final Duration timeout;
     private final SlowStart slowStart = new SlowStart(System::nanoTime);
     private volatile @Nullable WorkerAssignment assignment;
-    private final Cache<Member, Boolean> suspects =
-            Caffeine.newBuilder().expireAfterWrite(SUSPICION_PERIOD).build();
-
+    private final SuspectedWorkers suspects;
     private final Cache<Member, Long> recentRepliers =
             Caffeine.newBuilder().expireAfterWrite(SILENCE_TIMEOUT).build();
 
-    WorkerDirectory(Membership membership, Settings settings) {
+    WorkerDirectory(Membership membership, Settings settings, Predicate<Member> probe) {
+        suspects = new SuspectedWorkers(PROBE_INTERVAL, probe);
         this.membership = membership;
         this.settings = settings;
         timeout = settings.get(DispatchSettings.RETRY_TIMEOUT);
@@ -62,11 +62,11 @@ final class WorkerDirectory {
     }
 
     boolean isAvailable(Member worker) {
-        return suspects.getIfPresent(worker) == null;
+        return !suspects.containsWorker(worker);
     }
 
     void recordFailure(Member worker) {
-        suspects.put(worker, true);
+        suspects.addWorker(worker);
     }
 
     /** A worker that accepts no connection is not merely slow. */
