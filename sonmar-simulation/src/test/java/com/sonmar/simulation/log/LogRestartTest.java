@@ -97,15 +97,22 @@ class LogRestartTest {
     @Test
     void becomesReadyOnlyAfterItHasRepairedCorruptEntries() {
         appendLargeEntries(ENTRY_COUNT);
+        byte[] markedPayload = flipBit(new byte[PAYLOAD_BYTES], PAYLOAD_BYTES - 1);
+        append(AppendRequest.of(0, 1, 0, markedPayload, 1));
+        appendLargeEntries(1);
         for (LogHost host : cluster.hosts) {
             host.losePower();
-            changeFiles(host, ".wal", content -> flipBit(content, content.length - 1));
+            changeFiles(
+                    host,
+                    ".wal",
+                    content -> content[content.length - 1] == 1 ? flipBit(content, content.length - 1) : content);
             host.setMaxDiskDelay(Duration.ofMillis(100));
             host.start();
             assertThat(scheduler.runUntil(host::isReady, Duration.ofMinutes(1))).isTrue();
         }
 
-        assertThat(countReadableEntries()).isEqualTo(ENTRY_COUNT);
+        assertThat(countReadableEntries()).isEqualTo(ENTRY_COUNT + 2);
+        assertThat(cluster.getCopiedEntryCount()).isGreaterThanOrEqualTo(3);
     }
 
     /** The corrupt copy of a repaired entry stays listed in its segment's summary. */

@@ -11,6 +11,7 @@ import com.sonmar.log.LogClient;
 import com.sonmar.log.ReadRequest;
 import com.sonmar.log.ReadResult;
 import com.sonmar.log.RefusalReason;
+import com.sonmar.log.protocol.EntryCodec;
 import com.sonmar.log.protocol.Epoch;
 import com.sonmar.log.protocol.Replica;
 import com.sonmar.log.protocol.ShardRecord;
@@ -19,6 +20,7 @@ import com.sonmar.simulation.environment.Scheduler;
 import com.sonmar.simulation.environment.SimulatedEpochStore;
 import com.sonmar.simulation.log.LogCluster.LogHost;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -61,6 +63,24 @@ class LogScenarioTest {
         assertThat(scheduler.runUntil(client.append(createRequest())::isDone, Duration.ofSeconds(1)))
                 .isTrue();
         assertThat(getEnd()).isEqualTo(1);
+    }
+
+    @Test
+    void readsSealedEntriesWithoutWaitingForAPausedReplica() {
+        appendEntries(1);
+        cluster.getLeader(0).pause(Duration.ofMinutes(1));
+        appendEntries(1);
+        cluster.hosts.forEach(host -> host.setMaxDiskDelay(Duration.ofMillis(200)));
+
+        // The live replicas refuse the reads that exceed their queues.
+        List<CompletableFuture<ReadResult>> reads = Stream.generate(
+                        () -> client.read(new ReadRequest(0, 0, null, 5000, Duration.ZERO)))
+                .limit(200)
+                .toList();
+
+        assertThat(scheduler.runUntil(() -> reads.stream().allMatch(CompletableFuture::isDone), Duration.ofSeconds(1)))
+                .isTrue();
+        assertThat(reads).allMatch(read -> read.join().entries().size() == 1);
     }
 
     @Test
@@ -339,6 +359,35 @@ class LogScenarioTest {
         assertThatThrownBy(this::countReadableEntries).hasMessageContaining("is trimmed");
         scheduler.runFor(Duration.ofMinutes(10));
         assertRefused(append(request), RefusalReason.STALE_CATALOG);
+    }
+
+    @Test
+    void keepsPositionsWhenATrimOvertakesAFollower() {
+        LogHost leader = cluster.getLeader(0);
+        cluster.network.cutLink(leader.name, listFollowers().getFirst().name, Duration.ofMillis(200));
+        for (int position = 0; position < 10; position++) {
+            append(AppendRequest.of(0, 1, 0, PAYLOAD, position));
+        }
+        List<PeerProtocol.Replicate> requests = new ArrayList<>();
+        cluster.network.setReplyObserver((request, _) -> {
+            if (request instanceof PeerProtocol.Replicate replicate
+                    && replicate.entries().size() > 1) {
+                requests.add(replicate);
+            }
+        });
+
+        // The lost requests time out, and the leader begins a slow read of their entries.
+        leader.setMaxDiskDelay(Duration.ofSeconds(30));
+        scheduler.runFor(Duration.ofMillis(3100));
+        leader.setMaxDiskDelay(Duration.ZERO);
+        scheduler.getResult(client.trim(0, 2));
+        appendEntries(1);
+        scheduler.runFor(Duration.ofSeconds(30));
+
+        PeerProtocol.Replicate request = requests.getFirst();
+        assertThat(EntryCodec.decodeHeader(request.entries().getFirst()).rowCount())
+                .isZero()
+                .isEqualTo(request.firstPosition());
     }
 
     @Test

@@ -30,12 +30,6 @@ class LogSimulationTest {
         }
     }
 
-    /** A trim overtakes a follower while the leader reads that follower's next entries from the disk. */
-    @Test
-    void keepsPositionsWhenATrimOvertakesAFollower() {
-        assertThat(LogSimulation.runSeed(531).committedCount()).isPositive();
-    }
-
     @Test
     void repeatsASeedExactly() {
         assertThat(LogSimulation.runSeed(1)).isEqualTo(LogSimulation.runSeed(1));
