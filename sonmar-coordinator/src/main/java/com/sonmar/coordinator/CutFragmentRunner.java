@@ -8,7 +8,6 @@ import com.sonmar.common.batch.BatchStream;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.common.schema.TableDefinition;
-import com.sonmar.common.schema.ValueRange;
 import com.sonmar.dispatch.WorkerClient;
 import com.sonmar.dispatch.WorkerProtocol;
 import com.sonmar.execution.exchange.Partitioning;
@@ -26,17 +25,13 @@ import com.sonmar.incremental.request.CacheOutcome;
 import com.sonmar.incremental.request.CacheResult;
 import com.sonmar.incremental.request.Positions;
 import com.sonmar.incremental.request.TableCut;
-import com.sonmar.incremental.time.TimeColumn;
-import com.sonmar.incremental.time.TimeRanges;
 import com.sonmar.metadata.TableEntry;
 import com.sonmar.union.LogRange;
 import com.sonmar.union.Split;
 import com.sonmar.union.SplitPlanner;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -75,9 +70,10 @@ record CutFragmentRunner(
     public TracedOutput runTraced(Fragment fragment) {
         TableEntry table = getPlannedTable(fragment.table());
         CacheResult cached = runOnCache(table, fragment);
-        TracedOutput output = cached.hasOutput()
-                ? toOutput(cached)
-                : scanTable(table, fragment).withCacheUse(cached.getOutcome().toCacheUse());
+        TracedOutput output = cached.hasOutput() ? toOutput(cached) : scanTable(table, fragment);
+        if (!output.cacheUse().isUsed()) {
+            output = output.withCacheUse(cached.getOutcome().toCacheUse());
+        }
         call.recordStage(output.cacheUse(), output.readCounts());
         return output;
     }
@@ -111,11 +107,15 @@ record CutFragmentRunner(
 
     @Override
     public Optional<TracedOutput> readView(Fragment fragment) {
-        Optional<TracedOutput> view = Optional.of(runOnCache(getPlannedTable(fragment.table()), fragment))
-                .filter(CacheResult::hasOutput)
-                .map(CutFragmentRunner::toOutput);
+        Optional<TracedOutput> view = findView(fragment);
         view.ifPresent(output -> call.recordStage(output.cacheUse(), output.readCounts()));
         return view;
+    }
+
+    private Optional<TracedOutput> findView(Fragment fragment) {
+        return Optional.of(runOnCache(getPlannedTable(fragment.table()), fragment))
+                .filter(CacheResult::hasOutput)
+                .map(CutFragmentRunner::toOutput);
     }
 
     @Override
@@ -171,8 +171,16 @@ record CutFragmentRunner(
                 && fragment.output() instanceof FragmentOutput.TopN topN
                 && topN.orderedByTime()
                 && topN.count() <= LatestRows.MAX_ROW_COUNT) {
-            Set<Split> admitted = new HashSet<>();
-            return views.getLatestRows().findRows(fragment, topN, minTime -> {
+            return views.getLatestRows().findRows(fragment, topN, createLatestRowSource(table, topN));
+        }
+        return workers.scan(table, fragment, admitScan(table, fragment), WorkerProtocol.ScanPurpose.QUERY, budget);
+    }
+
+    private LatestRows.Source createLatestRowSource(TableEntry table, FragmentOutput.TopN topN) {
+        Set<Split> admitted = new HashSet<>();
+        return new LatestRows.Source() {
+            @Override
+            public TracedOutput scanFrom(Fragment fragment, long minTime) {
                 List<Split> splits = planSplitsFrom(
                         table,
                         fragment.bounds(),
@@ -190,21 +198,22 @@ record CutFragmentRunner(
                         fragment.stages(),
                         new FragmentOutput.TopN(topN.expressions(), topN.keys(), topN.count(), true, minTime));
                 return workers.scan(table, bounded, splits, WorkerProtocol.ScanPurpose.QUERY, budget);
-            });
-        }
-        return workers.scan(table, fragment, admitScan(table, fragment), WorkerProtocol.ScanPurpose.QUERY, budget);
+            }
+
+            @Override
+            public Optional<TracedOutput> readView(Fragment aggregation) {
+                return findView(aggregation);
+            }
+        };
     }
 
     /** Returns the splits that may have a row within {@code bounds} whose time is at least {@code minTime} or, if requested, NULL. */
     private List<Split> planSplitsFrom(TableEntry table, ScanBounds bounds, long minTime, boolean includesNulls) {
         TableDefinition definition = table.definition();
-        TimeRanges times = TimeColumn.toRanges(definition, bounds);
-        Map<Integer, List<ValueRange>> ranges = new HashMap<>(bounds.ranges());
-        ranges.putAll(TimeColumn.toBounds(definition, times.intersect(TimeRanges.of(minTime, TimeRanges.MAX_TIME)))
-                .ranges());
         ArchiveSnapshot snapshot = archive.loadSnapshot(table);
-        Set<ArchiveFile> files = new LinkedHashSet<>(snapshot.planFiles(new ScanBounds(ranges)));
-        if (includesNulls && times.intersect(TimeColumn.getDomain(definition)).contains(TimeRanges.NULL_TIME)) {
+        Set<ArchiveFile> files =
+                new LinkedHashSet<>(snapshot.planFiles(LatestRows.restrictBounds(definition, bounds, minTime)));
+        if (includesNulls && LatestRows.admitsNullTimes(definition, bounds)) {
             files.addAll(snapshot.planUnpartitionedFiles(bounds));
         }
         return SplitPlanner.createSplits(

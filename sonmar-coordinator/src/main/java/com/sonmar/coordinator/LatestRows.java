@@ -6,7 +6,9 @@ import com.google.common.collect.Maps;
 import com.google.common.math.LongMath;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BatchStream;
+import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.common.schema.ValueRange;
 import com.sonmar.execution.fragment.Fragment;
 import com.sonmar.execution.fragment.FragmentOutput;
 import com.sonmar.execution.fragment.FragmentRunner.TracedOutput;
@@ -15,14 +17,19 @@ import com.sonmar.execution.plan.SortKey;
 import com.sonmar.incremental.time.TimeColumn;
 import com.sonmar.incremental.time.TimeRanges;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.function.LongFunction;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.stream.IntStream;
 
 /**
  * Finds a table's newest rows by scanning only the span of time that held them at the query's last execution, with a margin.
- * A span that has too few rows is widened, so it affects the cost and never the result. Thread-safe.
+ * A span that has too few rows is widened, so it affects the cost and never the result. Rare rows come from a view
+ * instead, since their span has many others. Thread-safe.
  */
 final class LatestRows {
     /** The outputs of all workers are held in memory. */
@@ -37,17 +44,46 @@ final class LatestRows {
     private static final int MAX_BOUNDED_SCAN_COUNT = 2;
     private static final int MAX_SPAN_COUNT = 50_000;
 
-    private final Cache<Integer, Long> spansByQueryHash = Caffeine.newBuilder()
+    private static final int MAX_VIEW_ROW_COUNT = 20_000;
+
+    private final Cache<Integer, Span> spansByQueryHash = Caffeine.newBuilder()
             .executor(Runnable::run)
             .maximumSize(MAX_SPAN_COUNT)
             .build();
 
-    /** {@code scanner} runs {@code fragment}, whose output is {@code topN}, with a {@link FragmentOutput.TopN#minTime}. */
-    TracedOutput findRows(Fragment fragment, FragmentOutput.TopN topN, LongFunction<TracedOutput> scanner) {
+    /** Runs the fragments of one query. */
+    interface Source {
+        /** Scans for the top-N {@code fragment}, with a {@link FragmentOutput.TopN#minTime}. */
+        TracedOutput scanFrom(Fragment fragment, long minTime);
+
+        Optional<TracedOutput> readView(Fragment aggregation);
+    }
+
+    /** The times of the first and the last row of a result at {@code end}. {@code lastTime} is {@code Long.MIN_VALUE} if the rows were too few. */
+    private record Span(long end, long firstTime, long lastTime) {
+        long getLength() {
+            return LongMath.saturatedSubtract(end, lastTime);
+        }
+
+        /** Returns a time from which there are enough rows even if some are deleted, unless there would be too many by {@code newEnd}. */
+        OptionalLong findViewStart(long newEnd, long rowCount) {
+            if (lastTime == Long.MIN_VALUE) {
+                return OptionalLong.of(lastTime);
+            }
+            long margin = LongMath.saturatedSubtract(Math.min(firstTime, end), lastTime);
+            long start = LongMath.saturatedSubtract(lastTime, margin);
+            return rowCount * ((double) newEnd - start) <= (double) MAX_VIEW_ROW_COUNT * margin
+                    ? OptionalLong.of(start)
+                    : OptionalLong.empty();
+        }
+    }
+
+    /** Returns at least the rows of {@code fragment}, whose output is {@code topN}, in any order. */
+    TracedOutput findRows(Fragment fragment, FragmentOutput.TopN topN, Source source) {
         TableDefinition table = fragment.table();
         TimeRanges times = TimeColumn.toRanges(table, fragment.bounds());
-        if (times.isEmpty()) {
-            return scanner.apply(Long.MIN_VALUE);
+        if (times.isEmpty() || topN.count() == 0) {
+            return source.scanFrom(fragment, Long.MIN_VALUE);
         }
         long end = Math.min(
                 TimeColumn.fromMicros(table, fragment.context().nowMicros()), times.getEnd(times.getRangeCount() - 1));
@@ -56,31 +92,83 @@ final class LatestRows {
                 topN,
                 fragment.columns(),
                 Maps.filterKeys(fragment.bounds().ranges(), column -> !column.equals(table.timeColumn())));
-        long span = spansByQueryHash.get(queryHash, _ -> TimeColumn.fromDuration(table, FIRST_SPAN));
+        long span = TimeColumn.fromDuration(table, FIRST_SPAN);
+        if (spansByQueryHash.getIfPresent(queryHash) instanceof Span previous) {
+            OptionalLong viewStart =
+                    previous.getLength() > span ? previous.findViewStart(end, topN.count()) : OptionalLong.empty();
+            if (viewStart.isPresent()
+                    && readView(new RowListView(fragment, topN), viewStart.getAsLong(), source)
+                                    .orElse(null)
+                            instanceof TracedOutput output) {
+                List<Batch> rows = output.batches().readAll();
+                Span found = findSpan(rows, topN, end);
+                if (found.lastTime >= viewStart.getAsLong() || viewStart.getAsLong() <= times.getStart(0)) {
+                    spansByQueryHash.put(queryHash, found);
+                    return new TracedOutput(BatchStream.of(rows), output.cacheUse(), output.readCounts());
+                }
+            }
+            span = Math.max(TimeColumn.fromDuration(table, MIN_SPAN), previous.getLength());
+        }
         long start = span == Long.MAX_VALUE
                 ? Long.MIN_VALUE
                 : LongMath.saturatedSubtract(end, LongMath.saturatedMultiply(span, SPAN_MARGIN_FACTOR));
         ReadCounts readCounts = ReadCounts.NONE;
         for (int scanCount = 0; ; scanCount++) {
             long minTime = scanCount < MAX_BOUNDED_SCAN_COUNT && start > times.getStart(0) ? start : Long.MIN_VALUE;
-            TracedOutput output = scanner.apply(minTime);
+            TracedOutput output = source.scanFrom(fragment, minTime);
             List<Batch> rows = output.batches().readAll();
             readCounts = readCounts.add(output.readCounts());
-            long lastTime = findLastTime(rows, topN);
-            if (lastTime >= minTime) {
-                spansByQueryHash.put(
-                        queryHash,
-                        Math.max(TimeColumn.fromDuration(table, MIN_SPAN), LongMath.saturatedSubtract(end, lastTime)));
+            Span found = findSpan(rows, topN, end);
+            if (found.lastTime >= minTime) {
+                spansByQueryHash.put(queryHash, found);
                 return new TracedOutput(BatchStream.of(rows), output.cacheUse(), readCounts);
             }
-            start = lastTime > Long.MIN_VALUE
-                    ? lastTime
+            start = found.lastTime > Long.MIN_VALUE
+                    ? found.lastTime
                     : LongMath.saturatedSubtract(end, LongMath.saturatedMultiply(span, SPAN_GROWTH_FACTOR));
         }
     }
 
-    /** Returns the time of the last row that {@code topN} keeps, or {@code Long.MIN_VALUE} if {@code rows} are too few. */
-    private static long findLastTime(List<Batch> rows, FragmentOutput.TopN topN) {
+    /** Returns {@code bounds} without the times before {@code minTime}. */
+    static ScanBounds restrictBounds(TableDefinition table, ScanBounds bounds, long minTime) {
+        Map<Integer, List<ValueRange>> ranges = new HashMap<>(bounds.ranges());
+        ranges.putAll(TimeColumn.toBounds(
+                        table,
+                        TimeColumn.toRanges(table, bounds).intersect(TimeRanges.of(minTime, TimeRanges.MAX_TIME)))
+                .ranges());
+        return new ScanBounds(ranges);
+    }
+
+    static boolean admitsNullTimes(TableDefinition table, ScanBounds bounds) {
+        return TimeColumn.toRanges(table, bounds)
+                .intersect(TimeColumn.getDomain(table))
+                .contains(TimeRanges.NULL_TIME);
+    }
+
+    /** A view's times are a range, so the few rows without a time are scanned. */
+    private static Optional<TracedOutput> readView(RowListView view, long minTime, Source source) {
+        return Optional.of(view)
+                .filter(RowListView::isSupported)
+                .flatMap(_ -> source.readView(view.createAggregation(minTime)))
+                .map(output -> {
+                    List<Batch> rows = new ArrayList<>();
+                    output.batches().forEach(states -> rows.add(view.expandGroups(states)));
+                    if (admitsNullTimes(view.fragment().table(), view.fragment().bounds())
+                            && (minTime == Long.MIN_VALUE
+                                    || view.topN().keys().getFirst().nullsFirst())) {
+                        source.scanFrom(
+                                        view.selectNullTimes(),
+                                        view.topN().keys().getFirst().nullsFirst()
+                                                ? TimeRanges.MAX_TIME - 1
+                                                : Long.MIN_VALUE)
+                                .batches()
+                                .forEach(rows::add);
+                    }
+                    return new TracedOutput(BatchStream.of(rows), output.cacheUse(), output.readCounts());
+                });
+    }
+
+    private static Span findSpan(List<Batch> rows, FragmentOutput.TopN topN, long end) {
         SortKey key = topN.keys().getFirst();
         long nullTime = key.nullsFirst() ? Long.MAX_VALUE : Long.MIN_VALUE;
         long[] times = rows.stream()
@@ -89,6 +177,8 @@ final class LatestRows {
                         .mapToLong(row -> column.getObject(row) instanceof Long time ? time : nullTime))
                 .sorted()
                 .toArray();
-        return times.length < topN.count() ? Long.MIN_VALUE : times[times.length - (int) topN.count()];
+        return times.length < topN.count()
+                ? new Span(end, end, Long.MIN_VALUE)
+                : new Span(end, times[times.length - 1], times[times.length - (int) topN.count()]);
     }
 }

@@ -32,6 +32,7 @@ public final class QueryStatistics {
             long callCount,
             long failureCount,
             long scanCount,
+            long newViewCount,
             long totalNanos,
             long maxNanos,
             long readRowCount,
@@ -43,6 +44,7 @@ public final class QueryStatistics {
                     callCount + later.callCount,
                     failureCount + later.failureCount,
                     scanCount + later.scanCount,
+                    newViewCount + later.newViewCount,
                     totalNanos + later.totalNanos,
                     Math.max(maxNanos, later.maxNanos),
                     readRowCount + later.readRowCount,
@@ -62,6 +64,7 @@ public final class QueryStatistics {
         private long largestScanRowCount = -1;
         private @Nullable String scanReason;
         private boolean hasSucceeded;
+        private boolean hasNewView;
 
         Call(QueryOptions options) {
             this.options = options;
@@ -70,6 +73,7 @@ public final class QueryStatistics {
         synchronized void recordStage(CacheUse cacheUse, ReadCounts counts) {
             long rowCount = counts.archiveRowCount() + counts.tailRowCount();
             readRowCount += rowCount;
+            hasNewView |= cacheUse.kind() == CacheUse.Kind.NEW_VIEW;
             if (!cacheUse.isUsed() && rowCount > largestScanRowCount) {
                 largestScanRowCount = rowCount;
                 scanReason = cacheUse.explanation();
@@ -91,6 +95,7 @@ public final class QueryStatistics {
                         1,
                         hasSucceeded ? 0 : 1,
                         scanReason == null ? 0 : 1,
+                        hasNewView ? 1 : 0,
                         nanos,
                         nanos,
                         readRowCount,

@@ -121,7 +121,14 @@ final class JvmOptions {
                                 "-XX:JavaPriority2_To_OSPriority=5"));
             // A heap that has shrunk while idle would be collected many times a second under load.
             case GATEWAY ->
-                new Profile(10, 16_384, List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20", "-XX:MaxHeapFreeRatio=100"));
+                new Profile(
+                        10,
+                        16_384,
+                        List.of(
+                                "-XX:+UseG1GC",
+                                "-XX:MaxGCPauseMillis=20",
+                                "-XX:MaxTenuringThreshold=1",
+                                "-XX:MaxHeapFreeRatio=100"));
             // Only tiering may lag, so it yields the cores to the other roles of its host.
             case TIERING ->
                 new Profile(

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * the original's, then hidden aggregates. The layout depends only on types and on the structure of expressions.
  */
 public final class RetractableAggregation {
-    static final AggregateCall COUNT_ROWS =
+    public static final AggregateCall COUNT_ROWS =
             new AggregateCall(AggregateFunction.COUNT.getId(), List.of(), false, null, DataType.BIGINT);
 
     private final FragmentOutput.PartialAggregate original;
@@ -101,7 +101,8 @@ public final class RetractableAggregation {
         return new AggregateCall(retractable.getId(), call.arguments(), false, call.filter(), call.type());
     }
 
-    static boolean isAmbiguous(Expression key) {
+    /** Returns whether equal values of {@code key} can differ. */
+    public static boolean isAmbiguous(Expression key) {
         // A cast from text is ambiguous: '1.0' and '1.00' become equal.
         return key.type().getRepresentation() != Representation.BYTES
                 && !isFixedPoint(key.type())

@@ -1,9 +1,19 @@
 package com.sonmar.execution.fragment;
 /** Whether a cache answered a fragment, and how, or why not. */
-public record CacheUse(boolean isUsed, String explanation) {
-    public static final CacheUse NOT_APPLICABLE = new CacheUse(false, "the stage exchanges rows between workers");
+public record CacheUse(Kind kind, String explanation) {
+    public static final CacheUse NOT_APPLICABLE = new CacheUse(Kind.SCAN, "the stage exchanges rows between workers");
+
+    public enum Kind {
+        REFRESH,
+        NEW_VIEW,
+        SCAN
+    }
+
+    public boolean isUsed() {
+        return kind != Kind.SCAN;
+    }
 
     public String format() {
-        return (isUsed ? "used (" : "not used (") + explanation + ")";
+        return (isUsed() ? "used (" : "not used (") + explanation + ")";
     }
 }

@@ -47,6 +47,12 @@ public enum CacheOutcome {
     }
 
     public CacheUse toCacheUse() {
-        return new CacheUse(hasOutput && this != SEEDED, explanation);
+        return new CacheUse(
+                switch (this) {
+                    case REFRESHED, SMALL_TABLE -> CacheUse.Kind.REFRESH;
+                    case FROM_SEGMENTS, FROM_CUBE, FROM_DISK -> CacheUse.Kind.NEW_VIEW;
+                    default -> CacheUse.Kind.SCAN;
+                },
+                explanation);
     }
 }

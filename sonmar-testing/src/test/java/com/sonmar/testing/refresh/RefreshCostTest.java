@@ -132,6 +132,36 @@ class RefreshCostTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void rareLatestRowsComeFromAView(boolean isKeyed) throws SQLException {
+        createTables(isKeyed);
+        List<String> panels = List.of(
+                "SELECT t, kind FROM facts WHERE store = 11 ORDER BY %s DESC, kind LIMIT 20",
+                "SELECT t, kind FROM facts WHERE store = 11 ORDER BY %s DESC NULLS LAST, kind LIMIT 500",
+                "SELECT t, kind, amount FROM facts WHERE store = 11 AND t > now() - interval '1 hour' ORDER BY %s DESC, kind LIMIT 7");
+        for (int round = 0; round <= ROUND_COUNT; round++) {
+            checker.execute(
+                    "INSERT INTO facts (id, t, store, kind) SELECT i, now() - nullif(i %% 30, 3) * interval '7 seconds', 11, 'kind' || i %% 2 FROM generate_series(%d, %<d + 59) i"
+                            .formatted(ROW_COUNT + 100 * round));
+            if (isKeyed && round == 2) {
+                checker.execute("DELETE FROM facts WHERE store = 11 AND t > now() - interval '3 minutes'");
+            }
+            for (String panel : panels) {
+                assertThat(checker.checkRefresh(panel.formatted("t")).rows())
+                        .isEqualTo(client.queryRows(panel.formatted("extract(epoch FROM t)")));
+            }
+        }
+        for (String panel : panels) {
+            checker.checkRefresh(panel.formatted("t"));
+            assertThat(checker.explainRefresh(panel.formatted("t"))).as(panel).contains("a view was refreshed");
+        }
+        assertThat(
+                        client.queryValue(
+                                "SELECT bool_and(new_view_calls BETWEEN 1 AND calls - 1) FROM sonmar.query_statistics WHERE query LIKE 'SELECT t, kind%BY t DESC%'"))
+                .isEqualTo("t");
+    }
+
     @Test
     void groupKeyOfABuildSideFailsOnlyForAMatchedRow() throws SQLException {
         createTables(false);
