@@ -3,12 +3,16 @@ package com.sonmar.archive;
 import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.AsyncCache;
-import com.sonmar.archive.parquet.ColumnChunkReader;
+import com.google.common.io.ByteStreams;
+import com.sonmar.archive.parquet.ChunkBlocks;
 import com.sonmar.archive.parquet.ParquetFooter;
 import com.sonmar.archive.parquet.ParquetFooter.ChunkMetadata;
 import com.sonmar.archive.parquet.ParquetFooter.RowGroupMetadata;
 import com.sonmar.archive.parquet.ParquetTypes;
 import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.ColumnBlocks;
+import com.sonmar.common.batch.EncodedBatch;
+import com.sonmar.common.batch.EncodedColumn;
 import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.codec.Checksums;
 import com.sonmar.common.concurrent.Futures;
@@ -18,6 +22,8 @@ import com.sonmar.common.schema.HiddenColumn;
 import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.Representation;
+import java.io.IOException;
+import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -27,7 +33,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
@@ -44,6 +49,7 @@ public final class ArchiveReader {
     /** Reading over a gap of this size costs less than another request. */
     private static final int MAX_COALESCED_GAP_BYTES = 512 << 10;
 
+    private static final int SKIP_BUFFER_BYTES = 64 << 10;
     private static final int CACHE_ENTRY_BYTES = 200;
     private static final double SMALL_CACHE_FRACTION = 0.03;
 
@@ -68,8 +74,18 @@ public final class ArchiveReader {
             return Checksums.computeCrc32c(source, (int) (offset - sourceOffset), length) == checksum;
         }
 
-        byte[] copyBytes(byte[] source, long sourceOffset) {
-            return copyRange(source, (int) (offset - sourceOffset), length);
+        byte[] createArray() {
+            return new byte[length + ChunkBlocks.PADDING_BYTES];
+        }
+
+        byte[] copyFromFile(byte[] file) {
+            byte[] bytes = createArray();
+            System.arraycopy(file, (int) offset, bytes, 0, length);
+            return bytes;
+        }
+
+        LocalChunks.Key getLocalKey() {
+            return new LocalChunks.Key(path, offset);
         }
     }
 
@@ -101,10 +117,31 @@ public final class ArchiveReader {
      */
     public Iterator<FileBatch> readRowGroup(
             TableDefinition table, ArchiveFile file, RowGroup rowGroup, List<Integer> columns) {
+        List<ColumnBlocks> blocks = fetchColumns(table, file, rowGroup, columns, LocalChunks.NONE);
+        return IntStream.range(0, Math.ceilDiv(rowGroup.rowCount(), Batch.TARGET_ROW_COUNT))
+                .mapToObj(block -> {
+                    int start = block * Batch.TARGET_ROW_COUNT;
+                    int rowCount = Math.min(Batch.TARGET_ROW_COUNT, rowGroup.rowCount() - start);
+                    List<EncodedColumn> encoded = blocks.stream()
+                            .map(column -> column.getBlock(block, rowCount))
+                            .toList();
+                    return new FileBatch(
+                            new EncodedBatch(encoded, null, rowCount).decodeRows(), rowGroup.firstRow() + start);
+                })
+                .iterator();
+    }
+
+    /** Like {@link #readRowGroup}, but decodes only the rows that the caller selects. */
+    public List<ColumnBlocks> fetchColumns(
+            TableDefinition table,
+            ArchiveFile file,
+            RowGroup rowGroup,
+            List<Integer> columns,
+            LocalChunks localChunks) {
         ParquetFooter footer = loadFooter(file);
         RowGroupMetadata metadata = footer.rowGroups().get(rowGroup.index());
         Map<Column, Integer> fileColumns = new HashMap<>();
-        List<Column> storedColumns = RowGroupDecoder.getStoredColumns(table, columns);
+        List<Column> storedColumns = ScanColumns.getStoredColumns(table, columns);
         for (Column column : storedColumns) {
             int index = footer.findColumn(column.id());
             if (index >= 0 && metadata.chunks().get(index).nullCount() != metadata.rowCount()) {
@@ -114,19 +151,23 @@ public final class ArchiveReader {
         List<ChunkRange> ranges = fileColumns.values().stream()
                 .map(index -> new ChunkRange(file.path(), metadata.chunks().get(index)))
                 .toList();
-        Map<ChunkRange, byte[]> bytes = Futures.getResult(chunks.getAll(ranges, this::fetchChunks));
-        Map<Column, ColumnChunkReader> readers = new HashMap<>();
+        Map<ChunkRange, byte[]> bytes =
+                Futures.getResult(chunks.getAll(ranges, missing -> fetchChunks(missing, localChunks)));
+        Map<Column, ColumnBlocks> blocks = new HashMap<>();
         fileColumns.forEach((column, index) -> {
             ChunkMetadata chunk = metadata.chunks().get(index);
-            readers.put(
+            blocks.put(
                     column,
-                    new ColumnChunkReader(
+                    new ChunkBlocks(
                             file.path(),
+                            column.type(),
                             footer.columns().get(index),
                             chunk,
                             requireNonNull(bytes.get(new ChunkRange(file.path(), chunk)))));
         });
-        return new RowGroupDecoder(table, rowGroup, columns, readers);
+        return columns.stream()
+                .map(column -> ScanColumns.deriveColumn(table, column, blocks))
+                .toList();
     }
 
     /** Returns the file row numbers that the snapshot deletes. The bitmap is shared, so nobody changes it. */
@@ -228,43 +269,69 @@ public final class ArchiveReader {
                     .flatMap(rowGroup -> rowGroup.chunks().stream())
                     .map(chunk -> new ChunkRange(path, chunk))
                     .filter(range -> range.isIntact(suffix, 0))
-                    .forEach(range -> chunks.put(range, CompletableFuture.completedFuture(range.copyBytes(suffix, 0))));
+                    .forEach(range -> chunks.put(range, CompletableFuture.completedFuture(range.copyFromFile(suffix))));
         }
         return footer;
     }
 
     /** Fetches chunks of one file, with one parallel request for each run of neighboring chunks. */
-    private Map<ChunkRange, byte[]> fetchChunks(Set<? extends ChunkRange> ranges) {
+    private Map<ChunkRange, byte[]> fetchChunks(Set<? extends ChunkRange> ranges, LocalChunks localChunks) {
+        Map<ChunkRange, byte[]> bytesByRange = new HashMap<>();
         List<List<ChunkRange>> runs = new ArrayList<>();
         for (ChunkRange range : ranges.stream()
                 .sorted(Comparator.comparingLong(ChunkRange::offset))
                 .toList()) {
+            if (localChunks.findChunk(range.getLocalKey()) instanceof byte[] bytes) {
+                bytesByRange.put(range, bytes);
+                continue;
+            }
             if (runs.isEmpty() || range.offset() - runs.getLast().getLast().getEnd() > MAX_COALESCED_GAP_BYTES) {
                 runs.add(new ArrayList<>());
             }
             runs.getLast().add(range);
         }
-        Map<ChunkRange, byte[]> bytes = new ConcurrentHashMap<>();
-        List<Future<?>> requests = new ArrayList<>();
-        for (List<ChunkRange> run : runs) {
-            requests.add(Caches.IO_EXECUTOR.submit(() -> {
-                ChunkRange first = run.getFirst();
-                byte[] response = readRange(
-                        first.path(),
-                        first.offset(),
-                        Math.toIntExact(run.getLast().getEnd() - first.offset()));
-                for (ChunkRange range : run) {
-                    if (!range.isIntact(response, first.offset())) {
-                        throw SqlState.DATA_CORRUPTED.toException(
-                                "object %s is corrupt: the column chunk at offset %d has a wrong checksum",
-                                range.path(), range.offset());
-                    }
-                    bytes.put(range, range.copyBytes(response, first.offset()));
-                }
-            }));
+        List<Future<Map<ChunkRange, byte[]>>> downloads = runs.stream()
+                .map(run -> Caches.IO_EXECUTOR.submit(() -> downloadChunks(run)))
+                .toList();
+        downloads.forEach(download -> Futures.getResult(download).forEach((range, bytes) -> {
+            bytesByRange.put(range, bytes);
+            localChunks.offerChunk(range.getLocalKey(), bytes);
+        }));
+        return bytesByRange;
+    }
+
+    private Map<ChunkRange, byte[]> downloadChunks(List<ChunkRange> run) {
+        ChunkRange first = run.getFirst();
+        int length = Math.toIntExact(run.getLast().getEnd() - first.offset());
+        return hedging.runRead(
+                length, () -> store.readRange(first.path(), first.offset(), length, body -> readChunks(run, body)));
+    }
+
+    /** Reads each chunk from the response into its own array, and verifies it while it is in the CPU cache. */
+    private static Map<ChunkRange, byte[]> readChunks(List<ChunkRange> run, InputStream body) throws IOException {
+        Map<ChunkRange, byte[]> bytesByRange = new HashMap<>();
+        long offset = run.getFirst().offset();
+        for (ChunkRange range : run) {
+            byte[] bytes = range.createArray();
+            skipBytes(body, (int) (range.offset() - offset));
+            ByteStreams.readFully(body, bytes, 0, range.length());
+            if (!range.isIntact(bytes, range.offset())) {
+                throw SqlState.DATA_CORRUPTED.toException(
+                        "object %s is corrupt: the column chunk at offset %d has a wrong checksum",
+                        range.path(), range.offset());
+            }
+            bytesByRange.put(range, bytes);
+            offset = range.getEnd();
         }
-        requests.forEach(Futures::getResult);
-        return bytes;
+        return bytesByRange;
+    }
+
+    /** {@link InputStream#skip} would make a system call for every few kilobytes. */
+    private static void skipBytes(InputStream body, int byteCount) throws IOException {
+        byte[] buffer = new byte[Math.min(byteCount, SKIP_BUFFER_BYTES)];
+        for (int remaining = byteCount; remaining > 0; remaining -= buffer.length) {
+            ByteStreams.readFully(body, buffer, 0, Math.min(remaining, buffer.length));
+        }
     }
 
     private byte[] readRange(String path, long offset, int length) {

@@ -30,11 +30,11 @@ public final class ArchiveSettings {
     public static final Setting<Double> HEAP_CACHE_FRACTION = Setting.ofFraction(
             "archive.heap-cache-fraction",
             0.15,
-            "Fraction of a worker's heap that may hold the archive columns that it has scanned.");
+            "Fraction of a worker's heap that may hold the archive columns that it reads repeatedly.");
     public static final Setting<Long> DISK_CACHE_SIZE = Setting.ofByteSize(
             "archive.disk-cache-size",
             "2GiB",
-            "Space in a worker's data directory for the archive columns that do not fit its heap cache.");
+            "Space in a worker's data directory for the Parquet column chunks that it has downloaded.");
     public static final List<Setting<?>> ALL = List.of(
             ENDPOINTS, BUCKET, REGION, ACCESS_KEY, SECRET_KEY, REQUEST_TIMEOUT, HEAP_CACHE_FRACTION, DISK_CACHE_SIZE);
 

@@ -26,11 +26,11 @@ final class HedgedRequests {
 
     private final AtomicLong delayNanos = new AtomicLong(Duration.ofMillis(100).toNanos());
 
-    byte[] runRead(int byteCount, Callable<byte[]> read) {
-        CompletionService<byte[]> replies = new ExecutorCompletionService<>(Caches.IO_EXECUTOR);
-        List<Future<byte[]>> requests = new ArrayList<>(List.of(replies.submit(read)));
+    <T> T runRead(int byteCount, Callable<T> read) {
+        CompletionService<T> replies = new ExecutorCompletionService<>(Caches.IO_EXECUTOR);
+        List<Future<T>> requests = new ArrayList<>(List.of(replies.submit(read)));
         try {
-            Future<byte[]> reply = replies.poll(delayNanos.get() + NANOS_PER_BYTE * byteCount, TimeUnit.NANOSECONDS);
+            Future<T> reply = replies.poll(delayNanos.get() + NANOS_PER_BYTE * byteCount, TimeUnit.NANOSECONDS);
             // The steps up and down cancel out when the intended fraction is hedged, so a slow store gets no more load.
             double factor = 1 + ADAPTATION_RATE * ((reply == null ? 1 : 0) - HEDGED_FRACTION);
             delayNanos.updateAndGet(

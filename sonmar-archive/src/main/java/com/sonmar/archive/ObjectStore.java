@@ -3,14 +3,15 @@ package com.sonmar.archive;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.hash.Hashing;
+import com.google.common.io.ByteStreams;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.security.ClusterTls;
 import com.sonmar.common.settings.Settings;
 import java.io.ByteArrayInputStream;
-import java.io.EOFException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.ProxySelector;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
@@ -134,19 +135,31 @@ public final class ObjectStore implements AutoCloseable {
     }
 
     public byte[] read(String location) {
-        return send("read", location, () -> download(location, null));
+        return send("read", location, () -> {
+            try (ResponseInputStream<GetObjectResponse> body = openObject(location, null)) {
+                return readBytes(body, Math.toIntExact(body.response().contentLength()));
+            }
+        });
     }
 
     /** Reads {@code length} bytes from {@code offset}, all of which the object must have. */
     public byte[] readRange(String location, long offset, int length) {
-        byte[] bytes =
-                send("read", location, () -> download(location, "bytes=" + offset + "-" + (offset + length - 1)));
-        if (bytes.length != length) {
-            throw SqlState.DATA_CORRUPTED.toException(
-                    "object %s has %d bytes at offset %d, but %d were expected",
-                    location, bytes.length, offset, length);
-        }
-        return bytes;
+        return readRange(location, offset, length, body -> readBytes(body, length));
+    }
+
+    /** Passes the range to {@code reader}, once for each attempt. */
+    <T> T readRange(String location, long offset, int length, BodyReader<T> reader) {
+        return send("read", location, () -> {
+            try (ResponseInputStream<GetObjectResponse> body =
+                    openObject(location, "bytes=" + offset + "-" + (offset + length - 1))) {
+                if (body.response().contentLength() != length) {
+                    throw SqlState.DATA_CORRUPTED.toException(
+                            "object %s has %d bytes at offset %d, but %d were expected",
+                            location, body.response().contentLength(), offset, length);
+                }
+                return reader.readBody(body);
+            }
+        });
     }
 
     /** Deletes an object if it exists. */
@@ -186,16 +199,16 @@ public final class ObjectStore implements AutoCloseable {
         clients.forEach(S3Client::close);
     }
 
-    private byte[] download(String location, @Nullable String range) throws IOException {
-        try (ResponseInputStream<GetObjectResponse> body = getClient(location)
+    private ResponseInputStream<GetObjectResponse> openObject(String location, @Nullable String range) {
+        return getClient(location)
                 .getObject(
-                        request -> request.bucket(bucket).key(toKey(location)).range(range))) {
-            byte[] bytes = new byte[Math.toIntExact(body.response().contentLength())];
-            if (body.readNBytes(bytes, 0, bytes.length) != bytes.length) {
-                throw new EOFException("the response ended before its content length of " + bytes.length);
-            }
-            return bytes;
-        }
+                        request -> request.bucket(bucket).key(toKey(location)).range(range));
+    }
+
+    private static byte[] readBytes(InputStream body, int length) throws IOException {
+        byte[] bytes = new byte[length];
+        ByteStreams.readFully(body, bytes);
+        return bytes;
     }
 
     /** Retries here and not in the SDK, whose retries do not cover reading a response body. */
@@ -253,6 +266,10 @@ public final class ObjectStore implements AutoCloseable {
                 .hashString(toKey(location), StandardCharsets.UTF_8)
                 .asInt();
         return clients.get(Math.floorMod(hash, clients.size()));
+    }
+
+    interface BodyReader<T> {
+        T readBody(InputStream body) throws IOException;
     }
 
     private interface Request<T> {

@@ -7,9 +7,9 @@ import com.sonmar.archive.ArchiveReader;
 import com.sonmar.archive.ArchiveSnapshot;
 import com.sonmar.archive.FileGroup;
 import com.sonmar.archive.RowGroup;
-import com.sonmar.archive.cache.ColumnBlocks;
 import com.sonmar.archive.cache.ColumnCache;
 import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.ColumnBlocks;
 import com.sonmar.common.batch.EncodedBatch;
 import com.sonmar.common.concurrent.TaskGroup;
 import com.sonmar.common.schema.ScanBounds;
@@ -113,7 +113,7 @@ public final class ChangeReader {
         reader.loadDeletedRows(file);
         locator.loadIndex(table, file);
         for (RowGroup rowGroup : reader.listRowGroups(table, file, ScanBounds.ALL)) {
-            stepRunner.accept(cache.fetchColumns(table, file, rowGroup, columns));
+            stepRunner.accept(cache.fetchColumns(table, file, rowGroup, columns, ColumnCache.Access.LOOKUP));
         }
     }
 
@@ -168,7 +168,8 @@ public final class ChangeReader {
             while (!positionsByRow.isEmpty() && positionsByRow.firstKey() < endRow) {
                 blocks = blocks != null
                         ? blocks
-                        : cache.fetchColumns(table, file, rowGroup, columns).get();
+                        : cache.fetchColumns(table, file, rowGroup, columns, ColumnCache.Access.LOOKUP)
+                                .get();
                 int block = (positionsByRow.firstKey() - rowGroup.firstRow()) / Batch.TARGET_ROW_COUNT;
                 int firstRow = rowGroup.firstRow() + block * Batch.TARGET_ROW_COUNT;
                 int rowCount = Math.min(Batch.TARGET_ROW_COUNT, endRow - firstRow);

@@ -2,9 +2,9 @@ package com.sonmar.union;
 
 import com.sonmar.archive.ArchiveFile;
 import com.sonmar.archive.RowGroup;
-import com.sonmar.archive.cache.ColumnBlocks;
 import com.sonmar.archive.cache.ColumnCache;
 import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.ColumnBlocks;
 import com.sonmar.common.batch.EncodedBatch;
 import com.sonmar.common.batch.EncodedColumn;
 import com.sonmar.common.batch.LongSummary;
@@ -49,15 +49,16 @@ record FileRun(
 
     @Override
     public FetchedRows fetchRows(List<Integer> columns) {
-        return toRows(columns, cache.fetchColumns(table, file, rowGroup, columns));
+        return fetchBlocks(columns, keyRows == null ? ColumnCache.Access.SCAN : ColumnCache.Access.LOOKUP);
     }
 
     @Override
     public FetchedRows fetchRowsOnce(List<Integer> columns) {
-        return toRows(columns, cache.fetchColumnsOnce(table, file, rowGroup, columns));
+        return fetchBlocks(columns, ColumnCache.Access.ONCE);
     }
 
-    private FetchedRows toRows(List<Integer> columns, Supplier<List<ColumnBlocks>> fetched) {
+    private FetchedRows fetchBlocks(List<Integer> columns, ColumnCache.Access access) {
+        Supplier<List<ColumnBlocks>> fetched = cache.fetchColumns(table, file, rowGroup, columns, access);
         return consumer -> {
             List<ColumnBlocks> blocks = fetched.get();
             for (int start = 0; start < rowGroup.rowCount(); start += Batch.TARGET_ROW_COUNT) {

@@ -2,6 +2,7 @@ package com.sonmar.worker;
 
 import com.sonmar.archive.Archive;
 import com.sonmar.archive.ArchiveReader;
+import com.sonmar.archive.ArchiveSettings;
 import com.sonmar.archive.ObjectStore;
 import com.sonmar.archive.cache.ColumnCache;
 import com.sonmar.common.batch.Batch;
@@ -79,8 +80,8 @@ public final class WorkerNode implements RoleService {
     private static final Duration FILL_QUEUE_TIMEOUT = Duration.ofMinutes(10);
     private static final Duration IDLE_TAIL_TIMEOUT = Duration.ofSeconds(30);
 
-    /** Parquet chunks serve only the key locator and the loads of the column cache. */
-    private static final double CHUNK_CACHE_FRACTION = 0.04;
+    /** The heap for Parquet chunks, relative to the column cache. They serve the key locator and concurrent first reads. */
+    private static final double CHUNK_CACHE_RATIO = 0.25;
 
     private final NodeContext context;
     private final RemoteLogClient walClient;
@@ -117,7 +118,8 @@ public final class WorkerNode implements RoleService {
         SpillableMemory memory = SpillableMemory.create(settings, context.dataDirectory());
         sharedLog = new SharedLogReader(log);
         tails = new TailStore(sharedLog, archive, memory);
-        ArchiveReader archiveReader = new ArchiveReader(store, CHUNK_CACHE_FRACTION);
+        ArchiveReader archiveReader =
+                new ArchiveReader(store, CHUNK_CACHE_RATIO * settings.get(ArchiveSettings.HEAP_CACHE_FRACTION));
         columnCache = new ColumnCache(archiveReader, settings, context.dataDirectory());
         KeyLocator locator = new KeyLocator(archiveReader, memory);
         SplitReader reader = new SplitReader(tails, archiveReader, columnCache, locator);

@@ -1,22 +1,27 @@
 package com.sonmar.archive.cache;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import com.sonmar.common.codec.Checksums;
+import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.AsynchronousFileChannel;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.SequencedMap;
-import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,22 +39,31 @@ final class DiskCache<K> implements AutoCloseable {
     /** The JDK keeps a direct buffer of the largest transfer for each thread. */
     private static final int MAX_TRANSFER_BYTES = 256 << 10;
 
+    /** An entry is dropped rather than queued behind this many bytes, so a slow disk cannot fill the heap. */
+    private static final int MAX_UNWRITTEN_BYTES = 32 << 20;
+
+    private static final int READER_COUNT = 8;
+
     private final long capacityBytes;
 
-    /** Unlike a FileChannel, it is not closed when a query's thread is interrupted. */
-    private final AsynchronousFileChannel file;
+    /** Only the cache's own threads use it, because interrupting a query's thread would close it. */
+    private final FileChannel file;
 
+    private final ExecutorService readers = createThreads("disk-cache-reader-", READER_COUNT);
+    private final ExecutorService writer = createThreads("disk-cache-writer-", 1);
+    private final Semaphore writePermits = new Semaphore(MAX_UNWRITTEN_BYTES);
     private final SequencedMap<K, Entry> entries = new LinkedHashMap<>();
+    private final Map<Entry, byte[]> unwrittenBytes = new ConcurrentHashMap<>();
     private final AtomicBoolean hasFailed = new AtomicBoolean();
     private long nextPosition;
 
     /** {@code position} counts every byte since the start, and its remainder is the offset in the file. */
-    private record Entry(long position, int length, int checksum, AtomicBoolean isWritten) {}
+    private record Entry(long position, int length, int checksum) {}
 
     DiskCache(Path directory, long capacityBytes) {
         this.capacityBytes = capacityBytes;
         try {
-            file = AsynchronousFileChannel.open(
+            file = FileChannel.open(
                     Files.createTempFile(Files.createDirectories(directory), "archive-cache", null),
                     StandardOpenOption.READ,
                     StandardOpenOption.WRITE,
@@ -60,24 +74,43 @@ final class DiskCache<K> implements AutoCloseable {
         }
     }
 
+    /** Returns whether an entry of {@code length} bytes would overwrite none. */
+    synchronized boolean hasUnusedSpace(int length) {
+        return nextPosition + Math.max(length, MIN_ENTRY_BYTES) <= capacityBytes;
+    }
+
+    /** Returns at once. Nobody changes {@code bytes} afterwards. */
     void writeEntry(K key, byte[] bytes) {
-        Entry entry = bytes.length > capacityBytes
-                ? null
-                : reserveEntry(key, bytes.length, Checksums.computeCrc32c(bytes, 0, bytes.length));
-        if (entry != null) {
-            entry.isWritten.set(transferBytes(entry, bytes, file::write));
+        if (bytes.length > capacityBytes) {
+            return;
+        }
+        int checksum = Checksums.computeCrc32c(bytes, 0, bytes.length);
+        synchronized (this) {
+            if (entries.containsKey(key) || !writePermits.tryAcquire(bytes.length)) {
+                return;
+            }
+            Entry entry = reserveEntry(key, bytes.length, checksum);
+            unwrittenBytes.put(entry, bytes);
+            writer.execute(() -> {
+                transferBytes(entry, bytes, file::write);
+                unwrittenBytes.remove(entry);
+                writePermits.release(bytes.length);
+            });
         }
     }
 
     byte @Nullable [] readEntry(K key) {
         Entry entry = findEntry(key);
-        if (entry == null || !entry.isWritten.get()) {
+        if (entry == null) {
             return null;
         }
+        if (unwrittenBytes.get(entry) instanceof byte[] unwritten) {
+            return unwritten;
+        }
         byte[] bytes = new byte[entry.length];
-        if (transferBytes(entry, bytes, file::read)
-                && entry.equals(findEntry(key))
-                && Checksums.computeCrc32c(bytes, 0, bytes.length) == entry.checksum) {
+        Future<Boolean> isIntact = readers.submit(() -> transferBytes(entry, bytes, file::read)
+                && Checksums.computeCrc32c(bytes, 0, bytes.length) == entry.checksum);
+        if (Futures.getResult(isIntact) && entry.equals(findEntry(key))) {
             return bytes;
         }
         synchronized (this) {
@@ -99,14 +132,22 @@ final class DiskCache<K> implements AutoCloseable {
         return entries.get(key);
     }
 
-    /** Returns null if {@code key} has an entry already. */
-    private synchronized @Nullable Entry reserveEntry(K key, int length, int checksum) {
-        if (entries.containsKey(key)) {
-            return null;
-        }
+    /** The threads end when they are idle, so they need no shutdown. */
+    private static ExecutorService createThreads(String namePrefix, int count) {
+        ThreadPoolExecutor executor = new ThreadPoolExecutor(
+                count,
+                count,
+                1,
+                TimeUnit.MINUTES,
+                new LinkedBlockingQueue<>(),
+                Thread.ofPlatform().daemon().name(namePrefix, 0).factory());
+        executor.allowCoreThreadTimeOut(true);
+        return executor;
+    }
+
+    private Entry reserveEntry(K key, int length, int checksum) {
         long remainingBytes = capacityBytes - nextPosition % capacityBytes;
-        Entry entry = new Entry(
-                nextPosition + (length > remainingBytes ? remainingBytes : 0), length, checksum, new AtomicBoolean());
+        Entry entry = new Entry(nextPosition + (length > remainingBytes ? remainingBytes : 0), length, checksum);
         nextPosition = entry.position + Math.max(length, MIN_ENTRY_BYTES);
         while (!entries.isEmpty() && entries.firstEntry().getValue().position < nextPosition - capacityBytes) {
             entries.pollFirstEntry();
@@ -115,23 +156,26 @@ final class DiskCache<K> implements AutoCloseable {
         return entry;
     }
 
-    private boolean transferBytes(Entry entry, byte[] bytes, BiFunction<ByteBuffer, Long, Future<Integer>> operation) {
+    private boolean transferBytes(Entry entry, byte[] bytes, Transfer transfer) {
         try {
             for (int offset = 0; offset < bytes.length; ) {
                 ByteBuffer buffer = ByteBuffer.wrap(bytes, offset, Math.min(MAX_TRANSFER_BYTES, bytes.length - offset));
-                int byteCount = Uninterruptibles.getUninterruptibly(
-                        operation.apply(buffer, entry.position % capacityBytes + offset));
+                int byteCount = transfer.transferBytes(buffer, entry.position % capacityBytes + offset);
                 if (byteCount < 0) {
                     return false;
                 }
                 offset += byteCount;
             }
             return true;
-        } catch (ExecutionException e) {
+        } catch (IOException e) {
             if (file.isOpen() && !hasFailed.getAndSet(true)) {
                 LOGGER.warn("The archive cache on disk has failed, so scans read the object store: {}", e.getMessage());
             }
             return false;
         }
+    }
+
+    private interface Transfer {
+        int transferBytes(ByteBuffer buffer, long offset) throws IOException;
     }
 }

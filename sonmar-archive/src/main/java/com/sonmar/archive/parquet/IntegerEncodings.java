@@ -7,9 +7,9 @@ import java.util.Arrays;
 
 /** Parquet's encodings of integer sequences: bit packing, the RLE hybrid and DELTA_BINARY_PACKED. */
 final class IntegerEncodings {
-    private static final int MINIBLOCK_SIZE = 256;
-    private static final int MINIBLOCK_COUNT = 8;
-    private static final int BLOCK_SIZE = MINIBLOCK_SIZE * MINIBLOCK_COUNT;
+    static final int MINIBLOCK_SIZE = 256;
+    static final int MINIBLOCK_COUNT = 8;
+    static final int BLOCK_SIZE = MINIBLOCK_SIZE * MINIBLOCK_COUNT;
 
     private IntegerEncodings() {}
 
@@ -25,8 +25,12 @@ final class IntegerEncodings {
 
     /** Writes values as one bit-packed run of the hybrid encoding. */
     static void writePackedRun(long[] values, int count, int bitWidth, ByteSink sink) {
-        writeVarint((long) Math.ceilDiv(count, Byte.SIZE) << 1 | 1, sink);
+        writeVarint(getPackedRunHeader(count), sink);
         writePacked(values, 0, count, bitWidth, sink);
+    }
+
+    static long getPackedRunHeader(int count) {
+        return (long) Math.ceilDiv(count, Byte.SIZE) << 1 | 1;
     }
 
     /** Packs values from the least significant bit, and pads them with zeros to a multiple of 8 values. */

@@ -5,6 +5,11 @@ public record LongSummary(long min, long max, boolean hasNulls) {
     /** Stands for a column whose values are not known, or are not longs. */
     public static final LongSummary UNKNOWN = new LongSummary(Long.MIN_VALUE, Long.MAX_VALUE, true);
 
+    /** Returns true only if every row is a non-null value from {@code low} to {@code high}. */
+    public boolean isWithin(long low, long high) {
+        return !hasNulls && min >= low && max <= high;
+    }
+
     public static LongSummary of(Vector column) {
         if (!(column instanceof LongVector(long[] values, boolean[] nulls, int size))) {
             return UNKNOWN;

@@ -30,7 +30,7 @@ public final class SimdKernels {
     static final VectorSpecies<Long> LONGS = BYTES.withLanes(long.class);
 
     /** A process that decodes only short arrays, such as log entries, never has to compile the vector loops. */
-    private static final int MIN_VECTORIZED_COUNT = VECTOR_BITS >= 256 ? 512 : Integer.MAX_VALUE;
+    private static final int MIN_VECTORIZED_COUNT = VECTOR_BITS >= 256 ? 256 : Integer.MAX_VALUE;
 
     private static final int[] LANE_INDEXES = IntStream.range(0, INTS.length()).toArray();
 

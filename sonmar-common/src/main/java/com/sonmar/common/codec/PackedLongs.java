@@ -14,7 +14,7 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Frame-of-reference bit packing: the minimum, the bit width, then each value's difference from the minimum. */
-final class PackedLongs {
+public final class PackedLongs {
     private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     /** With fewer selected rows than one in this many, reading each is faster than unpacking all. */
     private static final int MAX_DENSE_STRIDE = 4;
@@ -39,6 +39,15 @@ final class PackedLongs {
         bitWidth = buffer.get();
         start = buffer.position();
         buffer.position(start + getByteCount(size, bitWidth));
+    }
+
+    /** Creates a view of {@code size} values without a header at the offset {@code start}. 8 readable bytes follow them. */
+    public PackedLongs(ByteBuffer buffer, int start, int size, int bitWidth) {
+        this.buffer = buffer;
+        this.start = start;
+        this.size = size;
+        this.bitWidth = bitWidth;
+        base = 0;
     }
 
     /** Writes {@code count} values. Rows flagged in {@code nulls} do not widen the frame. */
@@ -76,8 +85,8 @@ final class PackedLongs {
         LONG.set(bytes, index, word);
     }
 
-    /** The arguments are those of {@link EncodedColumn#decodeRows}. */
-    long[] readLongs(int @Nullable [] rows, int count, ArrayPool pool) {
+    /** The arguments are those of {@link EncodedColumn#decodeRows}, except that a row may repeat. */
+    public long[] readLongs(int @Nullable [] rows, int count, ArrayPool pool) {
         long[] values = pool.takeLongs(count);
         if (bitWidth == 0 || count == 0) {
             Arrays.fill(values, 0, count, base);
@@ -101,7 +110,7 @@ final class PackedLongs {
         return values;
     }
 
-    int[] readInts(int @Nullable [] rows, int count, ArrayPool pool) {
+    public int[] readInts(int @Nullable [] rows, int count, ArrayPool pool) {
         int[] values = pool.takeInts(count);
         if (bitWidth == 0 || count == 0) {
             Arrays.fill(values, 0, count, (int) base);

@@ -35,6 +35,6 @@ public final class StoredColumn implements EncodedColumn {
 
     @Override
     public boolean isWithin(long low, long high) {
-        return !summary.hasNulls() && summary.min() >= low && summary.max() <= high;
+        return summary.isWithin(low, high);
     }
 }
