@@ -290,13 +290,16 @@ public final class ArchiveReader {
             }
             runs.getLast().add(range);
         }
-        List<Future<Map<ChunkRange, byte[]>>> downloads = runs.stream()
+        List<Future<Map<ChunkRange, byte[]>>> otherDownloads = runs.stream()
+                .skip(1)
                 .map(run -> Caches.IO_EXECUTOR.submit(() -> downloadChunks(run)))
                 .toList();
-        downloads.forEach(download -> Futures.getResult(download).forEach((range, bytes) -> {
-            bytesByRange.put(range, bytes);
-            localChunks.offerChunk(range.getLocalKey(), bytes);
-        }));
+        if (!runs.isEmpty()) {
+            Map<ChunkRange, byte[]> downloaded = downloadChunks(runs.getFirst());
+            otherDownloads.forEach(download -> downloaded.putAll(Futures.getResult(download)));
+            downloaded.forEach((range, bytes) -> localChunks.offerChunk(range.getLocalKey(), bytes));
+            bytesByRange.putAll(downloaded);
+        }
         return bytesByRange;
     }
 

@@ -7,12 +7,10 @@ import com.google.common.io.ByteStreams;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
-import com.sonmar.common.security.ClusterTls;
 import com.sonmar.common.settings.Settings;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.net.ProxySelector;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -21,30 +19,10 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
-import org.apache.hc.client5.http.HttpRoute;
-import org.apache.hc.client5.http.impl.routing.SystemDefaultRoutePlanner;
-import org.apache.hc.client5.http.protocol.HttpClientContext;
-import org.apache.hc.core5.http.HttpException;
-import org.apache.hc.core5.http.HttpHost;
-import org.apache.hc.core5.http.protocol.HttpContext;
-import org.jspecify.annotations.Nullable;
-import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
-import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
-import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import software.amazon.awssdk.awscore.exception.AwsServiceException;
-import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
-import software.amazon.awssdk.core.ResponseInputStream;
-import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
-import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.exception.SdkServiceException;
 import software.amazon.awssdk.core.sync.RequestBody;
-import software.amazon.awssdk.http.apache5.Apache5HttpClient;
-import software.amazon.awssdk.http.apache5.ProxyConfiguration;
-import software.amazon.awssdk.profiles.ProfileFile;
-import software.amazon.awssdk.regions.Region;
-import software.amazon.awssdk.services.s3.S3Client;
-import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 
 /**
@@ -56,65 +34,28 @@ public final class ObjectStore implements AutoCloseable {
     private static final long MAX_BACKOFF_MILLIS = 1000;
     private static final int MAX_CONNECTION_COUNT = 256;
     private static final int MIN_CONNECTIONS_PER_ENDPOINT = 32;
-    private static final Duration SOCKET_TIMEOUT = Duration.ofSeconds(10);
     private static final int NOT_FOUND = 404;
     private static final int RANGE_NOT_SATISFIABLE = 416;
     private static final Set<Integer> TRANSIENT_CLIENT_STATUSES = Set.of(408, 409, 429);
 
-    private final List<S3Client> clients;
+    private final List<S3Endpoint> endpoints;
     private final String bucket;
     private final String rootLocation;
     private final Duration requestTimeout;
 
     public ObjectStore(Settings settings) {
-        List<URI> endpoints = settings.get(ArchiveSettings.ENDPOINTS);
-        if (endpoints.isEmpty()) {
+        List<URI> urls = settings.get(ArchiveSettings.ENDPOINTS);
+        if (urls.isEmpty()) {
             throw SqlState.CONFIG_FILE_ERROR.toException("the setting %s is empty", ArchiveSettings.ENDPOINTS.key());
         }
         // Requests accumulate on a slow endpoint, and each further connection costs it a TLS handshake.
-        int connectionCount = Math.max(MIN_CONNECTIONS_PER_ENDPOINT, MAX_CONNECTION_COUNT / endpoints.size());
-        clients = endpoints.stream()
-                .map(endpoint -> createClient(endpoint, connectionCount, settings))
+        int connectionCount = Math.max(MIN_CONNECTIONS_PER_ENDPOINT, MAX_CONNECTION_COUNT / urls.size());
+        endpoints = urls.stream()
+                .map(url -> new S3Endpoint(url, connectionCount, settings))
                 .toList();
         bucket = settings.get(ArchiveSettings.BUCKET);
         rootLocation = "s3://" + bucket + "/";
         requestTimeout = settings.get(ArchiveSettings.REQUEST_TIMEOUT);
-    }
-
-    /** Credentials, region and defaults are all explicit, so that the SDK never probes an instance metadata service. */
-    private static S3Client createClient(URI endpoint, int connectionCount, Settings settings) {
-        Apache5HttpClient.Builder http = Apache5HttpClient.builder()
-                .maxConnections(connectionCount)
-                .connectionTimeout(SOCKET_TIMEOUT)
-                .socketTimeout(SOCKET_TIMEOUT)
-                .expectContinueEnabled(false);
-        ClusterTls.load(settings)
-                .ifPresent(tls -> http.tlsKeyManagersProvider(tls::getKeyManagers)
-                        .tlsTrustManagersProvider(tls::createTrustManagersWithDefaults)
-                        .proxyConfiguration(ProxyConfiguration.builder()
-                                .useSystemPropertyValues(false)
-                                .useEnvironmentVariableValues(false)
-                                .build())
-                        .httpRoutePlanner(ObjectStore::planRoute));
-        return S3Client.builder()
-                .endpointOverride(endpoint)
-                .region(Region.of(settings.get(ArchiveSettings.REGION)))
-                .credentialsProvider(StaticCredentialsProvider.create(AwsBasicCredentials.create(
-                        settings.get(ArchiveSettings.ACCESS_KEY), settings.get(ArchiveSettings.SECRET_KEY))))
-                .defaultsMode(DefaultsMode.STANDARD)
-                .serviceConfiguration(s3 -> s3.pathStyleAccessEnabled(true).chunkedEncodingEnabled(false))
-                .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
-                .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
-                .overrideConfiguration(client -> client.retryStrategy(AwsRetryStrategy.doNotRetry())
-                        .defaultProfileFile(ProfileFile.aggregator().build()))
-                .httpClientBuilder(http)
-                .build();
-    }
-
-    /** HttpClient reuses a connection with a client certificate only for requests of the same user token, and the SDK has no other hook to set one. */
-    private static HttpRoute planRoute(HttpHost target, HttpContext context) throws HttpException {
-        HttpClientContext.cast(context).setUserToken("node");
-        return new SystemDefaultRoutePlanner(ProxySelector.getDefault()).determineRoute(target, context);
     }
 
     public String toLocation(String key) {
@@ -125,7 +66,8 @@ public final class ObjectStore implements AutoCloseable {
         send(
                 "write",
                 location,
-                () -> getClient(location)
+                () -> getEndpoint(location)
+                        .getClient()
                         .putObject(
                                 request -> request.bucket(bucket).key(toKey(location)),
                                 RequestBody.fromContentProvider(
@@ -136,8 +78,8 @@ public final class ObjectStore implements AutoCloseable {
 
     public byte[] read(String location) {
         return send("read", location, () -> {
-            try (ResponseInputStream<GetObjectResponse> body = openObject(location, null)) {
-                return readBytes(body, Math.toIntExact(body.response().contentLength()));
+            try (S3Endpoint.Body body = getEndpoint(location).openObject(toKey(location), null)) {
+                return readBytes(body.stream(), Math.toIntExact(body.length()));
             }
         });
     }
@@ -150,14 +92,14 @@ public final class ObjectStore implements AutoCloseable {
     /** Passes the range to {@code reader}, once for each attempt. */
     <T> T readRange(String location, long offset, int length, BodyReader<T> reader) {
         return send("read", location, () -> {
-            try (ResponseInputStream<GetObjectResponse> body =
-                    openObject(location, "bytes=" + offset + "-" + (offset + length - 1))) {
-                if (body.response().contentLength() != length) {
+            try (S3Endpoint.Body body = getEndpoint(location)
+                    .openObject(toKey(location), "bytes=" + offset + "-" + (offset + length - 1))) {
+                if (body.length() != length) {
                     throw SqlState.DATA_CORRUPTED.toException(
                             "object %s has %d bytes at offset %d, but %d were expected",
-                            location, body.response().contentLength(), offset, length);
+                            location, body.length(), offset, length);
                 }
-                return reader.readBody(body);
+                return reader.readBody(body.stream());
             }
         });
     }
@@ -167,7 +109,8 @@ public final class ObjectStore implements AutoCloseable {
         send(
                 "delete",
                 location,
-                () -> getClient(location)
+                () -> getEndpoint(location)
+                        .getClient()
                         .deleteObject(request -> request.bucket(bucket).key(toKey(location))));
     }
 
@@ -180,15 +123,17 @@ public final class ObjectStore implements AutoCloseable {
 
     /** Like {@link #list}, with only one page of the listing in memory. */
     public void forEachLocation(String prefix, Consumer<String> consumer) {
-        for (S3Client client : clients) {
+        for (S3Endpoint endpoint : endpoints) {
             ListObjectsV2Response page = null;
             while (page == null || Boolean.TRUE.equals(page.isTruncated())) {
                 String token = page == null ? null : page.nextContinuationToken();
                 page = send(
                         "list",
                         prefix,
-                        () -> client.listObjectsV2(request ->
-                                request.bucket(bucket).prefix(toKey(prefix)).continuationToken(token)));
+                        () -> endpoint.getClient()
+                                .listObjectsV2(request -> request.bucket(bucket)
+                                        .prefix(toKey(prefix))
+                                        .continuationToken(token)));
                 page.contents().forEach(object -> consumer.accept(toLocation(object.key())));
             }
         }
@@ -196,13 +141,7 @@ public final class ObjectStore implements AutoCloseable {
 
     @Override
     public void close() {
-        clients.forEach(S3Client::close);
-    }
-
-    private ResponseInputStream<GetObjectResponse> openObject(String location, @Nullable String range) {
-        return getClient(location)
-                .getObject(
-                        request -> request.bucket(bucket).key(toKey(location)).range(range));
+        endpoints.forEach(S3Endpoint::close);
     }
 
     private static byte[] readBytes(InputStream body, int length) throws IOException {
@@ -261,11 +200,11 @@ public final class ObjectStore implements AutoCloseable {
         return location.substring(rootLocation.length());
     }
 
-    private S3Client getClient(String location) {
+    private S3Endpoint getEndpoint(String location) {
         int hash = Hashing.murmur3_32_fixed()
                 .hashString(toKey(location), StandardCharsets.UTF_8)
                 .asInt();
-        return clients.get(Math.floorMod(hash, clients.size()));
+        return endpoints.get(Math.floorMod(hash, endpoints.size()));
     }
 
     interface BodyReader<T> {

@@ -86,8 +86,9 @@ class ColumnCacheTest {
         double heapFraction = (double) heapBytes / Runtime.getRuntime().maxMemory();
         Settings settings = new Settings(Map.of(
                 ArchiveSettings.HEAP_CACHE_FRACTION.key(),
-                        BigDecimal.valueOf(heapFraction).toPlainString(),
-                ArchiveSettings.DISK_CACHE_SIZE.key(), diskBytes + "B"));
+                BigDecimal.valueOf(heapFraction).toPlainString(),
+                ArchiveSettings.DISK_CACHE_SIZE.key(),
+                diskBytes + "B"));
         return new ColumnCache(reader, settings, directory);
     }
 
