@@ -11,6 +11,10 @@
   <artifactId>sonmar-testing</artifactId>
   <description>Tests of the whole system</description>
 
+  <properties>
+    <test.arguments>"-Dsonmar.class-archive-directory=${project.build.directory}/class-archive"</test.arguments>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>com.sonmar</groupId>

@@ -39,7 +39,7 @@ final class NodeCommand implements Callable<Integer> {
     public Integer call() throws InterruptedException {
         Settings settings = readSettings(configFile);
         if (exitOnEof) {
-            Thread.ofPlatform().daemon().name("stdin-watch").start(NodeCommand::haltAfterEndOfInput);
+            startInputWatch();
         }
         Node node = Node.start(settings, NodeAssembly::startRole);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stopNode(node)));
@@ -77,6 +77,11 @@ final class NodeCommand implements Callable<Integer> {
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         }
+    }
+
+    /** Halts this JVM when its standard input ends. */
+    static void startInputWatch() {
+        Thread.ofPlatform().daemon().name("stdin-watch").start(NodeCommand::haltAfterEndOfInput);
     }
 
     private static void haltAfterEndOfInput() {

@@ -5,6 +5,7 @@ import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.settings.Setting;
 import java.time.Duration;
+import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -12,10 +13,10 @@ import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.ScopeType;
 
 /** The entry point of {@code bin/sonmar}. The exit status is 0 on success, 1 on failure and 2 on wrong usage. */
-@Command(
-        name = "sonmar",
-        description = "Distributed SQL over a replicated log and an Iceberg archive.",
-        subcommands = {
+@Command(name = "sonmar", description = "Distributed SQL over a replicated log and an Iceberg archive.")
+public final class Sonmar {
+    private static final List<Class<?>> SUBCOMMANDS = List.of(
+            ArchiveClassesCommand.class,
             BenchCommand.class,
             ClusterCommand.class,
             ConfigureCommand.class,
@@ -24,9 +25,8 @@ import picocli.CommandLine.ScopeType;
             ImportCommand.class,
             NodeCommand.class,
             RestoreCommand.class,
-            SettingsCommand.class
-        })
-public final class Sonmar {
+            SettingsCommand.class);
+
     @Option(
             names = {"-h", "--help"},
             usageHelp = true,
@@ -35,11 +35,23 @@ public final class Sonmar {
     boolean helpRequested;
 
     public static void main(String[] arguments) {
-        System.exit(createCommandLine().execute(arguments));
+        // The reflection over the options of all subcommands would be a large part of a node's start.
+        List<Class<?>> requested = SUBCOMMANDS.stream()
+                .filter(type -> arguments.length > 0
+                        && type.getAnnotation(Command.class).name().equals(arguments[0]))
+                .toList();
+        System.exit(
+                createCommandLine(requested.isEmpty() ? SUBCOMMANDS : requested).execute(arguments));
     }
 
     public static CommandLine createCommandLine() {
-        return new CommandLine(new Sonmar())
+        return createCommandLine(SUBCOMMANDS);
+    }
+
+    private static CommandLine createCommandLine(List<Class<?>> subcommands) {
+        CommandLine commandLine = new CommandLine(new Sonmar());
+        subcommands.forEach(commandLine::addSubcommand);
+        return commandLine
                 .setExpandAtFiles(false)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .registerConverter(Duration.class, Setting::parseDuration)

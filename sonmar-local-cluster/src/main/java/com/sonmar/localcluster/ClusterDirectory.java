@@ -91,13 +91,15 @@ record ClusterDirectory(Path root) {
 
     /** Deletes all of a stopped node's files except its log. */
     void deleteNodeFiles(NodeSpec node) {
-        for (Path path : List.of(getDataDirectory(node), getConfigFile(node), getPidFile(node))) {
-            if (Files.exists(path)) {
-                accessFiles(path, () -> {
-                    MoreFiles.deleteRecursively(path, RecursiveDeleteOption.ALLOW_INSECURE);
-                    return path;
-                });
-            }
+        List.of(getDataDirectory(node), getConfigFile(node), getPidFile(node)).forEach(ClusterDirectory::deleteTree);
+    }
+
+    static void deleteTree(Path path) {
+        if (Files.exists(path)) {
+            accessFiles(path, () -> {
+                MoreFiles.deleteRecursively(path, RecursiveDeleteOption.ALLOW_INSECURE);
+                return path;
+            });
         }
     }
 

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** What a caller asks of a local cluster. What is not set keeps its stored value, or in a new cluster its default. */
 public final class ClusterOptions {
@@ -84,6 +85,21 @@ public final class ClusterOptions {
     public ClusterOptions addJvmOption(Role role, String option) {
         jvmOptions.computeIfAbsent(role, _ -> new ArrayList<>()).add(option);
         return this;
+    }
+
+    /**
+     * Halves the CPU time of the nodes' first minute, and lowers their peak speed. It is for tests, whose nodes do not
+     * run for long enough to gain from the optimizing compiler. See journal/jvm-warm-up.md.
+     */
+    public ClusterOptions disableOptimizingCompiler() {
+        for (Role role : Role.values()) {
+            JvmOptions.C1_ONLY.forEach(option -> addJvmOption(role, option));
+        }
+        return this;
+    }
+
+    public int countNodes() {
+        return Stream.of(Role.values()).mapToInt(this::getNodeCountOrDefault).sum();
     }
 
     OptionalInt getBasePort() {

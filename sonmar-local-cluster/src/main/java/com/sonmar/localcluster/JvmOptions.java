@@ -32,6 +32,13 @@ final class JvmOptions {
             // SpillableMemory requests collections to free off-heap segments.
             "-XX:+ExplicitGCInvokesConcurrent",
             "-Daws.disableEc2Metadata=true");
+
+    /** Only C2 compiles the Vector API to SIMD instructions, and the small vector size selects the scalar loops. */
+    static final List<String> C1_ONLY = List.of(
+            "-XX:TieredStopAtLevel=1",
+            "-XX:MaxVectorSize=16",
+            "-Djava.lang.invoke.MethodHandle.CUSTOMIZE_THRESHOLD=-1");
+
     private static final Pattern COLLECTOR_OPTION = Pattern.compile("-XX:\\+Use\\w+GC");
 
     private JvmOptions() {}
@@ -81,6 +88,14 @@ final class JvmOptions {
         options.addAll(profile.options());
         // The metadata role needs the optimizing compiler for TLS.
         options.add("-XX:TieredStopAtLevel=4");
+        return options;
+    }
+
+    /** Returns the options of the JVMs that create a {@link ClassArchive}, whose object layout must be the nodes'. */
+    static List<String> createTrainingOptions() {
+        List<String> options = new ArrayList<>(COMMON);
+        options.addAll(C1_ONLY);
+        options.addAll(List.of("-Xmx2g", "-XX:+UseG1GC", "-XX:ActiveProcessorCount=4"));
         return options;
     }
 

@@ -65,6 +65,7 @@ public final class LocalCluster implements AutoCloseable {
 
     private static LocalCluster start(Path path, ClusterOptions options, Lifetime lifetime) {
         ClusterDirectory directory = ClusterDirectory.create(path);
+        ClassArchive.findConfigured().ifPresent(ClassArchive::refreshArchive);
         List<Launch> launches = new CopyOnWriteArrayList<>();
         Thread cleanup = new Thread(() -> killLaunches(launches));
         Runtime.getRuntime().addShutdownHook(cleanup);

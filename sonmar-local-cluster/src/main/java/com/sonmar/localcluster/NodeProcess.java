@@ -2,12 +2,10 @@ package com.sonmar.localcluster;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.base.Splitter;
 import com.google.common.primitives.Longs;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.metadata.Role;
-import java.io.File;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.charset.StandardCharsets;
@@ -20,8 +18,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** Starts, finds and signals the process of one node. */
 final class NodeProcess {
@@ -81,18 +77,14 @@ final class NodeProcess {
         Files.createDirectories(requireNonNull(logFile.getParent()));
         long logOffset = Files.exists(logFile) ? Files.size(logFile) : 0;
 
-        List<String> command = new ArrayList<>();
-        command.addAll(createSignalGuard(lifetime));
-        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-        command.addAll(JvmOptions.createOptions(cluster, node.role()));
-        command.addAll(List.of(
+        List<String> arguments = new ArrayList<>(ClassArchive.listJvmOptions());
+        arguments.addAll(JvmOptions.createOptions(cluster, node.role()));
+        arguments.addAll(List.of(
                 MAIN_CLASS, "node", "--config", directory.getConfigFile(node).toString()));
-        ProcessBuilder builder = new ProcessBuilder(command)
+        ProcessBuilder builder = JavaCommand.createBuilder(JavaCommand.getClassPath(), arguments)
                 .directory(directory.root().toFile())
-                .redirectErrorStream(true)
                 .redirectOutput(Redirect.appendTo(logFile.toFile()));
-        // ProcessHandle reads only the first 4 KiB of a command line, so the class path stays out of it.
-        builder.environment().put("CLASSPATH", getAbsoluteClassPath());
+        builder.command().addAll(0, createSignalGuard(lifetime));
         if (node.role() == Role.WORKER) {
             builder.environment().putIfAbsent("GLIBC_TUNABLES", WORKER_MALLOC_TUNABLES);
         }
@@ -170,20 +162,7 @@ final class NodeProcess {
     }
 
     private static boolean isOnPath(String program) {
-        return splitPaths(System.getenv().getOrDefault("PATH", ""))
+        return JavaCommand.splitPaths(System.getenv().getOrDefault("PATH", ""))
                 .anyMatch(path -> Files.isExecutable(path.resolve(program)));
-    }
-
-    private static String getAbsoluteClassPath() {
-        return splitPaths(System.getProperty("java.class.path"))
-                .map(path -> path.toAbsolutePath().toString())
-                .collect(Collectors.joining(File.pathSeparator));
-    }
-
-    private static Stream<Path> splitPaths(String paths) {
-        return Splitter.on(File.pathSeparator)
-                .omitEmptyStrings()
-                .splitToStream(paths)
-                .map(Path::of);
     }
 }

@@ -57,8 +57,10 @@ public final class TestCluster implements AutoCloseable {
         PortRange ports = PortRange.reserve();
         try {
             Path directory = Files.createTempDirectory(Files.createDirectories(Path.of("target", "clusters")), "");
-            ClusterOptions options =
-                    new ClusterOptions().setBasePort(ports.getBasePort()).setHeapBytes(HEAP_BYTES);
+            ClusterOptions options = new ClusterOptions()
+                    .setBasePort(ports.getBasePort())
+                    .setHeapBytes(HEAP_BYTES)
+                    .disableOptimizingCompiler();
             configure.accept(options);
             return new TestCluster(ports, directory, LocalCluster.startOwned(directory, options));
         } catch (IOException | RuntimeException e) {

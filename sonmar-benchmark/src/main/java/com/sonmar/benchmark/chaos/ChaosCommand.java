@@ -174,6 +174,9 @@ public final class ChaosCommand implements Callable<Integer> {
                 .putSetting("tiering.interval", "2s")
                 .putSetting("tiering.shared-round-rows", "100")
                 .putSetting("log.segment-size", "1MiB");
+        if (options.countNodes() > Runtime.getRuntime().availableProcessors()) {
+            options.disableOptimizingCompiler();
+        }
         settings.forEach(options::putSetting);
         options.putSetting("cut.retention", cutRetention.toMillis() + "ms");
         return new TemporaryCluster.Options(options, parentDirectory, keepsData);

@@ -1,0 +1,12 @@
+INSERT INTO events SELECT id, now() - id * interval '1 second', id % 7, 'kind ' || id % 3, id / 4.0 FROM generate_series(1, 100) AS ids(id);
+INSERT INTO stores SELECT id, 'region ' || id % 2 FROM generate_series(0, 7) AS ids(id) ON CONFLICT (id) DO UPDATE SET region = excluded.region;
+UPDATE stores SET region = upper(region) WHERE id = 1;
+DELETE FROM stores WHERE id IN (6, 7);
+SELECT date_trunc('minute', event_time), count(*), sum(amount), avg(amount), max(id) FILTER (WHERE kind = 'kind 1') FROM events WHERE event_time >= now() - interval '1 hour' GROUP BY 1 ORDER BY 1;
+SELECT region, kind, count(DISTINCT e.id), sum(CASE WHEN amount > 1 THEN 1 ELSE 0 END) FROM events e JOIN stores s ON s.id = store_id GROUP BY 1, 2 ORDER BY 3 DESC LIMIT 5;
+SELECT region, count(*), min(id) FROM stores GROUP BY 1 UNION ALL SELECT kind, rank() OVER (ORDER BY id), store_id FROM events WHERE kind LIKE '%2';
+EXPLAIN ANALYZE SELECT * FROM events WHERE store_id BETWEEN 1 AND 3 ORDER BY event_time DESC LIMIT 10;
+BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT * FROM stores; SHOW sonmar.last_cut; COMMIT;
+SET sonmar.cache = off; SELECT kind, sum(amount) FROM events GROUP BY 1; RESET sonmar.cache;
+SELECT relname FROM pg_catalog.pg_class;
+CALL sonmar.tier('events'); CALL sonmar.tier('stores'); CALL sonmar.compact('stores'); CALL sonmar.expire('stores');
