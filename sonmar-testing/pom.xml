@@ -103,6 +103,8 @@
             <configuration>
               <groups>exclusive</groups>
               <forkCount>1</forkCount>
+              <!-- The load generator leaves the cores to the cluster. -->
+              <argLine>${test.jvm.options} -XX:TieredStopAtLevel=1</argLine>
             </configuration>
           </execution>
         </executions>

@@ -43,7 +43,7 @@ public final class ClassArchive {
     }
 
     /** Returns the options that make a child JVM use the configured archive, if its file exists. */
-    public static List<String> listJvmOptions() {
+    static List<String> listJvmOptions() {
         return findConfigured().map(ClassArchive::getFile).filter(Files::exists).stream()
                 .map(file -> "-XX:SharedArchiveFile=" + file)
                 .toList();

@@ -14,7 +14,6 @@ import java.util.Map;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 
 /** What a caller asks of a local cluster. What is not set keeps its stored value, or in a new cluster its default. */
 public final class ClusterOptions {
@@ -98,8 +97,9 @@ public final class ClusterOptions {
         return this;
     }
 
-    public int countNodes() {
-        return Stream.of(Role.values()).mapToInt(this::getNodeCountOrDefault).sum();
+    /** Returns whether a new cluster would have more nodes than this machine has cores. */
+    public boolean isOversubscribed() {
+        return ClusterSpec.create(this).isOversubscribed();
     }
 
     OptionalInt getBasePort() {

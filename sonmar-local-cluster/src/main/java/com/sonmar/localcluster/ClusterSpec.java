@@ -120,6 +120,10 @@ record ClusterSpec(
                 formatVersion, newBasePort, nodes, initialNodeCounts, newSettings, newHeapBytes, newJvmOptions);
     }
 
+    boolean isOversubscribed() {
+        return nodes.size() > Runtime.getRuntime().availableProcessors();
+    }
+
     List<NodeSpec> getNodes(Role role) {
         return nodes.stream().filter(node -> node.role() == role).toList();
     }

@@ -57,14 +57,17 @@ final class JvmOptions {
         }
         options.addAll(getProfile(role).options());
         int coreCount = Runtime.getRuntime().availableProcessors();
-        if (cluster.nodes().size() > coreCount) {
+        if (cluster.isOversubscribed()) {
             // Full-size thread pools in every JVM would spend the cores on switching threads. Each role can still use
             // them all.
             long roleNodeCount =
                     cluster.nodes().stream().filter(node -> node.role() == role).count();
             options.add("-XX:ActiveProcessorCount=" + Math.max(2, coreCount / Math.max(1, roleNodeCount)));
-            // After a restart, the other JVMs' compilers would starve scans of a much lower priority.
+            // After a restart, the other JVMs' compilers would starve scans and tiering of a much lower priority.
             options.add("-XX:JavaPriority1_To_OSPriority=2");
+            if (role == Role.TIERING) {
+                options.addAll(List.of("-XX:JavaPriority5_To_OSPriority=2", "-XX:CompilerThreadPriority=2"));
+            }
         }
         // The last value of an option wins, but the JVM refuses two collectors.
         if (overrides.stream().anyMatch(COLLECTOR_OPTION.asMatchPredicate())) {

@@ -84,7 +84,7 @@ final class NodeProcess {
         ProcessBuilder builder = JavaCommand.createBuilder(JavaCommand.getClassPath(), arguments)
                 .directory(directory.root().toFile())
                 .redirectOutput(Redirect.appendTo(logFile.toFile()));
-        builder.command().addAll(0, createSignalGuard(lifetime));
+        builder.command().addAll(0, createSignalGuard(lifetime == Lifetime.OWNED && !cluster.isOversubscribed()));
         if (node.role() == Role.WORKER) {
             builder.environment().putIfAbsent("GLIBC_TUNABLES", WORKER_MALLOC_TUNABLES);
         }
@@ -106,9 +106,10 @@ final class NodeProcess {
     /**
      * Returns a command prefix that keeps the terminal's signals from the node. Its programs exec, so the pid is the JVM's. Linux
      * divides the cores among sessions first, so the priorities of threads count between nodes only if those share a session.
+     * With fewer cores than nodes, separate sessions keep a node with many runnable threads from starving one with few.
      */
-    private List<String> createSignalGuard(Lifetime lifetime) {
-        if (lifetime == Lifetime.OWNED || !isOnPath("setsid")) {
+    private List<String> createSignalGuard(boolean sharesSession) {
+        if (sharesSession || !isOnPath("setsid")) {
             return List.of("sh", "-c", "trap '' HUP INT TSTP; exec \"$@\"", "sh");
         }
         return node.role() == Role.TIERING

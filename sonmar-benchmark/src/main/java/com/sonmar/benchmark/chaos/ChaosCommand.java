@@ -174,7 +174,7 @@ public final class ChaosCommand implements Callable<Integer> {
                 .putSetting("tiering.interval", "2s")
                 .putSetting("tiering.shared-round-rows", "100")
                 .putSetting("log.segment-size", "1MiB");
-        if (options.countNodes() > Runtime.getRuntime().availableProcessors()) {
+        if (options.isOversubscribed()) {
             options.disableOptimizingCompiler();
         }
         settings.forEach(options::putSetting);
