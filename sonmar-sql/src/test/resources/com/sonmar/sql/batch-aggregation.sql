@@ -57,3 +57,6 @@ SELECT width_bucket(amount, -10.5, 300, 7), width_bucket(discount, 200, 0, 4), c
 SELECT to_char(at, 'HH24:MI'), to_char(at AT TIME ZONE 'America/New_York', 'hh24 ss'), count(*) FROM facts GROUP BY 1, 2
 SELECT to_char(at, 'ms'), count(*) FROM facts GROUP BY 1
 SELECT floor(date_part('epoch', at) / 15), extract(epoch FROM at)::bigint / 15, count(*) FROM facts GROUP BY 1, 2
+SELECT CASE WHEN amount > 100 THEN 'large' END, avg(coalesce(discount / nullif(quantity, 0), 0)), sum(CASE WHEN quantity > 0 THEN amount / quantity ELSE amount END), sum(coalesce(discount / 7, 0.000000001)) FROM facts GROUP BY 1
+SELECT floor(date_part('epoch', at) / 15) * 15, floor(date_part('epoch', at) / 7), count(*) FROM facts GROUP BY 1, 2
+SELECT discount, sum(quantity::float8), stddev(amount), max(ratio), min(serial) FROM facts GROUP BY 1

@@ -23,12 +23,12 @@ public record UnboxedDecimals(
 
     /** Returns the display scale of each row. */
     public long[] expandDisplayScales(ArrayPool pool) {
-        if (displayScales != null) {
-            return displayScales;
-        }
-        long[] scales = pool.takeLongs(unscaled.size());
-        Arrays.fill(scales, 0, unscaled.size(), scale);
-        return scales;
+        return displayScales == null ? repeatValue(scale, pool) : displayScales;
+    }
+
+    /** Returns the fraction of each row. */
+    public long[] expandFractions(ArrayPool pool) {
+        return fractions == null ? repeatValue(0, pool) : fractions;
     }
 
     public ObjectVector toVector() {
@@ -75,5 +75,11 @@ public record UnboxedDecimals(
     /** Returns these numbers with other unscaled values or null flags. */
     public UnboxedDecimals withUnscaled(LongVector values) {
         return new UnboxedDecimals(values, scale, displayScales, fractions);
+    }
+
+    private long[] repeatValue(long value, ArrayPool pool) {
+        long[] values = pool.takeLongs(unscaled.size());
+        Arrays.fill(values, 0, unscaled.size(), value);
+        return values;
     }
 }

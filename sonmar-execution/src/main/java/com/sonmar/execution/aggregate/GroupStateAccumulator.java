@@ -2,6 +2,7 @@ package com.sonmar.execution.aggregate;
 
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BinaryVector;
+import com.sonmar.common.batch.SharedArrays;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.batch.VectorBuilder;
 import com.sonmar.common.type.DataType;
@@ -18,11 +19,19 @@ import org.jspecify.annotations.Nullable;
 /** An accumulator with one {@link GroupState} per group. The state column is bytea, and NULL for a group without values. */
 final class GroupStateAccumulator implements Accumulator {
     private static final int MIN_RANGE_LENGTH = 8;
+    private static final int MAX_PENDING_ROW_COUNT = 1 << 17;
+
+    /** Includes what the row will add to a state. */
+    private static final long PENDING_ROW_BYTES = 32;
+
+    private static final long NEW_STATE_BYTES = 192;
 
     private final Supplier<GroupState> stateFactory;
     private final Value emptyResult;
     private final DataType originalStateType;
+    private final PendingValues pending = new PendingValues();
     private @Nullable GroupState[] states = {};
+    private int createdStateCount;
     private UnaryOperator<Vector> inputConversion = UnaryOperator.identity();
     private int groupCount;
     private long stateBytes;
@@ -56,30 +65,37 @@ final class GroupStateAccumulator implements Accumulator {
     @Override
     public void addValues(RowGroups rowGroups, Vector input) {
         Vector values = inputConversion.apply(input);
-        if (!rowGroups.partitionValues(values, this::addRange)) {
-            int[] groups = rowGroups.getGroups();
-            for (int row = 0; row < rowGroups.getRowCount(); row++) {
-                if (groupCount > rowGroups.getRowCount()) {
-                    addRange(groups[row], values, row, row + 1);
-                } else {
-                    getOrCreateState(groups[row]).addValue(values, row);
-                }
+        if (rowGroups.partitionValues(values, this::addRange)) {
+            return;
+        }
+        int[] groups = rowGroups.getGroups();
+        if (!PendingValues.isSupported(values)) {
+            for (int row = 0; row < values.size(); row++) {
+                addRange(groups[row], values, row, row + 1);
             }
-            if (groupCount <= rowGroups.getRowCount()) {
-                stateBytes = 0;
-                for (GroupState state : states) {
-                    stateBytes += state == null ? 0 : state.getSizeInBytes();
-                }
-            }
+            return;
+        }
+        if (pending.getRowCount() + values.size() > MAX_PENDING_ROW_COUNT) {
+            flushPendingValues();
+        }
+        pending.addValues(groups, values);
+    }
+
+    private void flushPendingValues() {
+        if (pending.getRowCount() > 0) {
+            SharedArrays.runScoped(() -> pending.flushValues(groupCount, this::addRange));
         }
     }
 
     private void addRange(int group, Vector values, int start, int end) {
         GroupState state = getOrCreateState(group);
         long previousBytes = state.getSizeInBytes();
-        if (end - start < MIN_RANGE_LENGTH || !state.tryAddRange(values, start, end)) {
-            for (int row = start; row < end; row++) {
-                state.addValue(values, row);
+        for (int partStart = start; partStart < end; partStart += Batch.TARGET_ROW_COUNT) {
+            int partEnd = Math.min(end, partStart + Batch.TARGET_ROW_COUNT);
+            if (partEnd - partStart < MIN_RANGE_LENGTH || !state.tryAddRange(values, partStart, partEnd)) {
+                for (int row = partStart; row < partEnd; row++) {
+                    state.addValue(values, row);
+                }
             }
         }
         stateBytes += state.getSizeInBytes() - previousBytes;
@@ -97,6 +113,7 @@ final class GroupStateAccumulator implements Accumulator {
 
     private void combineStates(
             int[] groups, Batch batch, int firstColumn, BiConsumer<GroupState, ByteBuffer> operation) {
+        flushPendingValues();
         BinaryVector encoded = (BinaryVector) batch.getColumn(firstColumn);
         ByteBuffer input = ByteBuffer.wrap(encoded.data());
         for (int row = 0; row < encoded.size(); row++) {
@@ -126,6 +143,7 @@ final class GroupStateAccumulator implements Accumulator {
 
     @Override
     public List<Vector> selectStates(int[] groups) {
+        flushPendingValues();
         VectorBuilder encoded = new VectorBuilder(DataType.BYTEA, groups.length);
         for (int group : groups) {
             GroupState state = states[group];
@@ -140,6 +158,7 @@ final class GroupStateAccumulator implements Accumulator {
 
     @Override
     public @Nullable List<Vector> computeOriginalStates(int[] groups) {
+        flushPendingValues();
         VectorBuilder originals = new VectorBuilder(originalStateType, groups.length);
         for (int group : groups) {
             GroupState state = states[group];
@@ -156,6 +175,7 @@ final class GroupStateAccumulator implements Accumulator {
 
     @Override
     public Vector getResults() {
+        flushPendingValues();
         VectorBuilder results = new VectorBuilder(emptyResult.type(), groupCount);
         for (int group = 0; group < groupCount; group++) {
             GroupState state = states[group];
@@ -166,13 +186,17 @@ final class GroupStateAccumulator implements Accumulator {
 
     @Override
     public long getSizeInBytes() {
-        return (long) Long.BYTES * states.length + stateBytes;
+        return (long) Long.BYTES * states.length
+                + stateBytes
+                + PENDING_ROW_BYTES * pending.getRowCount()
+                + NEW_STATE_BYTES * Math.clamp((long) groupCount - createdStateCount, 0, pending.getRowCount());
     }
 
     private GroupState getOrCreateState(int group) {
         GroupState state = states[group];
         if (state == null) {
             state = stateFactory.get();
+            createdStateCount++;
             states[group] = state;
             stateBytes += state.getSizeInBytes();
         }

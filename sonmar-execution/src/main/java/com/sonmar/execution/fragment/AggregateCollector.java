@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class AggregateCollector implements OutputCollector {
     private static final double MAX_LIMIT_FRACTION = 0.5;
+    private static final int PROCESSOR_COUNT = Runtime.getRuntime().availableProcessors();
 
     /** Each sink may keep its part of this fraction of the limit, so that frequent keys are still combined. */
     private static final double GUARANTEED_FRACTION = 1.0 / 16;
@@ -154,10 +155,7 @@ final class AggregateCollector implements OutputCollector {
             if (sizeInBytes == memory.getSizeInBytes()) {
                 return;
             }
-            if (sizeInBytes
-                    < GUARANTEED_FRACTION
-                            * budget.getLimitBytes()
-                            / Runtime.getRuntime().availableProcessors()) {
+            if (sizeInBytes < GUARANTEED_FRACTION * budget.getLimitBytes() / PROCESSOR_COUNT) {
                 memory.resize(sizeInBytes);
             } else if (!memory.tryResize(sizeInBytes, MAX_LIMIT_FRACTION)) {
                 flushTable();

@@ -4,8 +4,10 @@ import com.sonmar.common.batch.ArrayPool;
 import com.sonmar.common.batch.DictionaryVector;
 import com.sonmar.common.batch.DoubleVector;
 import com.sonmar.common.batch.LongVector;
+import com.sonmar.common.batch.ObjectVector;
 import com.sonmar.common.batch.RowCodes;
 import com.sonmar.common.batch.SharedArrays;
+import com.sonmar.common.batch.SimdKernels;
 import com.sonmar.common.batch.UnboxedDecimals;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.batch.VectorBuilder;
@@ -110,19 +112,21 @@ final class BranchMerger {
     private @Nullable Vector mergeDecimals() {
         int scale = 0;
         for (Branch branch : branches) {
-            if (DecimalKernels.findShort(branch.values) instanceof UnboxedDecimals decimals) {
+            if (ObjectVector.getUnboxed(branch.values) instanceof UnboxedDecimals decimals) {
                 scale = Math.max(scale, decimals.scale());
             }
         }
         List<UnboxedDecimals> parts = new ArrayList<>();
         List<LongVector> alignedParts = new ArrayList<>();
         boolean isUniform = true;
+        boolean hasFractions = false;
         for (Branch branch : branches) {
-            if (!(DecimalKernels.findShort(branch.values) instanceof UnboxedDecimals decimals)
+            if (!(ObjectVector.getUnboxed(branch.values) instanceof UnboxedDecimals decimals)
                     || !(DecimalKernels.raiseScale(decimals, scale) instanceof LongVector aligned)) {
                 return null;
             }
             parts.add(decimals);
+            hasFractions |= decimals.fractions() != null;
             alignedParts.add(aligned);
             isUniform &= decimals.displayScales() == null && decimals.scale() == scale;
         }
@@ -131,7 +135,7 @@ final class BranchMerger {
                                 mergeLongs(index -> alignedParts.get(index).values()), mergeNulls(), count),
                         scale,
                         isUniform ? null : mergeLongs(index -> parts.get(index).expandDisplayScales(pool)),
-                        null)
+                        hasFractions ? mergeLongs(index -> parts.get(index).expandFractions(pool)) : null)
                 .toVector();
     }
 
@@ -150,6 +154,10 @@ final class BranchMerger {
                 if (encoded.nulls() != null) {
                     entries.appendNull();
                 }
+            } else if (branch.values.nulls() instanceof boolean[] nulls
+                    && SimdKernels.selectFlags(nulls, size, false, pool.takeInts(size)) == 0) {
+                codes = RowCodes.ofConstant(size).codes();
+                entries.appendNull();
             } else {
                 entries.appendAll(branch.values);
             }

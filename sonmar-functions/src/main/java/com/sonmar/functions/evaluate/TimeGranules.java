@@ -30,8 +30,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds expressions whose value does not depend on where within a second, or a longer part of a minute, their timestamp columns lie. */
 public final class TimeGranules {
-    /** The year 2255. Before it, no numeric quotient of a time is rounded up into the next granule. */
-    static final long MAX_TIME = 1L << 53;
+    /** The year 2096. Before it, no numeric or floating-point quotient of a time is rounded up into the next granule. */
+    static final long MAX_TIME = 4_000_000_000L * Dates.MICROS_PER_SECOND;
 
     /** Every granule is a multiple of 2^6 microseconds. */
     private static final int IGNORED_BIT_COUNT = 6;
@@ -119,15 +119,23 @@ public final class TimeGranules {
 
     private static long findStepMicros(Call call) {
         List<Expression> arguments = call.arguments();
+        if (call.function().equals("floor")
+                && arguments.getFirst() instanceof Call quotient
+                && quotient.function().equals("/")) {
+            return isEpoch(quotient.arguments().getFirst())
+                            && findConstant(quotient.arguments().getLast()) instanceof Double seconds
+                            && seconds >= 1
+                            && seconds == seconds.intValue()
+                    ? getAlignment(seconds.intValue() * SECOND)
+                    : NONE;
+        }
         if (arguments.size() == 1) {
             return WHOLE_MINUTE_EXTRACTIONS.contains(call.function()) && isShiftedColumn(arguments.getFirst())
                     ? MINUTE
                     : NONE;
         }
         if (call.function().equals(NumericFunctions.FLOOR_OF_QUOTIENT)) {
-            return arguments.getFirst() instanceof Call epoch
-                            && epoch.function().equals(DateField.EPOCH.getExtractFunction())
-                            && isShiftedColumn(epoch.arguments().getFirst())
+            return isEpoch(arguments.getFirst())
                             && arguments.get(1).type().scale() == 0
                             && findConstant(arguments.get(1)) instanceof Long seconds
                             && seconds > 0
@@ -162,6 +170,15 @@ public final class TimeGranules {
             }
             default -> NONE;
         };
+    }
+
+    private static boolean isEpoch(Expression expression) {
+        return expression instanceof Call(String function, List<Expression> arguments, DataType _)
+                && (function.equals(DateField.EPOCH.getExtractFunction())
+                        || (function.equals("date_part")
+                                && findConstant(arguments.getFirst()) instanceof ByteString name
+                                && DateField.find(name.toString()) == DateField.EPOCH))
+                && isShiftedColumn(arguments.getLast());
     }
 
     /** Literal text that looks like a pattern only makes the result shorter. */

@@ -41,7 +41,7 @@ public final class DecimalKernels {
     }
 
     /** Returns the unboxed form of {@code vector} if that has no fractions. */
-    public static @Nullable UnboxedDecimals findShort(Vector vector) {
+    static @Nullable UnboxedDecimals findShort(Vector vector) {
         return ObjectVector.getUnboxed(vector) instanceof UnboxedDecimals decimals && decimals.fractions() == null
                 ? decimals
                 : null;

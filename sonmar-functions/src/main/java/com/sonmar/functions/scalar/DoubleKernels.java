@@ -3,14 +3,13 @@ package com.sonmar.functions.scalar;
 import com.sonmar.common.batch.DoubleVector;
 import com.sonmar.common.batch.SharedArrays;
 import com.sonmar.common.batch.Vector;
-import java.util.function.DoubleBinaryOperator;
 
 /** Arithmetic on double precision, in loops that the JIT compiler vectorizes. */
 final class DoubleKernels {
     private DoubleKernels() {}
 
-    /** Returns the kernel of the operator {@code symbol}. Only a row that may have overflowed or underflowed is passed to {@code checkedOperator}, which may fail. */
-    static Kernel createOperator(String symbol, DoubleBinaryOperator checkedOperator) {
+    /** Returns the kernel of the operator {@code symbol}. Only a batch that may have overflowed or underflowed is passed to {@code checked}, which may fail. */
+    static Kernel createOperator(String symbol, Kernel checked) {
         Loop loop = switch (symbol) {
             case "+" -> DoubleKernels::addValues;
             case "-" -> DoubleKernels::subtractValues;
@@ -19,19 +18,13 @@ final class DoubleKernels {
             default -> throw new IllegalArgumentException("unknown operator symbol " + symbol);
         };
         return (arguments, count) -> {
-            boolean[] nulls = Kernels.combineNulls(arguments, count);
             double[] left = Kernels.getDoubles(arguments[0]);
             double[] right = Kernels.getDoubles(arguments[1]);
             double[] results = SharedArrays.getPool().takeDoubles(count);
             loop.run(left, right, results, count);
-            for (int i = findDoubtfulResult(left, right, results, 0, count);
-                    i < count;
-                    i = findDoubtfulResult(left, right, results, i + 1, count)) {
-                if (nulls == null || !nulls[i]) {
-                    results[i] = checkedOperator.applyAsDouble(left[i], right[i]);
-                }
-            }
-            return new DoubleVector(results, nulls, count);
+            return mayBeOutOfRange(left, right, results, count)
+                    ? checked.apply(arguments, count)
+                    : new DoubleVector(results, Kernels.combineNulls(arguments, count), count);
         };
     }
 
@@ -50,16 +43,15 @@ final class DoubleKernels {
         void run(double[] left, double[] right, double[] results, int count);
     }
 
-    private static int findDoubtfulResult(double[] left, double[] right, double[] results, int start, int end) {
-        for (int i = start; i < end; i++) {
+    /** Returns whether a result is not finite, or is zero although neither operand is. */
+    private static boolean mayBeOutOfRange(double[] left, double[] right, double[] results, int count) {
+        long signs = 0;
+        for (int i = 0; i < count; i++) {
             long result = getMagnitudeBits(results[i]);
-            // Sign bits avoid a branch on zeros, which are common and unpredictable.
-            long underflow = (result - 1) & -getMagnitudeBits(left[i]) & -getMagnitudeBits(right[i]);
-            if ((underflow | (getMagnitudeBits(Double.MAX_VALUE) - result)) < 0) {
-                return i;
-            }
+            signs |= ((result - 1) & -getMagnitudeBits(left[i]) & -getMagnitudeBits(right[i]))
+                    | (getMagnitudeBits(Double.MAX_VALUE) - result);
         }
-        return end;
+        return signs < 0;
     }
 
     private static long getMagnitudeBits(double value) {

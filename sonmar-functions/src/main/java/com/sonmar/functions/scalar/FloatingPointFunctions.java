@@ -138,7 +138,7 @@ final class FloatingPointFunctions {
                 .withResult(type)
                 .implement(_ -> type.equals(REAL)
                         ? Kernels.combineDoubles(operator)
-                        : DoubleKernels.createOperator(symbol, operator)));
+                        : DoubleKernels.createOperator(symbol, Kernels.combineDoubles(operator))));
     }
 
     private static void defineInfallible(

@@ -16,10 +16,10 @@ final class FractionKernels {
 
     /** Returns the fractions, which are 0 if there are none. */
     static LongVector getFractions(UnboxedDecimals decimals) {
-        LongVector unscaled = decimals.unscaled();
-        return decimals.fractions() instanceof long[] fractions
-                ? new LongVector(fractions, unscaled.nulls(), unscaled.size())
-                : LongKernels.addMultiples(unscaled, 0, unscaled, 0);
+        return new LongVector(
+                decimals.expandFractions(SharedArrays.getPool()),
+                null,
+                decimals.unscaled().size());
     }
 
     /** Adds the whole part of each product to {@code unscaled}, and returns the fractions of the results. */
