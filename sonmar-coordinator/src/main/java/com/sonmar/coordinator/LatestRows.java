@@ -6,6 +6,7 @@ import com.google.common.collect.Maps;
 import com.google.common.math.LongMath;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BatchStream;
+import com.sonmar.common.collect.Transforms;
 import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.schema.ValueRange;
@@ -147,36 +148,42 @@ final class LatestRows {
 
     /** A view's times are a range, so the few rows without a time are scanned. */
     private static Optional<TracedOutput> readView(RowListView view, long minTime, Source source) {
-        return Optional.of(view)
-                .filter(RowListView::isSupported)
-                .flatMap(_ -> source.readView(view.createAggregation(minTime)))
-                .map(output -> {
-                    List<Batch> rows = new ArrayList<>();
-                    output.batches().forEach(states -> rows.add(view.expandGroups(states)));
-                    if (admitsNullTimes(view.fragment().table(), view.fragment().bounds())
-                            && (minTime == Long.MIN_VALUE
-                                    || view.topN().keys().getFirst().nullsFirst())) {
-                        source.scanFrom(
-                                        view.selectNullTimes(),
-                                        view.topN().keys().getFirst().nullsFirst()
-                                                ? TimeRanges.MAX_TIME - 1
-                                                : Long.MIN_VALUE)
-                                .batches()
-                                .forEach(rows::add);
-                    }
-                    return new TracedOutput(BatchStream.of(rows), output.cacheUse(), output.readCounts());
-                });
+        if (!view.isSupported()
+                || !(source.readView(view.createAggregation(minTime)).orElse(null) instanceof TracedOutput output)) {
+            return Optional.empty();
+        }
+        List<Batch> groups = output.batches().readAll();
+        long[] times = sortTimes(groups, view.topN());
+        // Only the row identity, which the view lacks, might order different rows of one time.
+        if (IntStream.range(Math.max(1, times.length - (int) view.topN().count()), times.length)
+                .anyMatch(index -> times[index] == times[index - 1])) {
+            return Optional.empty();
+        }
+        List<Batch> rows = new ArrayList<>(Transforms.mapList(groups, view::expandGroups));
+        if (admitsNullTimes(view.fragment().table(), view.fragment().bounds())
+                && (minTime == Long.MIN_VALUE || view.topN().keys().getFirst().nullsFirst())) {
+            source.scanFrom(
+                            view.selectNullTimes(),
+                            view.topN().keys().getFirst().nullsFirst() ? TimeRanges.MAX_TIME - 1 : Long.MIN_VALUE)
+                    .batches()
+                    .forEach(rows::add);
+        }
+        return Optional.of(new TracedOutput(BatchStream.of(rows), output.cacheUse(), output.readCounts()));
     }
 
-    private static Span findSpan(List<Batch> rows, FragmentOutput.TopN topN, long end) {
+    private static long[] sortTimes(List<Batch> rows, FragmentOutput.TopN topN) {
         SortKey key = topN.keys().getFirst();
         long nullTime = key.nullsFirst() ? Long.MAX_VALUE : Long.MIN_VALUE;
-        long[] times = rows.stream()
+        return rows.stream()
                 .map(batch -> batch.getColumn(key.column()))
                 .flatMapToLong(column -> IntStream.range(0, column.size())
                         .mapToLong(row -> column.getObject(row) instanceof Long time ? time : nullTime))
                 .sorted()
                 .toArray();
+    }
+
+    private static Span findSpan(List<Batch> rows, FragmentOutput.TopN topN, long end) {
+        long[] times = sortTimes(rows, topN);
         return times.length < topN.count()
                 ? new Span(end, end, Long.MIN_VALUE)
                 : new Span(end, times[times.length - 1], times[times.length - (int) topN.count()]);

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.LongVector;
+import com.sonmar.common.collect.Transforms;
+import com.sonmar.common.schema.HiddenColumn;
 import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.common.type.Value;
 import com.sonmar.execution.aggregate.RetractableAggregation;
@@ -24,10 +26,15 @@ record RowListView(Fragment fragment, FragmentOutput.TopN topN) {
         return topN.expressions().stream().noneMatch(RetractableAggregation::isAmbiguous);
     }
 
-    /** Returns the aggregation of the rows from {@code minTime} on. */
+    /** Returns the aggregation of the rows from {@code minTime} on. The time replaces the row identity, which is wide and only breaks ties. */
     Fragment createAggregation(long minTime) {
         Expression time = getTime();
         return addFilter(
+                Transforms.mapList(
+                        fragment.columns(),
+                        column -> column == HiddenColumn.ROW_IDENTITY.getIndex()
+                                ? requireNonNull(fragment.table().timeColumn())
+                                : column),
                 minTime == Long.MIN_VALUE
                         ? Expressions.not(new Expression.IsNull(time))
                         : Expressions.compare(">=", time, new Expression.Constant(new Value(time.type(), minTime))),
@@ -38,7 +45,7 @@ record RowListView(Fragment fragment, FragmentOutput.TopN topN) {
 
     /** Returns the top-N of the rows without a time. */
     Fragment selectNullTimes() {
-        return addFilter(new Expression.IsNull(getTime()), fragment.bounds(), topN);
+        return addFilter(fragment.columns(), new Expression.IsNull(getTime()), fragment.bounds(), topN);
     }
 
     /** Repeats each group as often as it occurs, and as the top-N can use it. */
@@ -57,10 +64,10 @@ record RowListView(Fragment fragment, FragmentOutput.TopN topN) {
                 fragment.columns().indexOf(column), fragment.table().getColumnType(column));
     }
 
-    private Fragment addFilter(Expression predicate, ScanBounds bounds, FragmentOutput output) {
+    private Fragment addFilter(List<Integer> columns, Expression predicate, ScanBounds bounds, FragmentOutput output) {
         List<Stage> stages = new ArrayList<>(fragment.stages());
         stages.addFirst(new Stage.Filter(
                 predicate, IntStream.range(0, fragment.columns().size()).boxed().toList()));
-        return new Fragment(fragment.table(), fragment.columns(), bounds, fragment.context(), stages, output);
+        return new Fragment(fragment.table(), columns, bounds, fragment.context(), stages, output);
     }
 }

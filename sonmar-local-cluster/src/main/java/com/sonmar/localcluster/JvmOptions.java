@@ -135,8 +135,8 @@ final class JvmOptions {
                                 "-XX:G1NewSizePercent=12",
                                 "-XX:MaxHeapFreeRatio=100",
                                 "-XX:ThreadPriorityPolicy=1",
-                                "-XX:JavaPriority1_To_OSPriority=12",
-                                "-XX:JavaPriority2_To_OSPriority=5"));
+                                "-XX:JavaPriority1_To_OSPriority=9",
+                                "-XX:JavaPriority2_To_OSPriority=4"));
             // A heap that has shrunk while idle would be collected many times a second under load.
             case GATEWAY ->
                 new Profile(

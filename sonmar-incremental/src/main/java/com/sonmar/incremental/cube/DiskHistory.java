@@ -64,11 +64,10 @@ final class DiskHistory {
     }
 
     /** Returns nothing if a cube should answer, or the rows do not fit. */
-    Optional<CacheResult> readRows(CacheRequest.CubeRead request, ViewPlan view, @Nullable CubePlan plan) {
+    Optional<CacheResult> readRows(CacheRequest.CubeRead request, ViewPlan view) {
         TableCut cut = request.cut();
         TimeRanges times = view.findHistory();
-        // All periodic views start over at once, so those that read many rows need a cube that is computed ahead.
-        if (!isInUse(cut) || !isPanel(request) || (plan != null && isPeriodic(times) && !selectsAny(request, 1))) {
+        if (!isInUse(cut) || !isPanel(request)) {
             return Optional.empty();
         }
         boolean isReadAhead = request.purpose() == CacheRequest.CubePurpose.READ_AHEAD;
@@ -100,16 +99,11 @@ final class DiskHistory {
         return shapesByTableId.get(cut.getDefinition().id(), _ -> ConcurrentHashMap.newKeySet());
     }
 
+    /** A query that has not been repeated is probably a panel if it selects by a column whose values differ between panels. */
     private static boolean isPanel(CacheRequest.CubeRead request) {
         return request.purpose() != CacheRequest.CubePurpose.FIRST_EXECUTION
-                || selectsAny(request, request.liftedColumns().size());
-    }
-
-    /** Returns whether the request has bounds on one of the {@code columnCount} columns that differ most between panels. */
-    private static boolean selectsAny(CacheRequest.CubeRead request, int columnCount) {
-        return request.liftedColumns().stream()
-                .limit(columnCount)
-                .anyMatch(request.fragment().bounds().ranges()::containsKey);
+                || request.liftedColumns().stream()
+                        .anyMatch(request.fragment().bounds().ranges()::containsKey);
     }
 
     private static TimeRanges appendNextPeriods(TimeRanges times) {

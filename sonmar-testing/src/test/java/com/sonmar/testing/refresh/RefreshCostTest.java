@@ -142,8 +142,9 @@ class RefreshCostTest {
                 "SELECT t, kind, amount FROM facts WHERE store = 11 AND t > now() - interval '1 hour' ORDER BY %s DESC, kind LIMIT 7");
         for (int round = 0; round <= ROUND_COUNT; round++) {
             checker.execute(
-                    "INSERT INTO facts (id, t, store, kind) SELECT i, now() - nullif(i %% 30, 3) * interval '7 seconds', 11, 'kind' || i %% 2 FROM generate_series(%d, %<d + 59) i"
+                    "INSERT INTO facts (id, t, store, kind) SELECT i, now() - nullif(1 + i %% 30, 3) * interval '7 seconds', 11, 'kind' || i %% 2 FROM generate_series(%d, %<d + 59) i"
                             .formatted(ROW_COUNT + 100 * round));
+            checker.checkRefresh("SELECT t, id FROM facts WHERE store = 11 ORDER BY t DESC LIMIT 21");
             if (isKeyed && round == 2) {
                 checker.execute("DELETE FROM facts WHERE store = 11 AND t > now() - interval '3 minutes'");
             }
