@@ -13,6 +13,7 @@ import java.util.EnumSet;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,6 +22,9 @@ public final class QueryLog {
     private static final Logger LOGGER = LoggerFactory.getLogger(QueryLog.class);
     private static final double MAX_LINES_PER_SECOND = 10;
     private static final int MAX_TEXT_LENGTH = 2000;
+
+    /** A failed statement may be misspelled, so that its command does not show it to have a secret. */
+    private static final Pattern SECRET_OPTION = Pattern.compile("(?is)(password|jaas).*");
 
     private final long slowNanos;
     private final LineLimit slowLimit = new LineLimit();
@@ -39,7 +43,7 @@ public final class QueryLog {
                         toLine(userName),
                         toLine(outcome),
                         count == 0 ? "" : " (" + count + " similar lines omitted)",
-                        toLine(ClusterSessions.redactSecrets(sql)));
+                        toLine(redactSecrets(sql)));
             } else {
                 omittedCount.incrementAndGet();
             }
@@ -75,7 +79,9 @@ public final class QueryLog {
 
         void recordFailure(SonmarException error) {
             // A syntax error may quote a password.
-            String message = ClusterSessions.redactSecrets(sql).equals(sql) ? ": " + error.getMessage() : "";
+            boolean hidesMessage = !redactSecrets(sql).equals(sql)
+                    || (error.getState() == SqlState.SYNTAX_ERROR && sql.length() == MAX_TEXT_LENGTH);
+            String message = hidesMessage ? "" : ": " + error.getMessage();
             long elapsedNanos = System.nanoTime() - startNanos;
             requireNonNull(failureLimits.get(error.getState()))
                     .writeLine(
@@ -84,6 +90,10 @@ public final class QueryLog {
                                     + error.getState().getCode() + message,
                             sql);
         }
+    }
+
+    private static String redactSecrets(String sql) {
+        return SECRET_OPTION.matcher(ClusterSessions.redactSecrets(sql)).replaceFirst("$1 ...");
     }
 
     private static String toLine(String text) {

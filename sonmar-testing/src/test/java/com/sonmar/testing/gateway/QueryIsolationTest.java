@@ -54,10 +54,19 @@ class QueryIsolationTest {
     }
 
     @Test
+    void spilledQueryReportsItsOwnError() {
+        String sql =
+                "SELECT count(*), sum(100 / (a.id - b.id + a.id - 123456)) FROM items a JOIN items b ON md5(a.id::text) = md5(b.id::text)";
+        assertThat(TaskGroup.mapConcurrently(Collections.nCopies(4, sql), 4, QueryIsolationTest::runQuery))
+                .allMatch(error -> error.contains("division by zero"));
+    }
+
+    @Test
     void logsSlowAndFailedStatementsWithoutPasswords() throws IOException {
         runQuery("SELECT pg_sleep(0.01)");
         runQuery("SELECT 1 /\n0");
         runQuery("CREATE USER intern PASSWORD swordfish");
+        runQuery("CRATE USER intern PASSWORD 'swordfish'");
         assertThat(Files.readString(cluster.getProcesses()
                         .getNode(TestCluster.FIRST_GATEWAY)
                         .logFile()))

@@ -3,6 +3,7 @@ package com.sonmar.testing.operations;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
+import static org.awaitility.Awaitility.await;
 
 import com.sonmar.archive.ObjectStore;
 import com.sonmar.cli.Sonmar;
@@ -22,12 +23,14 @@ import java.io.StringWriter;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.net.http.HttpRequest;
+import java.net.http.HttpTimeoutException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
@@ -338,6 +341,19 @@ class SecurityTest {
         for (String sql : statements) {
             client.execute(sql);
         }
+    }
+
+    @Test
+    void cancelsHttpsQueryWhoseClientHasTimedOut() throws Exception {
+        HttpRequest.Builder request = SecuredCluster.createRequest(
+                        cluster.getNodes(Role.GATEWAY).getFirst(), "/v1/query")
+                .timeout(Duration.ofSeconds(2))
+                .POST(HttpRequest.BodyPublishers.ofString("{\"sql\": \"SELECT pg_sleep(600)\"}"));
+        assertThatThrownBy(() -> sendAs("sonmar:" + cluster.readAdminPassword(), request))
+                .isInstanceOf(HttpTimeoutException.class);
+        await().atMost(Duration.ofSeconds(30))
+                .until(() -> admin.queryRows("SELECT 1 FROM pg_stat_activity WHERE query = 'SELECT pg_sleep(600)'")
+                        .isEmpty());
     }
 
     private static void assertLoginFails(String expectedState, String user, String password) {
