@@ -12,7 +12,10 @@ import java.util.function.Supplier;
  * have no priorities, so they sleep at their cancellation checks. Thread-safe.
  */
 final class CpuThrottle {
-    private static final long LONG_QUERY_NANOS = Duration.ofMillis(100).toNanos();
+    /** Slices are counted rather than timed, so that a few slow replies or cold code do not make a refresh long. */
+    private static final int MAX_SHORT_SLICE_COUNT = 32;
+
+    private static final int MAX_UNYIELDED_SLICE_COUNT = 4;
     private static final long SLICE_NANOS = Duration.ofMillis(2).toNanos();
     private static final long SHORT_QUERY_PERIOD_NANOS = Duration.ofMillis(500).toNanos();
     private static final double LONG_QUERY_CORE_FRACTION = 0.25;
@@ -37,9 +40,9 @@ final class CpuThrottle {
     }
 
     <T> T runQuery(Supplier<T> query) {
-        AtomicLong queryNanos = new AtomicLong();
-        T result = Cancellation.callWithListener(query, new QueryThread(queryNanos));
-        if (queryNanos.get() < LONG_QUERY_NANOS) {
+        AtomicLong sliceCount = new AtomicLong();
+        T result = Cancellation.callWithListener(query, new QueryThread(sliceCount));
+        if (sliceCount.get() <= MAX_SHORT_SLICE_COUNT) {
             lastShortQueryNanos = clock.read();
         }
         return result;
@@ -53,12 +56,12 @@ final class CpuThrottle {
     }
 
     private final class QueryThread implements Cancellation.Listener {
-        private final AtomicLong queryNanos;
+        private final AtomicLong sliceCount;
         private long lastCheckNanos = clock.read();
         private long sliceNanos;
 
-        QueryThread(AtomicLong queryNanos) {
-            this.queryNanos = queryNanos;
+        QueryThread(AtomicLong sliceCount) {
+            this.sliceCount = sliceCount;
         }
 
         @Override
@@ -69,17 +72,19 @@ final class CpuThrottle {
             if (sliceNanos < SLICE_NANOS) {
                 return;
             }
-            if (queryNanos.addAndGet(sliceNanos) > LONG_QUERY_NANOS
-                    && nowNanos - lastShortQueryNanos < SHORT_QUERY_PERIOD_NANOS) {
+            long count = sliceCount.incrementAndGet();
+            if (count > MAX_SHORT_SLICE_COUNT && nowNanos - lastShortQueryNanos < SHORT_QUERY_PERIOD_NANOS) {
                 sleeper.accept(chargeSlice(sliceNanos, nowNanos));
-                lastCheckNanos = clock.read();
+            } else if (count > MAX_UNYIELDED_SLICE_COUNT) {
+                Thread.yield();
             }
+            lastCheckNanos = clock.read();
             sliceNanos = 0;
         }
 
         @Override
         public Supplier<Cancellation.Listener> findChildFactory() {
-            return () -> new QueryThread(queryNanos);
+            return () -> new QueryThread(sliceCount);
         }
     }
 }

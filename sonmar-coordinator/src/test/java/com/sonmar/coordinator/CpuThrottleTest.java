@@ -25,21 +25,22 @@ class CpuThrottleTest {
 
     @Test
     void longQueryGetsAQuarterOfTheCoresBesideShortOnes() {
-        runQuery(1100, true);
+        runQuery(1064, 1, true);
         assertThat(Duration.ofNanos(sleptNanos)).isEqualTo(Duration.ofSeconds(3));
     }
 
     @Test
     void shortQueryAndSoleLongQueryNeverSleep() {
-        runQuery(1100, false);
-        runQuery(90, true);
+        runQuery(1064, 1, false);
+        runQuery(60, 1, true);
+        runQuery(30, 500, true);
         assertThat(sleptNanos).isZero();
     }
 
-    private void runQuery(int cpuMillis, boolean hasShortQueries) {
+    private void runQuery(int stepCount, int stepMillis, boolean hasShortQueries) {
         throttle.runQuery(() -> {
-            for (int step = 0; step < cpuMillis; step++) {
-                nowNanos += Duration.ofMillis(1).toNanos();
+            for (int step = 0; step < stepCount; step++) {
+                nowNanos += Duration.ofMillis(stepMillis).toNanos();
                 if (hasShortQueries) {
                     throttle.runQuery(() -> true);
                 }

@@ -33,7 +33,10 @@ record ExchangeScan(
     ScanResult runScan(ScanResources resources, LongConsumer spillListener) {
         return TaskRun.runTask(request.fragment(), request.partitioning(), resources, spillListener, run -> {
             PartitionExecutor partitions = new PartitionExecutor(request.fragment(), run.budget());
-            try (TaskGroup tasks = new TaskGroup(partitions.getConcurrency())) {
+            // A paused partition would only hold memory, which lengthens the collector's pauses.
+            int threadCount =
+                    Math.min(partitions.getConcurrency(), resources.scheduler().getUsableCoreCount());
+            try (TaskGroup tasks = new TaskGroup(threadCount)) {
                 for (int partition : request.partitions()) {
                     tasks.submit(() -> {
                         run.ticket().awaitAdmission(run.account().getUsedNanos());

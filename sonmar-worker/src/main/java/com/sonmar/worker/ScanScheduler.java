@@ -101,6 +101,10 @@ final class ScanScheduler implements AutoCloseable {
         }
     }
 
+    int getUsableCoreCount() {
+        return usableCoreCount;
+    }
+
     /** Records that the worker has answered a query from its cache. */
     void recordCacheHit() {
         lastHitNanos = System.nanoTime();
