@@ -1,29 +1,33 @@
 package com.sonmar.worker;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.collect.Lists;
-import com.google.common.math.LongMath;
 import com.sonmar.archive.ArchiveFile;
+import com.sonmar.archive.IntegerRange;
+import com.sonmar.common.batch.EncodedBatch;
 import com.sonmar.common.concurrent.TaskGroup;
-import com.sonmar.common.schema.TableDefinition;
-import com.sonmar.common.type.Interval;
-import com.sonmar.common.type.TypeKind;
 import com.sonmar.dispatch.WorkerProtocol.ScanPurpose;
 import com.sonmar.dispatch.WorkerProtocol.ScanRequest;
 import com.sonmar.execution.fragment.FragmentExecutor;
+import com.sonmar.execution.fragment.FragmentOutput;
 import com.sonmar.execution.memory.MemoryBudget;
 import com.sonmar.union.LogRange;
 import com.sonmar.union.RowRun;
 import com.sonmar.union.Split;
 import com.sonmar.union.SplitReader;
 import com.sonmar.union.SplitReceipt;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.PriorityBlockingQueue;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
 
 /** Runs one fragment over its splits, on all cores. */
 final class FragmentScan {
@@ -44,6 +48,11 @@ final class FragmentScan {
 
     /** Opening a chunk costs about as much as scanning this many rows. */
     private static final int MIN_ROWS_PER_RUN = 1 << 10;
+
+    /** Each round of a scan for the latest rows reads this many times as much as the one before. */
+    private static final int ROUND_GROWTH_FACTOR = 4;
+
+    private record SplitRun(Split split, RowRun run) {}
 
     private final ScanRequest request;
     private final SplitReader reader;
@@ -79,9 +88,13 @@ final class FragmentScan {
     private List<SplitReceipt> scanSplits() {
         try (MemoryBudget.Reservation readAhead = budget.createReservation();
                 TaskGroup tasks = new TaskGroup(reserveThreads(readAhead))) {
-            request.splits().stream()
-                    .sorted(Comparator.comparingLong(this::getMaxTime).reversed())
-                    .forEach(split -> tasks.submit(() -> scanSplit(split, tasks)));
+            Deque<Split> splits = request.splits().stream()
+                    .sorted(Comparator.comparingLong(FragmentScan::getMaxTime).reversed())
+                    .collect(Collectors.toCollection(ArrayDeque::new));
+            if (isOrderedByTime()) {
+                scanLatestRuns(splits, tasks);
+            }
+            splits.forEach(split -> tasks.submit(() -> scanSplit(split, tasks)));
             tasks.awaitCompletion();
             return List.copyOf(receipts);
         }
@@ -104,26 +117,59 @@ final class FragmentScan {
         return threadCount;
     }
 
-    private void scanSplit(Split split, TaskGroup tasks) {
+    /**
+     * Takes the first of {@code splits}, and reads their newest runs in growing rounds. Reading ahead on all threads would
+     * fetch many runs before the first has shown that they are not needed.
+     */
+    private void scanLatestRuns(Deque<Split> splits, TaskGroup tasks) {
+        BlockingQueue<SplitRun> runs = new PriorityBlockingQueue<>(
+                MAX_THREAD_COUNT,
+                Comparator.comparingLong((SplitRun entry) -> entry.run.getMaxTime())
+                        .reversed());
+        for (int count = 1; count < MAX_THREAD_COUNT; count *= ROUND_GROWTH_FACTOR) {
+            for (int boundedCount = 0; boundedCount < count && !splits.isEmpty(); ) {
+                Split split = splits.removeFirst();
+                boundedCount += getMaxTime(split) == Long.MAX_VALUE ? 0 : 1;
+                tasks.submit(() -> openSplit(split).forEach(run -> runs.add(new SplitRun(split, run))));
+            }
+            tasks.awaitCompletion();
+            submitRuns(runs, count, tasks);
+            tasks.awaitCompletion();
+        }
+        submitRuns(runs, runs.size(), tasks);
+    }
+
+    private void submitRuns(BlockingQueue<SplitRun> runs, int count, TaskGroup tasks) {
+        List<SplitRun> taken = new ArrayList<>();
+        runs.drainTo(taken, count);
+        taken.stream()
+                .filter(entry -> isRequired(entry.run))
+                .collect(Collectors.groupingBy(
+                        SplitRun::split, LinkedHashMap::new, Collectors.mapping(SplitRun::run, Collectors.toList())))
+                .forEach((split, splitRuns) ->
+                        groupRuns(split, splitRuns).forEach(group -> tasks.submit(() -> scanRuns(split, group))));
+    }
+
+    /** Records the split's receipt, and returns its runs. */
+    private List<? extends RowRun> openSplit(Split split) {
         if (getMaxTime(split) < executor.getMinRequiredTime()) {
             // No row of the split can enter the result, whichever of them are visible.
             receipts.add(split.getExpectedReceipt());
-            return;
+            return List.of();
         }
         SplitReader.OpenSplit opened =
                 reader.open(request.table(), split, request.fragment().bounds());
         receipts.add(opened.receipt());
+        return opened.runs();
+    }
+
+    private void scanSplit(Split split, TaskGroup tasks) {
+        List<? extends RowRun> allRuns = openSplit(split);
         if (request.purpose() == ScanPurpose.SAMPLE) {
-            scanRuns(
-                    split,
-                    opened.runs().stream()
-                            .skip(opened.runs().size() / 2)
-                            .limit(1)
-                            .toList());
+            scanRuns(split, allRuns.stream().skip(allRuns.size() / 2).limit(1).toList());
             return;
         }
-        List<? extends List<? extends RowRun>> groups =
-                split instanceof Split.Tail ? groupRuns(opened.runs()) : Lists.partition(opened.runs(), 1);
+        List<? extends List<? extends RowRun>> groups = groupRuns(split, allRuns);
         for (int index = 0; index < groups.size(); index++) {
             List<? extends RowRun> runs = groups.get(index);
             if (index < groups.size() - 1) {
@@ -134,7 +180,10 @@ final class FragmentScan {
         }
     }
 
-    private static List<List<RowRun>> groupRuns(List<? extends RowRun> runs) {
+    private static List<? extends List<? extends RowRun>> groupRuns(Split split, List<? extends RowRun> runs) {
+        if (split instanceof Split.File) {
+            return Lists.partition(runs, 1);
+        }
         List<List<RowRun>> groups = new ArrayList<>();
         int rowCount = TAIL_ROWS_PER_STEP;
         for (RowRun run : runs) {
@@ -159,7 +208,7 @@ final class FragmentScan {
             account.runStep(() -> executor.borrowSink(sink -> {
                 for (int index = 0; index < fetched.size(); index++) {
                     if (isRequired(requiredRuns.get(index))) {
-                        fetched.get(index).scanRows(rows -> {
+                        scanRows(fetched.get(index), rows -> {
                             counter.addRows(split, rows.rowCount());
                             sink.accept(rows);
                         });
@@ -169,17 +218,31 @@ final class FragmentScan {
         }
     }
 
+    /** The times in a run mostly ascend, so the latest rows would otherwise be sorted again after each batch. */
+    private void scanRows(RowRun.FetchedRows rows, Consumer<EncodedBatch> consumer) {
+        if (isOrderedByTime()) {
+            Deque<EncodedBatch> batches = new ArrayDeque<>();
+            rows.scanRows(batches::addFirst);
+            batches.forEach(consumer);
+        } else {
+            rows.scanRows(consumer);
+        }
+    }
+
+    private boolean isOrderedByTime() {
+        return request.fragment().output() instanceof FragmentOutput.TopN topN && topN.orderedByTime();
+    }
+
     private boolean isRequired(RowRun run) {
         return run.getMaxTime() >= executor.getMinRequiredTime();
     }
 
-    private long getMaxTime(Split split) {
-        if (split instanceof Split.File(ArchiveFile file, LogRange _) && file.day() != null) {
-            TableDefinition table = request.table().definition();
-            boolean isDate =
-                    table.getColumnType(requireNonNull(table.timeColumn())).kind() == TypeKind.DATE;
-            return isDate ? file.day() : LongMath.saturatedMultiply(file.day() + 1L, Interval.MICROS_PER_DAY);
-        }
-        return Long.MAX_VALUE;
+    /** A file without a day may have a NULL time. */
+    private static long getMaxTime(Split split) {
+        return split instanceof Split.File(ArchiveFile file, LogRange _)
+                        && file.day() != null
+                        && !file.sortRange().equals(IntegerRange.EMPTY)
+                ? file.sortRange().max()
+                : Long.MAX_VALUE;
     }
 }

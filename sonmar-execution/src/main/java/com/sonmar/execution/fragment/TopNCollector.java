@@ -2,11 +2,13 @@ package com.sonmar.execution.fragment;
 
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BatchStream;
+import com.sonmar.common.batch.LongVector;
 import com.sonmar.execution.batch.Projection;
 import com.sonmar.execution.memory.MemoryBudget;
 import com.sonmar.execution.plan.ColumnMapping;
 import com.sonmar.execution.sort.TopNBuffer;
 import com.sonmar.functions.expression.EvaluationContext;
+import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
@@ -14,6 +16,11 @@ import java.util.function.Consumer;
 
 /** Collects the first rows by the sort keys, and publishes the time below which no row can be among them. */
 final class TopNCollector implements OutputCollector {
+    private static final int MAX_SHARED_TIME_COUNT = 10_000;
+
+    /** The latest times of all sinks. Under a selective filter, these reach the count long before those of one sink. */
+    private final Queue<Long> latestTimes = new PriorityQueue<>();
+
     private final FragmentOutput.TopN output;
     private final Projection projection;
     private final MemoryBudget budget;
@@ -33,7 +40,15 @@ final class TopNCollector implements OutputCollector {
         TopNBuffer buffer = createBuffer();
         buffers.add(buffer);
         return batch -> {
-            projection.evaluate(batch, buffer::addRows);
+            projection.evaluate(batch, rows -> {
+                buffer.addRows(rows);
+                if (output.orderedByTime()
+                        && output.count() > 0
+                        && output.count() <= MAX_SHARED_TIME_COUNT
+                        && rows.getColumn(output.keys().getFirst().column()) instanceof LongVector times) {
+                    shareTimes(times);
+                }
+            });
             Batch lastRow = buffer.getLastKeptRow();
             if (lastRow == null) {
                 return;
@@ -63,6 +78,17 @@ final class TopNCollector implements OutputCollector {
             buffer.takeSortedRows().forEach(merged::addRows);
         }
         return merged.takeSortedRows();
+    }
+
+    private synchronized void shareTimes(LongVector times) {
+        for (int row = times.size() - 1; row >= 0; row--) {
+            if (!times.isNull(row) && times.values()[row] > minRequiredTime.get()) {
+                latestTimes.add(times.values()[row]);
+                if (latestTimes.size() == output.count()) {
+                    minRequiredTime.accumulateAndGet(latestTimes.remove(), Math::max);
+                }
+            }
+        }
     }
 
     private TopNBuffer createBuffer() {

@@ -116,6 +116,25 @@ class ExplainTest {
                 .hasSize(1);
     }
 
+    /** Each of the two workers reads at most its own latest file. */
+    @Test
+    void latestRowsSkipEarlierFilesOfTheSameDay() throws SQLException {
+        client.execute("CREATE TABLE visits (store integer, t timestamptz) WITH (buckets = 1, time_column = 't')");
+        for (int firstId = 0; firstId < 4000; firstId += 1000) {
+            cluster.execute(
+                    "INSERT INTO visits SELECT g %% 10, to_timestamp(g) FROM generate_series(%d, %<d + 999) g"
+                            .formatted(firstId),
+                    "CALL sonmar.tier('visits')");
+        }
+        for (String filter : List.of("true", "store = 3")) {
+            String sql = "SELECT * FROM visits WHERE " + filter + " ORDER BY %s DESC LIMIT 50";
+            assertThat(client.queryRows(sql.formatted("t")))
+                    .isEqualTo(client.queryRows(sql.formatted("extract(epoch FROM t)")));
+            assertThat(explainQuery("ANALYZE " + sql.formatted("t")))
+                    .anyMatch(line -> line.matches("Archive: [12]000 rows read.*"));
+        }
+    }
+
     @Test
     void joinsMostSelectiveInputFirst() throws SQLException {
         assertThat(
