@@ -18,11 +18,12 @@ import com.sonmar.execution.memory.MemoryBudget;
 import com.sonmar.execution.sort.TopNBuffer;
 import com.sonmar.execution.window.WindowEvaluator;
 import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** Runs the operator of an {@link ExchangeFragment} on a worker, one hash partition at a time. Thread-safe. */
-public record PartitionExecutor(ExchangeFragment fragment, MemoryBudget budget) {
+public final class PartitionExecutor {
     /** The memory that merging or sorting takes, relative to its rows. */
     private static final int BUFFER_SIZE_FACTOR = 3;
 
@@ -40,6 +41,17 @@ public record PartitionExecutor(ExchangeFragment fragment, MemoryBudget budget) 
             throw new IllegalStateException("a partition cannot scan table " + table.name());
         }
     };
+
+    private final ExchangeFragment fragment;
+    private final MemoryBudget budget;
+
+    /** The groups of the last merged partition, or 0. Hashing gives every partition about as many. */
+    private volatile long lastGroupCount;
+
+    public PartitionExecutor(ExchangeFragment fragment, MemoryBudget budget) {
+        this.fragment = fragment;
+        this.budget = budget;
+    }
 
     /** Returns how many partitions of the average size fit the budget at once. */
     public int getConcurrency() {
@@ -67,15 +79,8 @@ public record PartitionExecutor(ExchangeFragment fragment, MemoryBudget budget) 
                 Batches.splitRows(rows.selectColumns(fragment.columns())).forEach(sink);
         try (MemoryBudget phase = budget.createPhase()) {
             switch (fragment.operator()) {
-                case PartitionOperator.Aggregation aggregation -> {
-                    SpillingGroupTable table =
-                            new SpillingGroupTable(aggregation.keyTypes(), aggregation.aggregates(), phase, 1);
-                    table.setExpectedGroupCount(aggregation.states().summary().rowCount()
-                            / HashPartitioner.PARTITION_COUNT
-                            / ASSUMED_STATES_PER_GROUP);
-                    reader.apply(aggregation.states()).forEach(table::mergeStates);
-                    table.takeResults(wholeRowSink);
-                }
+                case PartitionOperator.Aggregation aggregation ->
+                    mergeStates(aggregation, reader.apply(aggregation.states()), phase, wholeRowSink);
                 case PartitionOperator.Join join ->
                     PartitionedJoin.joinPartitions(
                             new PipelineRunner(NO_TABLES, fragment.context(), phase),
@@ -94,6 +99,20 @@ public record PartitionExecutor(ExchangeFragment fragment, MemoryBudget budget) 
                 }
             }
         }
+    }
+
+    private void mergeStates(
+            PartitionOperator.Aggregation aggregation, BatchStream states, MemoryBudget phase, Consumer<Batch> sink) {
+        SpillingGroupTable table = new SpillingGroupTable(aggregation.keyTypes(), aggregation.aggregates(), phase, 1);
+        long stateCount = aggregation.states().summary().rowCount() / HashPartitioner.PARTITION_COUNT;
+        table.setExpectedGroupCount(lastGroupCount > 0 ? lastGroupCount : stateCount / ASSUMED_STATES_PER_GROUP);
+        states.forEach(table::mergeStates);
+        LongAdder groupCount = new LongAdder();
+        table.takeResults(results -> {
+            groupCount.add(results.rowCount());
+            sink.accept(results);
+        });
+        lastGroupCount = groupCount.sum();
     }
 
     private static PipelineRelation toRelation(PartitionOperator.JoinSide side, Function<Shuffle, BatchStream> reader) {

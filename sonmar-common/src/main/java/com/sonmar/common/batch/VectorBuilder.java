@@ -197,6 +197,22 @@ public final class VectorBuilder {
         }
     }
 
+    /**
+     * Appends each element of {@code values} whose element of {@code indexes} is the next index of this builder of longs,
+     * until it has {@code newSize} rows.
+     */
+    public void appendFirstLongs(long[] values, int[] indexes, int newSize) {
+        reserve(newSize - size);
+        long[] target = longs;
+        int next = size;
+        for (int row = 0; next < newSize; row++) {
+            target[next] = values[row];
+            // No index exceeds the next one, and a branch would be unpredictable.
+            next += (next - 1 - indexes[row]) >>> (Integer.SIZE - 1);
+        }
+        size = next;
+    }
+
     public Vector build() {
         return switch (representation) {
             case LONG -> new LongVector(longs, nulls, size);

@@ -3,6 +3,7 @@ package com.sonmar.execution.aggregate;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.DictionaryVector;
 import com.sonmar.common.batch.GrowthLimit;
+import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.batch.VectorBuilder;
 import com.sonmar.common.type.DataType;
@@ -41,6 +42,10 @@ interface KeyColumn {
 
         @Override
         public void addKeys(int[] groups, Vector keys, int groupCount) {
+            if (keys instanceof LongVector longs && longs.nulls() == null) {
+                values.appendFirstLongs(longs.values(), groups, groupCount);
+                return;
+            }
             GrowthLimit limit = new GrowthLimit(keys.size(), List.of(keys));
             long addedBytes = 0;
             for (int row = 0; values.size() < groupCount; row++) {

@@ -1,10 +1,12 @@
 package com.sonmar.execution.batch;
 
 import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.batch.VectorHashes;
 import com.sonmar.execution.memory.Cancellation;
 import com.sonmar.execution.memory.MemoryBudget;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
@@ -39,15 +41,37 @@ public record HashPartitioner(int level) {
             int partition = (int) (hashes[row] >>> shift) & (PARTITION_COUNT - 1);
             rowsByPartition[partition][counts[partition]++] = row;
         }
+        // A fixed-width column is divided whole while it is in the CPU cache, and a wider one only when it is needed.
+        Vector[][] parts = new Vector[PARTITION_COUNT][rows.columns().size()];
+        for (int column = 0; column < rows.columns().size(); column++) {
+            for (int partition = 0;
+                    partition < PARTITION_COUNT && rows.getColumn(column) instanceof LongVector longs;
+                    partition++) {
+                parts[partition][column] = longs.select(rowsByPartition[partition], counts[partition]);
+            }
+        }
         int first = ThreadLocalRandom.current().nextInt(PARTITION_COUNT);
         for (int step = 0; step < PARTITION_COUNT; step++) {
             int partition = (first + step) % PARTITION_COUNT;
             int count = counts[partition];
             if (count > 0) {
                 consumer.accept(
-                        count == hashes.length ? rows : rows.select(rowsByPartition[partition], count), partition);
+                        count == hashes.length ? rows : selectRows(rows, rowsByPartition[partition], parts[partition]),
+                        partition);
             }
         }
+    }
+
+    /** {@code selectedColumns} has the columns that were already selected, and null for the others. */
+    private static Batch selectRows(Batch batch, int[] rows, Vector[] selectedColumns) {
+        List<Vector> columns = new ArrayList<>(selectedColumns.length);
+        for (int column = 0; column < selectedColumns.length; column++) {
+            columns.add(
+                    selectedColumns[column] == null
+                            ? batch.getColumn(column).select(rows, rows.length)
+                            : selectedColumns[column]);
+        }
+        return new Batch(columns, rows.length);
     }
 
     /** Runs {@code action} on each partition, on as many threads as partitions of {@code partitionBytes} fit the budget. */

@@ -6,7 +6,7 @@ import com.sonmar.common.batch.Vector;
 
 /**
  * An index of 64-bit keys. While the keys span a small range it is an array indexed by key; afterwards it is a hash
- * table with linear probing. Both store ID + 1, so that 0 marks an empty slot.
+ * table with linear probing, whose keys are in a separate array. Both store ID + 1, so that 0 marks an empty slot.
  */
 public final class LongIndex implements KeyIndex {
     private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
@@ -16,16 +16,19 @@ public final class LongIndex implements KeyIndex {
 
     private static final int MAX_RANGE = 1 << 25;
     private static final int MAX_SLOTS_PER_KEY = 8;
-    private static final int PREFETCH_ROW_COUNT = 256;
-    /** A table with fewer elements fits the CPU cache and is not prefetched. */
+    private static final int ROWS_PER_STEP = 256;
+    /** A table with fewer slots fits the CPU cache and is not prefetched. */
     private static final int MIN_PREFETCHED_LENGTH = 1 << 17;
 
-    private static final long[] NO_TABLE = {};
+    private static final int[] NO_SLOTS = {};
+    private static final long[] NO_KEYS = {};
 
-    private int[] directIds = {};
+    private int[] directIds = NO_SLOTS;
     private long directBase;
-    /** Pairs of key and ID + 1; empty while {@link #directIds} is in use. */
-    private long[] table = NO_TABLE;
+    /** At most half full; empty while {@link #directIds} is in use. */
+    private int[] table = NO_SLOTS;
+    /** The keys of {@link #table}, at ID + 1. */
+    private long[] tableKeys = NO_KEYS;
 
     private int hashShift;
     private long minKey = Long.MAX_VALUE;
@@ -55,16 +58,16 @@ public final class LongIndex implements KeyIndex {
     void addAll(long[] keys, int count, int[] ids) {
         int row = 0;
         while (row < count) {
-            if (table.length >= MIN_PREFETCHED_LENGTH) {
-                int end = Math.min(count, row + PREFETCH_ROW_COUNT);
-                prefetchSlots(keys, row, end);
-                for (; row < end; row++) {
-                    ids[row] = add(keys[row]);
-                }
-                continue;
+            if (table.length < MIN_PREFETCHED_LENGTH) {
+                row = table.length == 0 ? copyDirectIds(keys, row, count, ids) : copyHashedIds(keys, row, count, ids);
             }
-            row = table.length == 0 ? copyDirectIds(keys, row, count, ids) : copyHashedIds(keys, row, count, ids);
-            if (row < count) {
+            int end = Math.min(count, row + Math.min(ROWS_PER_STEP, table.length / 8));
+            if (end > row && size + end - row <= table.length / 2) {
+                addHashedKeys(keys, row, end, ids);
+                row = end;
+            } else if (end > row) {
+                rebuild(keys[row], end - row);
+            } else if (row < count) {
                 ids[row] = insert(keys[row]);
                 row++;
             }
@@ -75,6 +78,10 @@ public final class LongIndex implements KeyIndex {
     public void findAll(Vector keys, int[] ids) {
         long[] values = toLongs(keys);
         boolean[] nulls = keys.nulls();
+        if (nulls == null && table.length > 0) {
+            findHashedKeys(values, keys.size(), ids);
+            return;
+        }
         for (int row = 0; row < keys.size(); row++) {
             ids[row] = nulls != null && nulls[row] ? nullId : find(values[row]);
         }
@@ -91,7 +98,7 @@ public final class LongIndex implements KeyIndex {
             long index = key - directBase;
             return index >= 0 && index < directIds.length ? directIds[(int) index] - 1 : ABSENT;
         }
-        return (int) table[findSlot(table, hashShift, key) + 1] - 1;
+        return table[findSlot(key)] - 1;
     }
 
     /** Returns the keys by ID. The element of the NULL key is 0. */
@@ -102,10 +109,8 @@ public final class LongIndex implements KeyIndex {
                 keys[directIds[index] - 1] = directBase + index;
             }
         }
-        for (int slot = 0; slot < table.length; slot += 2) {
-            if (table[slot + 1] != 0) {
-                keys[(int) table[slot + 1] - 1] = table[slot];
-            }
+        for (int id = 0; table.length > 0 && id < size; id++) {
+            keys[id] = id == nullId ? 0 : tableKeys[id + 1];
         }
         return keys;
     }
@@ -122,7 +127,7 @@ public final class LongIndex implements KeyIndex {
 
     @Override
     public long getSizeInBytes() {
-        return (long) Integer.BYTES * directIds.length + (long) Long.BYTES * table.length;
+        return (long) Integer.BYTES * (directIds.length + table.length) + (long) Long.BYTES * tableKeys.length;
     }
 
     /** Copies IDs up to the first new key, and returns its row. */
@@ -141,13 +146,11 @@ public final class LongIndex implements KeyIndex {
 
     /** Copies IDs up to the first new key, and returns its row. */
     private int copyHashedIds(long[] keys, int start, int end, int[] ids) {
-        long[] slots = table;
-        int shift = hashShift;
         int id = ABSENT;
         for (int row = start; row < end; row++) {
             // Time buckets come in runs.
             if (id == ABSENT || keys[row] != keys[row - 1]) {
-                id = (int) slots[findSlot(slots, shift, keys[row]) + 1] - 1;
+                id = table[findSlot(keys[row])] - 1;
                 if (id == ABSENT) {
                     return row;
                 }
@@ -157,12 +160,56 @@ public final class LongIndex implements KeyIndex {
         return end;
     }
 
-    private void prefetchSlots(long[] keys, int start, int end) {
-        long checksum = prefetchChecksum;
-        for (int row = start; row < end; row++) {
-            checksum += table[getHomeSlot(hashShift, keys[row])];
+    /** Whether a key is new is unpredictable, so only a collision branches. The table has room for all of the keys. */
+    private void addHashedKeys(long[] keys, int start, int end, int[] ids) {
+        int[] slots = table;
+        long[] storedKeys = tableKeys;
+        computeHomeSlots(keys, start, end, ids);
+        if (slots.length >= MIN_PREFETCHED_LENGTH) {
+            long checksum = prefetchChecksum;
+            for (int row = start; row < end; row++) {
+                checksum += storedKeys[slots[ids[row]]];
+            }
+            prefetchChecksum = checksum;
         }
-        prefetchChecksum = checksum;
+        int next = size + 1;
+        for (int row = start; row < end; row++) {
+            long key = keys[row];
+            int slot = ids[row];
+            // An empty slot refers to element 0, so it ends the probe as a match does.
+            storedKeys[0] = key;
+            while (storedKeys[slots[slot]] != key) {
+                slot = (slot + 1) & (slots.length - 1);
+            }
+            int newKeyCount = (slots[slot] - 1) >>> (Integer.SIZE - 1);
+            int stored = slots[slot] | (next & -newKeyCount);
+            slots[slot] = stored;
+            storedKeys[next] = key;
+            next += newKeyCount;
+            ids[row] = stored - 1;
+        }
+        size = next - 1;
+    }
+
+    /** Loads the home slots in a loop without branches, so that their cache misses overlap. */
+    private void findHashedKeys(long[] keys, int count, int[] ids) {
+        int[] slots = table;
+        computeHomeSlots(keys, 0, count, ids);
+        for (int row = 0; row < count; row++) {
+            ids[row] = slots[ids[row]] - 1;
+        }
+        for (int row = 0; row < count; row++) {
+            if (ids[row] != ABSENT && tableKeys[ids[row] + 1] != keys[row]) {
+                ids[row] = find(keys[row]);
+            }
+        }
+    }
+
+    private void computeHomeSlots(long[] keys, int start, int end, int[] homeSlots) {
+        int shift = hashShift;
+        for (int row = start; row < end; row++) {
+            homeSlots[row] = getHomeSlot(shift, keys[row]);
+        }
     }
 
     private int insert(long key) {
@@ -170,9 +217,9 @@ public final class LongIndex implements KeyIndex {
         maxKey = Math.max(maxKey, key);
         boolean hasRoom = table.length == 0
                 ? Long.compareUnsigned(key - directBase, directIds.length) < 0
-                : size < table.length / 4;
+                : size < table.length / 2;
         if (!hasRoom) {
-            rebuild();
+            rebuild(key, 1);
         }
         store(key, size);
         return size++;
@@ -182,17 +229,25 @@ public final class LongIndex implements KeyIndex {
         if (table.length == 0) {
             directIds[(int) (key - directBase)] = id + 1;
         } else {
-            int slot = findSlot(table, hashShift, key);
-            table[slot] = key;
-            table[slot + 1] = id + 1;
+            table[findSlot(key)] = id + 1;
+            tableKeys[id + 1] = key;
         }
     }
 
-    /** Chooses the layout for the keys from {@link #minKey} to {@link #maxKey}, with room to grow. */
-    private void rebuild() {
+    /** Chooses the layout for the present keys and {@code nextKey}. A hash table has room for {@code addedCount} more. */
+    private void rebuild(long nextKey, int addedCount) {
         int[] oldIds = directIds;
         long oldBase = directBase;
-        long[] oldTable = table;
+        long[] oldKeys = tableKeys;
+        int hashedCount = table.length == 0 ? 0 : size;
+        minKey = Math.min(minKey, nextKey);
+        maxKey = Math.max(maxKey, nextKey);
+        for (int id = 0; id < hashedCount; id++) {
+            if (id != nullId) {
+                minKey = Math.min(minKey, oldKeys[id + 1]);
+                maxKey = Math.max(maxKey, oldKeys[id + 1]);
+            }
+        }
         long range = maxKey - minKey;
         if (range >= 0
                 && range
@@ -201,11 +256,13 @@ public final class LongIndex implements KeyIndex {
             // The base may wrap around: only the difference between a key and the base is used.
             directBase = minKey - margin;
             directIds = new int[(int) range + 2 * margin];
-            table = NO_TABLE;
+            table = NO_SLOTS;
+            tableKeys = NO_KEYS;
         } else {
-            int capacity = Integer.highestOneBit(Math.max(size, Math.max(expectedSize, MIN_CAPACITY))) * 4;
-            directIds = new int[0];
-            table = new long[Math.multiplyExact(2, capacity)];
+            int capacity = Integer.highestOneBit(Math.max(size + addedCount, Math.max(expectedSize, MIN_CAPACITY))) * 4;
+            directIds = NO_SLOTS;
+            table = new int[capacity];
+            tableKeys = new long[capacity / 2 + 1];
             hashShift = Long.SIZE - Integer.numberOfTrailingZeros(capacity);
         }
         for (int index = 0; index < oldIds.length; index++) {
@@ -213,18 +270,18 @@ public final class LongIndex implements KeyIndex {
                 store(oldBase + index, oldIds[index] - 1);
             }
         }
-        for (int slot = 0; slot < oldTable.length; slot += 2) {
-            if (oldTable[slot + 1] != 0) {
-                store(oldTable[slot], (int) oldTable[slot + 1] - 1);
+        for (int id = 0; id < hashedCount; id++) {
+            if (id != nullId) {
+                store(oldKeys[id + 1], id);
             }
         }
     }
 
     /** Returns the slot that holds {@code key}, or else the empty slot where it belongs. */
-    private static int findSlot(long[] slots, int shift, long key) {
-        int slot = getHomeSlot(shift, key);
-        while (slots[slot] != key && slots[slot + 1] != 0) {
-            slot = (slot + 2) & (slots.length - 1);
+    private int findSlot(long key) {
+        int slot = getHomeSlot(hashShift, key);
+        while (table[slot] != 0 && tableKeys[table[slot]] != key) {
+            slot = (slot + 1) & (table.length - 1);
         }
         return slot;
     }
@@ -232,7 +289,7 @@ public final class LongIndex implements KeyIndex {
     private static int getHomeSlot(int shift, long key) {
         // One multiplication alone clusters keys with a large stride, such as truncated timestamps.
         long product = key * HASH_MULTIPLIER;
-        return (int) ((product ^ product >>> 32) * HASH_MULTIPLIER >>> shift) << 1;
+        return (int) ((product ^ product >>> 32) * HASH_MULTIPLIER >>> shift);
     }
 
     private static long[] toLongs(Vector keys) {
