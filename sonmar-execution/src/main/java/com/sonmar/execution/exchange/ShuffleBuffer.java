@@ -57,8 +57,9 @@ public final class ShuffleBuffer {
     }
 
     public void addRows(Batch rows) {
-        appendPending(new SizedBatch(rows, Batches.getFlatSizeInBytes(rows)));
-        partitionPending(groupBytes);
+        SizedBatch batch = new SizedBatch(rows, Batches.getFlatSizeInBytes(rows));
+        appendPending(batch);
+        partitionPending(isLarge(batch) ? 0 : groupBytes);
     }
 
     /** Call it after the last row. Returns null if the rows are few enough for {@link #takeInlineRows}. */
@@ -89,6 +90,11 @@ public final class ShuffleBuffer {
             block = blocksByPartition.get(partition).get(index);
         }
         return block.get();
+    }
+
+    /** Returns whether {@code batch} gives blocks that are large enough without the copy that a concatenation makes. */
+    private boolean isLarge(SizedBatch batch) {
+        return batch.sizeInBytes >= groupBytes / 8;
     }
 
     private boolean isPartitioned() {
@@ -137,7 +143,9 @@ public final class ShuffleBuffer {
         List<Batch> group = new ArrayList<>();
         if (isPartitioned() && pendingMemory.getSizeInBytes() >= minBytes) {
             long takenBytes = 0;
-            while (!pendingBatches.isEmpty() && takenBytes <= groupBytes) {
+            while (!pendingBatches.isEmpty()
+                    && takenBytes <= groupBytes
+                    && (group.isEmpty() || !isLarge(pendingBatches.getFirst()))) {
                 takenBytes += pendingBatches.getFirst().sizeInBytes;
                 group.add(pendingBatches.removeFirst().rows);
             }
