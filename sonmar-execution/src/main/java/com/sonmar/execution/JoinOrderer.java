@@ -1,6 +1,9 @@
 package com.sonmar.execution;
 
 import com.sonmar.common.batch.Batch;
+import com.sonmar.common.type.DataType;
+import com.sonmar.common.type.Representation;
+import com.sonmar.common.type.Value;
 import com.sonmar.execution.key.GroupIndex;
 import com.sonmar.execution.memory.Cancellation;
 import com.sonmar.execution.plan.ColumnMapping;
@@ -37,6 +40,11 @@ import org.jspecify.annotations.Nullable;
 final class JoinOrderer {
     /** An input with at most this many source rows is evaluated first, which gives its exact size and key counts. */
     static final long MAX_SAMPLED_ROW_COUNT = 200_000;
+
+    /** If the text that no condition reads is estimated to be larger, the sample omits it and serves only as statistics. */
+    private static final long MAX_SAMPLED_TEXT_BYTES = 8 << 20;
+
+    private static final int ASSUMED_TEXT_BYTES = 32;
 
     /** The assumed fraction of rows that pass a filter or a condition about which nothing is known. */
     private static final double DEFAULT_SELECTIVITY = 0.25;
@@ -167,6 +175,15 @@ final class JoinOrderer {
                             || !isBoundedBySources(relation)) {
                         return new Input(relation, rowCounts.get(index), null);
                     }
+                    BitSet textColumns = findUnjoinedTextColumns(index);
+                    if (!relation.isLocal()
+                            && rowCounts.get(index) * textColumns.cardinality() * ASSUMED_TEXT_BYTES
+                                    > MAX_SAMPLED_TEXT_BYTES) {
+                        return new Input(
+                                relation,
+                                rowCounts.get(index),
+                                runner.tryCollectRows(omitColumns(relation, textColumns)));
+                    }
                     Batch rows = runner.tryCollectRows(relation);
                     if (rows == null) {
                         return new Input(relation, rowCounts.get(index), null);
@@ -176,6 +193,30 @@ final class JoinOrderer {
                             Math.max(rows.rowCount(), rowCounts.get(index)),
                             rows);
                 });
+    }
+
+    /** Returns the variable-length columns of an input that no join condition reads, numbered within that input. */
+    private BitSet findUnjoinedTextColumns(int input) {
+        List<DataType> types = inputs.get(input).getOutputTypes();
+        BitSet joinedColumns = ColumnMapping.findColumns(conjuncts);
+        int firstColumn = inputsByColumn.indexOf(input);
+        BitSet columns = new BitSet();
+        for (int column = 0; column < types.size(); column++) {
+            columns.set(
+                    column,
+                    types.get(column).getRepresentation() == Representation.BYTES
+                            && !joinedColumns.get(firstColumn + column));
+        }
+        return columns;
+    }
+
+    /** Returns the rows of {@code relation} in any order, with 0 in {@code columns}. */
+    private static PipelineRelation omitColumns(PipelineRelation relation, BitSet columns) {
+        return relation.withoutOrder().mapBranches(branch -> {
+            List<Expression> branchOutputs = new ArrayList<>(branch.outputs());
+            columns.stream().forEach(column -> branchOutputs.set(column, new Expression.Constant(Value.ofBigint(0))));
+            return branch.withOutputs(branchOutputs);
+        });
     }
 
     /** An outer join inside an input can multiply its rows. */

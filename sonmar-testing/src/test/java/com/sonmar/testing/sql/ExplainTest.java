@@ -136,6 +136,20 @@ class ExplainTest {
     }
 
     @Test
+    void joinsAWideInputBeforeFetchingItsText() throws SQLException {
+        client.execute("CREATE TABLE clicks (event integer) WITH (buckets = 1)");
+        client.execute("INSERT INTO clicks SELECT g % 3000 FROM generate_series(1, 30000) g");
+        String sql = "SELECT e.* FROM clicks c, (SELECT id, store" + ", 'text ' || id".repeat(100)
+                + " FROM events) e, stores s WHERE c.event = e.id AND e.store = s.id AND s.id % 100 = 7";
+
+        assertThat(client.queryRows(sql))
+                .hasSize(300)
+                .allMatch(row -> row.get(1).equals("7") && row.getLast().equals("text " + row.getFirst()));
+        assertThat(explainQuery("ANALYZE " + sql))
+                .anyMatch(line -> line.matches(".*scan events.*inner join to 1 rows.*"));
+    }
+
+    @Test
     void joinsMostSelectiveInputFirst() throws SQLException {
         assertThat(
                         explainQuery(
