@@ -15,7 +15,7 @@ Every state counts what it would otherwise remember. States by time slice would 
 | `min`, `max`, `bool_and`, `bool_or` | Each of the 32 to 63 best values, and all others together | Only the others remain |
 | `approx_percentile` | The bins, and both extrema as above | An extremum is unknown |
 | `approx_count_distinct` | Up to 1,536 hashes, then each pair of register and rank | At most 512 pairs remain |
-| Sums and variances of unconstrained `numeric` | The scales, as a maximum | As for `max` |
+| Sums and variances of unconstrained `numeric` | Each scale | Never |
 | Float sums and variances | The infinities of each sign; NaN is one of each | Never |
 | A key whose equal values can differ | Its forms, as a hidden minimum | As for `min` |
 
@@ -29,6 +29,8 @@ Every state counts what it would otherwise remember. States by time slice would 
   values first. A state that loses all its values starts afresh, so subtracting a bucket's rows and then adding them repairs it.
 
 ## Measurements
+
+These precede [aggregation-kernels.md](aggregation-kernels.md), which has the later cost of scans.
 
 One thread's CPU time on a shared AMD EPYC host with a load average above 100, so a figure can be wrong by a factor of two. Each is the median of five
 periods in one JVM, over a million uniformly random rows. The 30 and 35 ms above are wall times. A scan includes writing the states.
