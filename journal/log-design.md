@@ -127,7 +127,7 @@ Three processes with 256 MiB of heap each, at 10 MB/s. All 11,445 appends were a
 ## Limits
 
 - Trimming is per shard, so a table whose tiering stalls keeps the other tables' entries on the log disks.
-- Corruption is found by a read or a restart; nothing scrubs the disk. If the only copy of an unacknowledged entry turns out
+- Corruption is found by a read, or by the [verification after a restart](log-restart.md); nothing scrubs the disk. If the only copy of an unacknowledged entry turns out
   corrupt during a seal, the seal waits until that node is restarted.
 - Among conditional appends to one key, one always wins, but a steady stream of unconditional ones can starve them.
 - A leader whose disk is slow, but neither full nor failing, keeps its shards.

@@ -10,7 +10,6 @@ import com.sonmar.benchmark.load.Target;
 import com.sonmar.benchmark.load.Timeline;
 import com.sonmar.benchmark.target.GatewayAccess;
 import com.sonmar.benchmark.target.LoadBalancer;
-import com.sonmar.common.concurrent.TaskGroup;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.localcluster.LocalCluster;
 import java.time.Duration;
@@ -127,18 +126,15 @@ public final class Failover extends Scenario {
         return panels.getMillis(99);
     }
 
-    /** Each action has its own thread, so that a slow start of a node does not delay the next phase. */
+    /** A fault waits for the nodes that the previous return is still starting. */
     private void runPhases() {
         long startMicros = Micros.readClock();
-        try (TaskGroup actions = new TaskGroup(phases.size())) {
-            for (Phase phase : phases) {
-                actions.submit(() -> {
-                    Micros.sleepUntil(startMicros + phase.startMicros);
-                    console.printProgress("Fault: %s", phase.label.strip());
-                    phase.action.accept(requireNonNull(cluster).nodes().getProcesses());
-                });
-            }
-            actions.awaitCompletion();
+        for (Phase phase : phases) {
+            long dueMicros = startMicros + phase.startMicros;
+            Micros.sleepUntil(dueMicros);
+            console.printProgress(
+                    "Fault: %s, %.1f s late", phase.label.strip(), Micros.toSeconds(Micros.readClock() - dueMicros));
+            phase.action.accept(requireNonNull(cluster).nodes().getProcesses());
         }
     }
 }
