@@ -1,5 +1,6 @@
 package com.sonmar.logserver;
 
+import com.sonmar.common.concurrent.HandoffBatch;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.log.runtime.ThreadEventLoop;
@@ -47,7 +48,7 @@ public final class LogNode implements RoleService {
                 context.rpcServer(),
                 context.metadata().getEpochStore(),
                 disk,
-                writeExecutor,
+                task -> writeExecutor.execute(() -> HandoffBatch.runBurst(task)),
                 readExecutor,
                 memberAddresses,
                 context.meterRegistry());

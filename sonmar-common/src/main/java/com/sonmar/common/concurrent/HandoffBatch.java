@@ -25,9 +25,13 @@ public final class HandoffBatch {
         }
     }
 
+    public static boolean isInBurst() {
+        return DEFERRED_TASKS.isBound();
+    }
+
     /** Submits {@code task} at the end of this thread's burst, or now. Neither it nor {@code executor} may throw. */
     public static void submitTask(Executor executor, Runnable task) {
-        if (DEFERRED_TASKS.isBound()) {
+        if (isInBurst()) {
             DEFERRED_TASKS
                     .get()
                     .computeIfAbsent(executor, _ -> new ArrayList<>())

@@ -2,7 +2,10 @@ package com.sonmar.log.runtime;
 
 import com.sonmar.common.concurrent.HandoffBatch;
 import java.time.Duration;
+import java.util.Comparator;
+import java.util.NavigableSet;
 import java.util.Queue;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
@@ -14,18 +17,30 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** An event loop on a thread of its own. Tasks submitted after {@link #close} are discarded. */
+/**
+ * An event loop with a thread of its own. While it is idle, tasks from another thread's {@link HandoffBatch} run on that thread at the
+ * end of its burst, which saves two wakeups for each message. Tasks submitted after {@link #close} are discarded.
+ */
 public final class ThreadEventLoop implements EventLoop, AutoCloseable {
     /** A burst of tasks ends after this time, so that its messages are sent and timers run. */
     private static final long MAX_BURST_NANOS = 500_000;
 
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean isBurstScheduled = new AtomicBoolean();
-    private final Executor taskQueue = this::enqueueTask;
+    private final Executor burstReceiver = this::receiveBurst;
     private final ReentrantLock taskLock = new ReentrantLock();
-    private volatile @Nullable Thread loopThread;
+    private final NavigableSet<TimedTask> timers =
+            new TreeSet<>(Comparator.comparingLong(TimedTask::dueNanos).thenComparingLong(TimedTask::sequence));
     private final ScheduledThreadPoolExecutor executor;
     private final Consumer<Throwable> failureHandler;
+    private long timerCount;
+
+    /** Most timers are canceled, so the thread is notified only of one that is due before this wakeup. */
+    private @Nullable Future<?> wakeup;
+
+    private long wakeupNanos;
+
+    private record TimedTask(long dueNanos, long sequence, Runnable task) {}
 
     /** Starts the thread. {@code failureHandler} gets, on that thread, whatever a task throws. */
     public ThreadEventLoop(String threadName, Consumer<Throwable> failureHandler) {
@@ -43,10 +58,16 @@ public final class ThreadEventLoop implements EventLoop, AutoCloseable {
 
     @Override
     public void execute(Runnable task) {
-        if (Thread.currentThread() == loopThread) {
-            enqueueTask(() -> runTask(task));
+        if (executor.isShutdown()) {
+            return;
+        }
+        if (taskLock.isHeldByCurrentThread()) {
+            tasks.add(task);
+        } else if (HandoffBatch.isInBurst()) {
+            HandoffBatch.submitTask(burstReceiver, () -> runTask(task));
         } else {
-            HandoffBatch.submitTask(taskQueue, () -> runTask(task));
+            tasks.add(task);
+            scheduleBurst();
         }
     }
 
@@ -61,61 +82,109 @@ public final class ThreadEventLoop implements EventLoop, AutoCloseable {
                 runTask(task);
             }
         } finally {
-            taskLock.unlock();
+            releaseLock();
         }
     }
 
     @Override
     public Timer schedule(Duration delay, Runnable task) {
-        Future<?> future = executor.schedule(() -> runTask(task), delay.toNanos(), TimeUnit.NANOSECONDS);
-        return () -> future.cancel(false);
-    }
-
-    private void enqueueTask(Runnable task) {
-        if (!executor.isShutdown()) {
-            tasks.add(task);
-            scheduleBurst();
+        taskLock.lock();
+        try {
+            TimedTask timer = new TimedTask(getNanos() + delay.toNanos(), timerCount++, task);
+            timers.add(timer);
+            scheduleWakeup();
+            return () -> timers.remove(timer);
+        } finally {
+            releaseLock();
         }
     }
 
+    private void scheduleWakeup() {
+        if (timers.isEmpty() || (wakeup != null && wakeupNanos <= timers.first().dueNanos())) {
+            return;
+        }
+        if (wakeup != null) {
+            wakeup.cancel(false);
+        }
+        wakeupNanos = timers.first().dueNanos();
+        wakeup = executor.schedule(() -> runBurst(this::runDueTimers), wakeupNanos - getNanos(), TimeUnit.NANOSECONDS);
+    }
+
+    private void runDueTimers() {
+        long nowNanos = getNanos();
+        while (!timers.isEmpty() && timers.first().dueNanos() <= nowNanos) {
+            runTask(timers.removeFirst().task());
+        }
+        wakeup = null;
+        scheduleWakeup();
+    }
+
+    private void receiveBurst(Runnable burstTasks) {
+        tasks.add(burstTasks);
+        if (taskLock.tryLock()) {
+            try {
+                if (!executor.isShutdown()) {
+                    HandoffBatch.runBurst(this::runQueuedTasks);
+                }
+            } finally {
+                releaseLock();
+            }
+        }
+    }
+
+    /** A thread that finds the lock held leaves its task to the holder. */
+    private void releaseLock() {
+        taskLock.unlock();
+        scheduleBurst();
+    }
+
     private void scheduleBurst() {
-        if (!tasks.isEmpty() && isBurstScheduled.compareAndSet(false, true)) {
-            executor.execute(() -> runTask(() -> HandoffBatch.runBurst(this::runQueuedTasks)));
+        if (!tasks.isEmpty() && !taskLock.isLocked() && isBurstScheduled.compareAndSet(false, true)) {
+            executor.execute(() -> runBurst(() -> isBurstScheduled.set(false)));
+        }
+    }
+
+    private void runBurst(Runnable firstTask) {
+        taskLock.lock();
+        try {
+            runTask(() -> HandoffBatch.runBurst(() -> {
+                firstTask.run();
+                runQueuedTasks();
+            }));
+        } finally {
+            releaseLock();
         }
     }
 
     private void runQueuedTasks() {
-        loopThread = Thread.currentThread();
         long startNanos = System.nanoTime();
-        try {
-            while (!tasks.isEmpty() && System.nanoTime() - startNanos < MAX_BURST_NANOS) {
-                tasks.remove().run();
+        while (!tasks.isEmpty()) {
+            runTask(tasks.remove());
+            if (System.nanoTime() - startNanos >= MAX_BURST_NANOS) {
+                break;
             }
-        } finally {
-            isBurstScheduled.set(false);
-            scheduleBurst();
         }
     }
 
     private void runTask(Runnable task) {
-        taskLock.lock();
         try {
             task.run();
         } catch (RuntimeException | Error e) {
             failureHandler.accept(e);
-        } finally {
-            taskLock.unlock();
         }
     }
 
     /** Runs the tasks that are due, cancels the timers and waits for the thread to end. */
     @Override
     public void close() {
-        executor.execute(() -> {
+        executor.execute(() -> runBurst(() -> {
             for (int count = tasks.size(); count > 0; count--) {
-                tasks.remove().run();
+                runTask(tasks.remove());
             }
-        });
+        }));
         executor.close();
+        // Another thread may still be running a burst.
+        taskLock.lock();
+        taskLock.unlock();
     }
 }
