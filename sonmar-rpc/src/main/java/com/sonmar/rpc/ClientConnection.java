@@ -5,8 +5,6 @@ import com.sonmar.common.codec.WireCodec;
 import com.sonmar.common.concurrent.HandoffBatch;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.rpc.RpcException.Delivery;
-import io.netty.buffer.ByteBuf;
-import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
@@ -33,6 +31,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class ClientConnection extends SimpleChannelInboundHandler<Frame> {
     private static final Duration PING_TIMEOUT = Duration.ofSeconds(5);
+    private static final long MIN_EXPIRY_INTERVAL_NANOS = 2_000_000;
+    private static final long MAX_TIMEOUT_NANOS = Long.MAX_VALUE / 4;
     private static final int MAX_INLINE_DECODE_BYTES = 256 << 10;
 
     private final NodeAddress address;
@@ -42,7 +42,12 @@ final class ClientConnection extends SimpleChannelInboundHandler<Frame> {
     private final AtomicLong unsentBytes = new AtomicLong();
     private final AtomicLong lastCallId = new AtomicLong();
     private final Map<Long, Call<?>> calls = new LinkedHashMap<>();
-    private @Nullable Channel channel;
+    private @Nullable FrameWriter writer;
+
+    /** One timer serves all calls, since nearly all of them end before their deadlines. */
+    private @Nullable Future<?> expiryTimer;
+
+    private long expiryNanos;
     private @Nullable Future<?> pingTimer;
     private volatile @Nullable String closeReason;
     private volatile @Nullable Throwable connectFailure;
@@ -51,20 +56,20 @@ final class ClientConnection extends SimpleChannelInboundHandler<Frame> {
         final RpcMethod<?, R> method;
         final long id;
         final int requestBytes;
+        final Duration timeout;
+        final long deadlineNanos;
         final CompletableFuture<R> result = new CompletableFuture<>();
 
         /** Null once it is written to the channel. */
-        @Nullable
-        ByteBuf request;
+        Frame.@Nullable Encoded request;
 
-        @Nullable
-        Future<?> timer;
-
-        Call(RpcMethod<?, R> method, Frame frame) {
+        Call(RpcMethod<?, R> method, Frame frame, Duration timeout) {
             this.method = method;
             this.id = frame.callId();
-            this.requestBytes = frame.getRetainedBytes();
-            this.request = frame.toBuffer();
+            this.requestBytes = Frame.getRetainedBytes(frame.payload());
+            this.request = frame.encode();
+            this.timeout = timeout;
+            this.deadlineNanos = System.nanoTime() + Math.min(TimeUnit.NANOSECONDS.convert(timeout), MAX_TIMEOUT_NANOS);
         }
 
         void complete(Frame reply) {
@@ -92,14 +97,14 @@ final class ClientConnection extends SimpleChannelInboundHandler<Frame> {
     }
 
     <R> CompletableFuture<R> send(RpcMethod<?, R> method, byte[] payload, Duration timeout) {
-        Call<R> call =
-                new Call<>(method, new Frame(Frame.Kind.REQUEST, lastCallId.incrementAndGet(), method.name(), payload));
+        Call<R> call = new Call<>(
+                method, new Frame(Frame.Kind.REQUEST, lastCallId.incrementAndGet(), method.name(), payload), timeout);
         long queuedBytes = unsentBytes.getAndAdd(call.requestBytes);
         if (queuedBytes > maxUnsentBytes) {
             failCall(call, queuedBytes + " unsent bytes exceed " + RpcSettings.MAX_IN_FLIGHT_BYTES.key());
             return call.result;
         }
-        HandoffBatch.submitTask(callStarter, () -> startCall(call, timeout));
+        HandoffBatch.submitTask(callStarter, () -> startCall(call));
         return call.result;
     }
 
@@ -118,14 +123,13 @@ final class ClientConnection extends SimpleChannelInboundHandler<Frame> {
             failAllCalls(String.valueOf(connect.cause().getMessage()));
             return;
         }
-        Channel openChannel = connect.channel();
-        channel = openChannel;
-        List.copyOf(calls.values()).forEach(call -> writeRequest(openChannel, call));
+        writer = new FrameWriter(connect.channel(), byteCount -> unsentBytes.addAndGet(-byteCount));
+        List.copyOf(calls.values()).forEach(this::writeRequest);
     }
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, Frame reply) {
-        Call<?> call = removeCall(reply.callId());
+        Call<?> call = calls.remove(reply.callId());
         if (call == null) {
             return;
         }
@@ -165,69 +169,78 @@ final class ClientConnection extends SimpleChannelInboundHandler<Frame> {
         context.close();
     }
 
-    private void startCall(Call<?> call, Duration timeout) {
+    private void startCall(Call<?> call) {
         String reason = closeReason;
         if (reason != null) {
             failCall(call, reason);
             return;
         }
         calls.put(call.id, call);
-        call.timer = eventLoop.schedule(
-                () -> expireCall(call, timeout), TimeUnit.NANOSECONDS.convert(timeout), TimeUnit.NANOSECONDS);
-        if (channel != null) {
-            writeRequest(channel, call);
-        }
+        scheduleExpiry(call.deadlineNanos);
+        writeRequest(call);
     }
 
-    private void writeRequest(Channel openChannel, Call<?> call) {
-        ByteBuf request = call.request;
-        if (request != null && !isClosed()) {
+    private void writeRequest(Call<?> call) {
+        Frame.Encoded request = call.request;
+        if (writer != null && request != null && !isClosed()) {
             call.request = null;
-            openChannel.writeAndFlush(request).addListener(write -> {
-                unsentBytes.addAndGet(-call.requestBytes);
-                if (!write.isSuccess()) {
-                    // A later request must not arrive without this one.
-                    openChannel.close();
-                }
-            });
+            writer.writeFrame(request);
         }
     }
 
-    private void expireCall(Call<?> call, Duration timeout) {
-        calls.remove(call.id);
-        failCall(call, "no reply within " + timeout.toMillis() + " ms");
-        sendPing();
+    private void scheduleExpiry(long deadlineNanos) {
+        if (expiryTimer == null || deadlineNanos - expiryNanos < 0) {
+            cancelExpiry();
+            expiryNanos = deadlineNanos;
+            expiryTimer =
+                    eventLoop.schedule(this::expireCalls, deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+        }
+    }
+
+    private void cancelExpiry() {
+        if (expiryTimer != null) {
+            expiryTimer.cancel(false);
+            expiryTimer = null;
+        }
+    }
+
+    private void expireCalls() {
+        expiryTimer = null;
+        long nowNanos = System.nanoTime();
+        for (Call<?> call : List.copyOf(calls.values())) {
+            if (call.deadlineNanos - nowNanos <= 0) {
+                calls.remove(call.id);
+                failCall(call, "no reply within " + call.timeout.toMillis() + " ms");
+                sendPing();
+            }
+        }
+        calls.values().stream()
+                .mapToLong(call -> call.deadlineNanos - nowNanos)
+                .min()
+                .ifPresent(delayNanos -> scheduleExpiry(nowNanos + Math.max(delayNanos, MIN_EXPIRY_INTERVAL_NANOS)));
     }
 
     private void sendPing() {
-        Channel openChannel = channel;
-        if (openChannel != null && pingTimer == null) {
-            openChannel.writeAndFlush(new Frame(Frame.Kind.PING, 0, "", Frame.NO_PAYLOAD).toBuffer());
-            pingTimer = eventLoop.schedule(() -> openChannel.close(), PING_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
+        if (writer != null && pingTimer == null) {
+            writer.writeFrame(new Frame(Frame.Kind.PING, 0, "", Frame.NO_PAYLOAD).encode());
+            pingTimer = eventLoop.schedule(writer::closeChannel, PING_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
         }
-    }
-
-    private @Nullable Call<?> removeCall(long callId) {
-        Call<?> call = calls.remove(callId);
-        if (call != null && call.timer != null) {
-            call.timer.cancel(false);
-        }
-        return call;
     }
 
     private void failAllCalls(String reason) {
         closeReason = reason;
+        cancelExpiry();
         for (Call<?> call : List.copyOf(calls.values())) {
-            removeCall(call.id);
+            calls.remove(call.id);
             failCall(call, reason);
         }
     }
 
     private void failCall(Call<?> call, String reason) {
-        ByteBuf request = call.request;
+        Frame.Encoded request = call.request;
         if (request != null) {
             call.request = null;
-            request.release();
+
             unsentBytes.addAndGet(-call.requestBytes);
         }
         reportFailure(call, request == null ? Delivery.UNKNOWN : Delivery.NOT_DELIVERED, reason);

@@ -2,8 +2,6 @@ package com.sonmar.rpc;
 
 import com.sonmar.common.codec.WireCodec;
 import com.sonmar.common.error.SqlState;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.zip.CRC32C;
@@ -36,6 +34,9 @@ record Frame(Kind kind, long callId, String methodName, byte[] payload) {
     /** The payload of a {@link Kind#FAILURE}. */
     record Failure(SqlState state, String message) {}
 
+    /** The bytes of a frame: its header and method name in {@code prefix}, and then {@code payload}. */
+    record Encoded(byte[] prefix, byte[] payload) {}
+
     /** Encodes a request or reply, or throws SQLSTATE 54000 if it exceeds {@link #MAX_PAYLOAD_BYTES}. */
     static <T> byte[] encodePayload(T message, Class<T> type) {
         byte[] payload = WireCodec.encode(message, type);
@@ -56,21 +57,22 @@ record Frame(Kind kind, long callId, String methodName, byte[] payload) {
         return (int) checksum.getValue();
     }
 
-    int getRetainedBytes() {
+    static int getRetainedBytes(byte[] payload) {
         return payload.length + OVERHEAD_BYTES;
     }
 
     /** Returns the encoded frame, which shares {@code payload}. */
-    ByteBuf toBuffer() {
+    Encoded encode() {
         byte[] name = methodName.getBytes(StandardCharsets.UTF_8);
-        ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES)
+        ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES + name.length)
                 .putInt(0)
                 .put(PROTOCOL_VERSION)
                 .put((byte) kind.ordinal())
                 .putChar((char) name.length)
                 .putInt(payload.length)
-                .putLong(callId);
+                .putLong(callId)
+                .put(name);
         header.putInt(0, computeChecksum(header.array(), name, payload));
-        return Unpooled.wrappedBuffer(header.array(), name, payload);
+        return new Encoded(header.array(), payload);
     }
 }

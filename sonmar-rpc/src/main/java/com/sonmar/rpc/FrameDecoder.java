@@ -1,6 +1,5 @@
 package com.sonmar.rpc;
 
-import com.sonmar.common.concurrent.HandoffBatch;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -26,10 +25,7 @@ final class FrameDecoder extends SimpleChannelInboundHandler<ByteBuf> {
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, ByteBuf input) {
-        HandoffBatch.runBurst(() -> decodeFrames(context, input));
-    }
 
-    private void decodeFrames(ChannelHandlerContext context, ByteBuf input) {
         while (input.isReadable() && !corrupt) {
             if (header.hasRemaining()) {
                 if (!fillBuffer(header, input)) {

@@ -8,6 +8,7 @@ import com.sonmar.common.security.ClusterTls;
 import com.sonmar.common.settings.Settings;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -16,16 +17,13 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
-import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
-import io.netty.handler.flush.FlushConsolidationHandler;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.timeout.IdleStateHandler;
-import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.ResourceLeakDetector;
 import io.netty.util.concurrent.ImmediateEventExecutor;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -44,6 +42,11 @@ public final class NettyTransport implements RpcClient, RpcServer, AutoCloseable
     private static final int IDLE_PING_SECONDS = 25;
     private static final int MAX_READ_BYTES = 1 << 20;
 
+    static {
+        // It records a stack trace for one in 128 buffers.
+        ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
+    }
+
     private final EventLoopGroup eventLoops;
     private final long maxInFlightBytes;
     private final @Nullable SSLContext tlsContext;
@@ -59,8 +62,7 @@ public final class NettyTransport implements RpcClient, RpcServer, AutoCloseable
             threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 8);
         }
         maxInFlightBytes = settings.get(RpcSettings.MAX_IN_FLIGHT_BYTES);
-        eventLoops = new MultiThreadIoEventLoopGroup(
-                threadCount, new DefaultThreadFactory("rpc", true), NioIoHandler.newFactory());
+        eventLoops = new BurstEventLoopGroup(threadCount);
     }
 
     /** Starts serving on {@code address} and returns it, with the chosen port in place of 0. */
@@ -153,16 +155,13 @@ public final class NettyTransport implements RpcClient, RpcServer, AutoCloseable
             protected void initChannel(Channel channel) {
                 channel.config().setOption(ChannelOption.TCP_NODELAY, true);
                 channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+                // The default allocator frees and zeroes its chunks again and again.
+                channel.config().setAllocator(PooledByteBufAllocator.DEFAULT);
                 channel.config().setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(512, 8192, MAX_READ_BYTES));
                 if (tlsContext != null) {
                     channel.pipeline().addLast(createTlsHandler(tlsContext, channel));
                 }
-                channel.pipeline()
-                        .addLast(
-                                new FlushConsolidationHandler(
-                                        FlushConsolidationHandler.DEFAULT_EXPLICIT_FLUSH_AFTER_FLUSHES, true),
-                                new FrameDecoder(),
-                                createHandler.apply(channel));
+                channel.pipeline().addLast(new FrameDecoder(), createHandler.apply(channel));
             }
         };
     }

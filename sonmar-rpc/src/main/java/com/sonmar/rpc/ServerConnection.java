@@ -25,6 +25,7 @@ final class ServerConnection extends SimpleChannelInboundHandler<Frame> {
     private static final Logger LOG = LoggerFactory.getLogger(ServerConnection.class);
 
     private final Channel channel;
+    private final FrameWriter writer;
     private final Map<String, Handler<?, ?>> handlers;
     private final Executor replyWriter = this::submitWrites;
     private final long maxInFlightBytes;
@@ -43,6 +44,7 @@ final class ServerConnection extends SimpleChannelInboundHandler<Frame> {
 
     ServerConnection(Channel channel, Map<String, Handler<?, ?>> handlers, long maxInFlightBytes) {
         this.channel = channel;
+        writer = new FrameWriter(channel, byteCount -> addInFlightBytes(-byteCount));
         this.handlers = handlers;
         this.maxInFlightBytes = maxInFlightBytes;
     }
@@ -52,7 +54,7 @@ final class ServerConnection extends SimpleChannelInboundHandler<Frame> {
         // The callback captures these values and not the request, whose payload can then be collected.
         long callId = request.callId();
         String methodName = request.methodName();
-        int requestBytes = request.getRetainedBytes();
+        int requestBytes = Frame.getRetainedBytes(request.payload());
         addInFlightBytes(requestBytes);
         Handler<?, ?> handler = handlers.get(methodName);
         if (handler == null) {
@@ -85,11 +87,11 @@ final class ServerConnection extends SimpleChannelInboundHandler<Frame> {
     }
 
     private void sendReply(Frame reply, int requestBytes) {
-        var buffer = reply.toBuffer();
-        int replyBytes = reply.getRetainedBytes();
+        Frame.Encoded encoded = reply.encode();
+        int replyBytes = Frame.getRetainedBytes(reply.payload());
         Runnable write = () -> {
             addInFlightBytes(replyBytes - requestBytes);
-            channel.writeAndFlush(buffer).addListener(ignored -> addInFlightBytes(-replyBytes));
+            writer.writeFrame(encoded);
         };
         if (channel.eventLoop().inEventLoop()) {
             write.run();

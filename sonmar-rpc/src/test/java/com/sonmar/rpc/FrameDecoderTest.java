@@ -3,6 +3,7 @@ package com.sonmar.rpc;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
@@ -15,7 +16,7 @@ class FrameDecoderTest {
 
     @Test
     void decodesFramesThatAreSplitAtAnyByte() {
-        byte[] bytes = ByteBufUtil.getBytes(Unpooled.wrappedBuffer(REQUEST.toBuffer(), PING.toBuffer()));
+        byte[] bytes = ByteBufUtil.getBytes(Unpooled.wrappedBuffer(toBuffer(REQUEST), toBuffer(PING)));
         for (int split = 0; split <= bytes.length; split++) {
             EmbeddedChannel channel = new EmbeddedChannel(new FrameDecoder());
             channel.writeInbound(
@@ -30,7 +31,7 @@ class FrameDecoderTest {
 
     @Test
     void refusesEveryFlippedBitAndAllInputAfterIt() {
-        byte[] bytes = ByteBufUtil.getBytes(REQUEST.toBuffer());
+        byte[] bytes = ByteBufUtil.getBytes(toBuffer(REQUEST));
         byte[] padding = new byte[Frame.MAX_PAYLOAD_BYTES];
         for (int bit = 0; bit < bytes.length * Byte.SIZE; bit++) {
             byte[] corrupt = bytes.clone();
@@ -40,8 +41,12 @@ class FrameDecoderTest {
             // The padding completes a frame whose length has grown.
             assertThatThrownBy(() -> channel.writeInbound(Unpooled.wrappedBuffer(corrupt, padding)))
                     .isInstanceOf(CorruptedFrameException.class);
-            channel.writeInbound(REQUEST.toBuffer());
+            channel.writeInbound(toBuffer(REQUEST));
             assertThat(channel.inboundMessages()).isEmpty();
         }
+    }
+
+    private static ByteBuf toBuffer(Frame frame) {
+        return Unpooled.wrappedBuffer(frame.encode().prefix(), frame.payload());
     }
 }
