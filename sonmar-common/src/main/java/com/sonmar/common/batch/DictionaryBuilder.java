@@ -13,6 +13,7 @@ public final class DictionaryBuilder {
 
     private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final int INLINE_BYTES = 2 * Long.BYTES;
+    private static final long MULTIPLIER = 0x9e3779b97f4a7c15L;
     private static final int INITIAL_SLOT_COUNT = 64;
 
     /** A sparse table makes the first probe predictable. */
@@ -68,13 +69,62 @@ public final class DictionaryBuilder {
         }
         for (int slot = computeSlot(first, second, length); slots[slot] != 0; slot = slot + 1 & slots.length - 1) {
             int entry = slots[slot] - 1;
-            int key = KEY_WIDTH * entry;
-            if ((keys[key] ^ first | keys[key + 1] ^ second | keys[key + 2] ^ length) == 0
+            if (hasKey(entry, first, second, length)
                     && (length <= INLINE_BYTES || equalsEntry(entry, data, start, end))) {
                 return entry;
             }
         }
         return addEntry(data, start, end, first, second);
+    }
+
+    /**
+     * Writes the entry of each row of {@code values}, which has no nulls, to {@code target} from {@code targetStart} on. Returns the number
+     * of rows that it has written, which is less than all if the dictionary is full.
+     */
+    int findOrAddEntries(BytesVector values, int[] target, int targetStart) {
+        byte[] data = values.data();
+        int[] offsets = values.offsets();
+        int inlineEnd = values.size();
+        while (inlineEnd > 0 && offsets[inlineEnd - 1] > data.length - INLINE_BYTES) {
+            inlineEnd--;
+        }
+        int row = 0;
+        while (row < values.size()) {
+            int entry = findOrAddEntry(data, offsets[row], offsets[row + 1]);
+            if (entry == FULL) {
+                break;
+            }
+            target[targetStart + row] = entry;
+            row = findShortEntries(values, row + 1, inlineEnd, target, targetStart);
+        }
+        return row;
+    }
+
+    /** Returns the first row that is long, new or not in its first slot. The loop makes no call, so its state stays in registers. */
+    private int findShortEntries(BytesVector values, int startRow, int endRow, int[] target, int targetStart) {
+        byte[] data = values.data();
+        int[] offsets = values.offsets();
+        int row = startRow;
+        for (; row < endRow; row++) {
+            int start = offsets[row];
+            int length = offsets[row + 1] - start;
+            if (length > INLINE_BYTES) {
+                break;
+            }
+            long first = (long) LONG.get(data, start) & MASKS[2 * length];
+            long second = (long) LONG.get(data, start + Long.BYTES) & MASKS[2 * length + 1];
+            int entry = slots[computeSlot(first, second, length)] - 1;
+            if (entry < 0 || !hasKey(entry, first, second, length)) {
+                break;
+            }
+            target[targetStart + row] = entry;
+        }
+        return row;
+    }
+
+    private boolean hasKey(int entry, long first, long second, int length) {
+        int key = KEY_WIDTH * entry;
+        return (keys[key] ^ first | keys[key + 1] ^ second | keys[key + 2] ^ length) == 0;
     }
 
     private int addEntry(byte[] data, int start, int end, long first, long second) {
@@ -107,7 +157,8 @@ public final class DictionaryBuilder {
     }
 
     private int computeSlot(long first, long second, long length) {
-        return (int) VectorHashes.hashLong(first + (second + length) * 0x9e3779b97f4a7c15L) & slots.length - 1;
+        long word = first + (second + length) * MULTIPLIER;
+        return (int) ((word ^ word >>> Integer.SIZE) * MULTIPLIER >>> Long.numberOfLeadingZeros(slots.length - 1L));
     }
 
     private boolean equalsEntry(int entry, byte[] data, int start, int end) {

@@ -186,8 +186,10 @@ public final class VectorBuilder {
         } else if (source instanceof DictionaryVector vector && copyIndexes(vector)) {
             finishRows(source);
         } else if (source instanceof BytesVector vector && vector.nulls() == null) {
+            int encodedCount = dictionary == null ? 0 : dictionary.findOrAddEntries(vector, indexes, size);
+            size += encodedCount;
             int[] sourceOffsets = vector.offsets();
-            for (int row = 0; row < vector.size(); row++) {
+            for (int row = encodedCount; row < vector.size(); row++) {
                 appendBytes(vector.data(), sourceOffsets[row], sourceOffsets[row + 1]);
             }
         } else {
