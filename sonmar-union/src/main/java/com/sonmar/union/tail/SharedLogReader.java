@@ -1,7 +1,5 @@
 package com.sonmar.union.tail;
 
-import com.sonmar.common.concurrent.Futures;
-import com.sonmar.common.error.SonmarException;
 import com.sonmar.log.CutRound;
 import com.sonmar.log.DataEntry;
 import com.sonmar.log.LogReader;
@@ -18,6 +16,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -66,7 +66,7 @@ public final class SharedLogReader implements LogReader, AutoCloseable {
     public CompletableFuture<ReadResult> read(ReadRequest request) {
         boolean isForCut = !request.maxWait().isZero();
         if (isForCut && ownedShards.contains(request.shard())) {
-            pollers.computeIfAbsent(request.shard(), ShardPoller::new).lastUseNanos = System.nanoTime();
+            pollers.computeIfAbsent(request.shard(), ShardPoller::new).keepPolling();
         }
         ShardPoller poller = pollers.get(request.shard());
         if (poller == null) {
@@ -84,12 +84,13 @@ public final class SharedLogReader implements LogReader, AutoCloseable {
     @Override
     public void close() {
         ownedShards = Set.of();
-        pollers.values().forEach(poller -> poller.thread.interrupt());
+        pollers.values().forEach(ShardPoller::stopPolling);
     }
 
+    /** Its callbacks run on the log client's thread, so the next polls of all shards of one log node leave in one message. */
     private final class ShardPoller {
         private final int shard;
-        private final Thread thread = Thread.ofVirtual().unstarted(this::pollShard);
+        private final AtomicBoolean isStarted = new AtomicBoolean();
         private final Deque<DataEntry> entries = new ArrayDeque<>();
         private long start = Long.MAX_VALUE;
         private volatile long end = -1;
@@ -99,7 +100,14 @@ public final class SharedLogReader implements LogReader, AutoCloseable {
 
         ShardPoller(int shard) {
             this.shard = shard;
-            thread.start();
+        }
+
+        void keepPolling() {
+            lastUseNanos = System.nanoTime();
+            if (!isStarted.get() && isStarted.compareAndSet(false, true)) {
+                handleResult(
+                        log.runCutRound(), round -> pollShard(round.positions().get(shard)));
+            }
         }
 
         CompletableFuture<ReadResult> readEntries(ReadRequest request) {
@@ -126,21 +134,29 @@ public final class SharedLogReader implements LogReader, AutoCloseable {
             return Optional.of(new ReadResult(found.reversed(), end));
         }
 
-        private void pollShard() {
-            try {
-                long position = Futures.getResult(log.runCutRound()).positions().get(shard);
-                while (ownedShards.contains(shard) && System.nanoTime() - lastUseNanos < IDLE_TIMEOUT.toNanos()) {
-                    ReadResult result = Futures.getResult(
-                            log.read(new ReadRequest(shard, position, null, maxShardBytes, POLL_WAIT)));
-                    addEntries(position, result).complete(true);
-                    position = result.nextPosition();
-                }
-            } catch (SonmarException e) {
-                LOGGER.debug("Stopped polling shard {}: {}", shard, e.getMessage());
-            } finally {
-                pollers.remove(shard, this);
-                nextArrival.complete(false);
+        private void pollShard(long position) {
+            if (!ownedShards.contains(shard) || System.nanoTime() - lastUseNanos >= IDLE_TIMEOUT.toNanos()) {
+                stopPolling();
+                return;
             }
+            handleResult(log.read(new ReadRequest(shard, position, null, maxShardBytes, POLL_WAIT)), result -> {
+                addEntries(position, result).complete(true);
+                pollShard(result.nextPosition());
+            });
+        }
+
+        private <T> void handleResult(CompletableFuture<T> call, Consumer<T> onSuccess) {
+            call.thenAccept(onSuccess).whenComplete((_, failure) -> {
+                if (failure != null) {
+                    LOGGER.debug("Stopped polling shard {}: {}", shard, failure.getMessage());
+                    stopPolling();
+                }
+            });
+        }
+
+        private void stopPolling() {
+            pollers.remove(shard, this);
+            nextArrival.complete(false);
         }
 
         /** Returns the future that readers of these entries wait for. */
