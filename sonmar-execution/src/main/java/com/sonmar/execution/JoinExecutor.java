@@ -121,7 +121,8 @@ final class JoinExecutor {
                     keys);
             return shuffled == null ? join.createRelation() : join.createExchange(shuffled, buildsLeft);
         }
-        Batch build = runner.collectRows(buffered);
+        Batch collected = runner.collectRows(buffered);
+Batch build = collected.rowCount() <= MAX_DIMENSION_ROW_COUNT && cacheKey.isPresent() ? Batches.encodeDictionaries(collected) : collected;
         cacheKey.ifPresent(key -> runner.getJoinSides().putRows(key, build));
         return new Sides(prepareProbe(joinType, probe, build), build, buildSide.getTypes(), buildsLeft, condition)
                 .join(joinType);

@@ -12,9 +12,7 @@ public final class SimdSelections {
     private static final VectorSpecies<Byte> BYTES = SimdKernels.BYTES;
     private static final VectorSpecies<Integer> INTS = SimdKernels.INTS;
     private static final VectorSpecies<Long> LONGS = SimdKernels.LONGS;
-    private static final VectorSpecies<Integer> HALF_INTS = VectorShape.forBitSize(
-                    Math.max(Long.SIZE, LONGS.vectorBitSize() / 2))
-            .withLanes(int.class);
+    
     private static final int CODES_PER_PASS = 4;
 
     private SimdSelections() {}
@@ -44,7 +42,7 @@ public final class SimdSelections {
     /** Adds {@code (value << shift) + increment} of a prefix of the rows to {@code sums[code << slotShift]}, and returns the prefix's length. */
     public static int sumPrefixByCode(
             RowCodes rows, long[] values, int shift, long increment, long[] sums, int slotShift) {
-        int end = rows.codeCount() > LONGS.length() ? 0 : SimdKernels.getVectorizedEnd(rows.rowCount());
+        int end = rows.codeCount() > LONGS.length() ? 0 : SimdKernels.getVectorizedEnd(rows.rowCount() - LONGS.length());
         long[] passSums = new long[CODES_PER_PASS];
         for (int code = 0; code < rows.codeCount() && end > 0; code++) {
             if (code % CODES_PER_PASS == 0) {
@@ -60,14 +58,14 @@ public final class SimdSelections {
             byte[] bytes, int start, int width, long base, int[] rows, long[] values, int firstIndex, int count) {
         long mask = -1L >>> -width;
         int i = firstIndex;
-        for (; i < count - LONGS.length(); i += LONGS.length()) {
+        for (; i < count - INTS.length(); i += LONGS.length()) {
             long firstBit = (long) rows[i] * width & -Byte.SIZE;
             int offset = start + (int) (firstBit >>> 3);
             if ((long) rows[i + LONGS.length() - 1] * width - firstBit > LONGS.vectorBitSize() - Long.SIZE
                     || offset > bytes.length - BYTES.length()) {
                 break;
             }
-            LongVector bits = (LongVector) IntVector.fromArray(HALF_INTS, rows, i)
+            LongVector bits = (LongVector) IntVector.fromArray(INTS, rows, i)
                     .mul(width)
                     .sub((int) firstBit)
                     .convertShape(VectorOperators.I2L, LONGS, 0);
@@ -120,7 +118,7 @@ public final class SimdSelections {
         LongVector fourth = first;
         for (int i = 0; i < end; i += LONGS.length()) {
             LongVector rowCodes =
-                    (LongVector) IntVector.fromArray(HALF_INTS, codes, i).convertShape(VectorOperators.I2L, LONGS, 0);
+                    (LongVector) IntVector.fromArray(INTS, codes, i).convertShape(VectorOperators.I2L, LONGS, 0);
             LongVector addends = LongVector.fromArray(LONGS, values, i)
                     .lanewise(VectorOperators.LSHL, shift)
                     .add(increment);

@@ -16,6 +16,16 @@ import org.jspecify.annotations.Nullable;
 public final class Batches {
     private Batches() {}
 
+/** Gives each text column with few values a dictionary without duplicates, so that grouping hashes each value once. */
+public static Batch encodeDictionaries(Batch batch) {
+return new Batch(Transforms.mapList(batch.columns(), column -> {
+if (!(column instanceof BinaryVector)) { return column; }
+VectorBuilder builder = VectorBuilder.createWithDictionary(DataType.BYTEA, column.size());
+builder.appendAll(column);
+return builder.build() instanceof DictionaryVector encoded ? encoded : column;
+}), batch.rowCount());
+}
+
     /** Returns the columns of {@code left} and then those of {@code right}, which has as many rows. */
     public static Batch appendColumns(Batch left, Batch right) {
         List<Vector> columns = new ArrayList<>(left.columns());
