@@ -17,6 +17,7 @@ import com.sonmar.execution.fragment.Fragment;
 import com.sonmar.execution.fragment.FragmentOutput;
 import com.sonmar.execution.fragment.FragmentRunner;
 import com.sonmar.execution.fragment.FragmentRunner.TracedOutput;
+import com.sonmar.execution.fragment.PrecomputedBounds;
 import com.sonmar.execution.fragment.ReadCounts;
 import com.sonmar.execution.fragment.ScanSummary;
 import com.sonmar.execution.fragment.WorkerTask;
@@ -244,7 +245,10 @@ record CutFragmentRunner(
                 Positions.of(cut.getCut().positions()));
         if (fragment.output() instanceof FragmentOutput.PartialAggregate) {
             return views.refreshView(
-                    tableCut, fragment, budget, (scanned, partitioning) -> shuffleScan(table, scanned, partitioning));
+                    tableCut,
+                    PrecomputedBounds.rewriteJoins(fragment),
+                    budget,
+                    (scanned, partitioning) -> shuffleScan(table, scanned, partitioning));
         }
         return archive.loadSnapshot(table).getRowCount() > SMALL_TABLE_ROW_COUNT
                         || estimateTailRowCount(table) > SMALL_TABLE_ROW_COUNT

@@ -116,6 +116,10 @@ final class LatestRows {
         ReadCounts readCounts = ReadCounts.NONE;
         for (int scanCount = 0; ; scanCount++) {
             long minTime = scanCount < MAX_BOUNDED_SCAN_COUNT && start > times.getStart(0) ? start : Long.MIN_VALUE;
+            if (minTime == Long.MIN_VALUE) {
+                // If this scan times out, the next execution does not repeat it.
+                spansByQueryHash.put(queryHash, new Span(end, end, Long.MIN_VALUE));
+            }
             TracedOutput output = source.scanFrom(fragment, minTime);
             List<Batch> rows = output.batches().readAll();
             readCounts = readCounts.add(output.readCounts());

@@ -122,7 +122,9 @@ final class JoinExecutor {
             return shuffled == null ? join.createRelation() : join.createExchange(shuffled, buildsLeft);
         }
         Batch collected = runner.collectRows(buffered);
-Batch build = collected.rowCount() <= MAX_DIMENSION_ROW_COUNT && cacheKey.isPresent() ? Batches.encodeDictionaries(collected) : collected;
+        Batch build = collected.rowCount() <= MAX_DIMENSION_ROW_COUNT && cacheKey.isPresent()
+                ? Batches.encodeDictionaries(collected)
+                : collected;
         cacheKey.ifPresent(key -> runner.getJoinSides().putRows(key, build));
         return new Sides(prepareProbe(joinType, probe, build), build, buildSide.getTypes(), buildsLeft, condition)
                 .join(joinType);

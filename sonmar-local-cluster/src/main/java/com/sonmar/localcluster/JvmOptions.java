@@ -128,9 +128,9 @@ final class JvmOptions {
                         List.of(
                                 "-XX:+UseG1GC",
                                 "-XX:MaxGCPauseMillis=30",
-                                // What survives one collection lives for seconds, and a smaller young generation hardly
-                                // shortens a pause.
-                                "-XX:MaxTenuringThreshold=0",
+                                // What survives two collections lives for seconds, and a smaller young generation
+                                // hardly shortens a pause.
+                                "-XX:MaxTenuringThreshold=1",
                                 "-XX:+UnlockExperimentalVMOptions",
                                 "-XX:G1NewSizePercent=12",
                                 "-XX:MaxHeapFreeRatio=100",

@@ -4,7 +4,6 @@ import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorOperators;
-import jdk.incubator.vector.VectorShape;
 import jdk.incubator.vector.VectorSpecies;
 
 /** The {@link SimdKernels} that read some of a batch's rows: those that a filter selected, or those of one code. */
@@ -12,7 +11,7 @@ public final class SimdSelections {
     private static final VectorSpecies<Byte> BYTES = SimdKernels.BYTES;
     private static final VectorSpecies<Integer> INTS = SimdKernels.INTS;
     private static final VectorSpecies<Long> LONGS = SimdKernels.LONGS;
-    
+
     private static final int CODES_PER_PASS = 4;
 
     private SimdSelections() {}
@@ -42,7 +41,8 @@ public final class SimdSelections {
     /** Adds {@code (value << shift) + increment} of a prefix of the rows to {@code sums[code << slotShift]}, and returns the prefix's length. */
     public static int sumPrefixByCode(
             RowCodes rows, long[] values, int shift, long increment, long[] sums, int slotShift) {
-        int end = rows.codeCount() > LONGS.length() ? 0 : SimdKernels.getVectorizedEnd(rows.rowCount() - LONGS.length());
+        int end =
+                rows.codeCount() > LONGS.length() ? 0 : SimdKernels.getVectorizedEnd(rows.rowCount() - LONGS.length());
         long[] passSums = new long[CODES_PER_PASS];
         for (int code = 0; code < rows.codeCount() && end > 0; code++) {
             if (code % CODES_PER_PASS == 0) {

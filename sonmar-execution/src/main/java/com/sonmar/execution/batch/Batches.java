@@ -2,11 +2,15 @@ package com.sonmar.execution.batch;
 
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BatchStream;
+import com.sonmar.common.batch.BinaryVector;
 import com.sonmar.common.batch.BytesVector;
 import com.sonmar.common.batch.DictionaryVector;
 import com.sonmar.common.batch.GrowthLimit;
 import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.batch.Vector;
+import com.sonmar.common.batch.VectorBuilder;
+import com.sonmar.common.collect.Transforms;
+import com.sonmar.common.type.DataType;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -16,15 +20,19 @@ import org.jspecify.annotations.Nullable;
 public final class Batches {
     private Batches() {}
 
-/** Gives each text column with few values a dictionary without duplicates, so that grouping hashes each value once. */
-public static Batch encodeDictionaries(Batch batch) {
-return new Batch(Transforms.mapList(batch.columns(), column -> {
-if (!(column instanceof BinaryVector)) { return column; }
-VectorBuilder builder = VectorBuilder.createWithDictionary(DataType.BYTEA, column.size());
-builder.appendAll(column);
-return builder.build() instanceof DictionaryVector encoded ? encoded : column;
-}), batch.rowCount());
-}
+    /** Gives each text column with few values a dictionary without duplicates, so that grouping hashes each value once. */
+    public static Batch encodeDictionaries(Batch batch) {
+        return new Batch(
+                Transforms.mapList(batch.columns(), column -> {
+                    if (!(column instanceof BinaryVector)) {
+                        return column;
+                    }
+                    VectorBuilder builder = VectorBuilder.createWithDictionary(DataType.BYTEA, column.size());
+                    builder.appendAll(column);
+                    return builder.build() instanceof DictionaryVector encoded ? encoded : column;
+                }),
+                batch.rowCount());
+    }
 
     /** Returns the columns of {@code left} and then those of {@code right}, which has as many rows. */
     public static Batch appendColumns(Batch left, Batch right) {

@@ -14,6 +14,7 @@ import com.sonmar.functions.resolve.FunctionResolver;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 
 /** A fragment's stages and output, in which a group key that reads only a small build side is evaluated once for each build row. */
 record PrecomputedKeys(List<Stage> stages, FragmentOutput output) {
@@ -44,12 +45,7 @@ record PrecomputedKeys(List<Stage> stages, FragmentOutput output) {
                 keys.add(key);
             }
         }
-        Batch build;
-        try {
-            build = Batches.appendColumns(join.build(), new Projection(buildKeys, context).evaluate(join.build()));
-        } catch (SonmarException _) {
-            // The failing build row may have no match.
-            Cancellation.checkInterrupted();
+        if (!(appendResults(join.build(), buildKeys, context).orElse(null) instanceof Batch build)) {
             return original;
         }
         return new PrecomputedKeys(
@@ -58,6 +54,16 @@ record PrecomputedKeys(List<Stage> stages, FragmentOutput output) {
                         List.of(new Stage.Join(
                                 join.joinType(), join.probeColumnCount(), build, join.condition(), outputColumns))),
                 new FragmentOutput.PartialAggregate(keys, aggregate.aggregates(), aggregate.limit()));
+    }
+
+    /** Returns nothing if an expression fails, because the failing build row may have no match. */
+    static Optional<Batch> appendResults(Batch build, List<Expression> expressions, EvaluationContext context) {
+        try {
+            return Optional.of(Batches.appendColumns(build, new Projection(expressions, context).evaluate(build)));
+        } catch (SonmarException _) {
+            Cancellation.checkInterrupted();
+            return Optional.empty();
+        }
     }
 
     private static boolean isComputedFromBuild(Expression key, Stage.Join join) {

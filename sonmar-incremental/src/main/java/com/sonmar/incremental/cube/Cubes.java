@@ -85,11 +85,7 @@ public final class Cubes {
         evictionLock.readLock().lock();
         try {
             TableCubes table = tables.computeIfAbsent(request.cut().createKey(), _ -> createTableCubes(request.cut()));
-            if (isReadAhead
-                    && diskHistory.isInUse(request.cut())
-                    && !table.getCubes().containsKey(plan.cube())) {
-                return CacheResult.of(CacheOutcome.FROM_DISK);
-            }
+
             // A definition may have a literal that moves with the clock, so only a repeated one is read ahead.
             boolean isShared = table.getCubes().containsKey(plan.cube())
                     || (!isReadAhead

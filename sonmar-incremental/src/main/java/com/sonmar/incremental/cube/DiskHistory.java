@@ -56,6 +56,7 @@ final class DiskHistory {
     synchronized boolean recordShape(CacheRequest.CubeRead request, ViewPlan view, @Nullable CubePlan plan) {
         return plan != null
                 && request.purpose() != CacheRequest.CubePurpose.READ_AHEAD
+                && request.purpose() != CacheRequest.CubePurpose.LOAD_AHEAD
                 && !isInUse(request.cut())
                 && isPanel(request)
                 && !isPeriodic(view.findHistory())
@@ -67,10 +68,16 @@ final class DiskHistory {
     Optional<CacheResult> readRows(CacheRequest.CubeRead request, ViewPlan view) {
         TableCut cut = request.cut();
         TimeRanges times = view.findHistory();
-        if (!isInUse(cut) || !isPanel(request)) {
+        if (request.purpose() == CacheRequest.CubePurpose.LOAD_AHEAD && !isInUse(cut)) {
+            return Optional.of(CacheResult.of(CacheOutcome.COLD));
+        }
+        if (request.purpose() == CacheRequest.CubePurpose.READ_AHEAD || !isInUse(cut)) {
             return Optional.empty();
         }
-        boolean isReadAhead = request.purpose() == CacheRequest.CubePurpose.READ_AHEAD;
+        if (!isPanel(request)) {
+            return Optional.of(CacheResult.of(CacheOutcome.FIRST_EXECUTION));
+        }
+        boolean isReadAhead = request.purpose() == CacheRequest.CubePurpose.LOAD_AHEAD;
         CacheResult delta = peers.computeDelta(new CacheRequest.Delta(
                 cut,
                 cut.listShards(),
@@ -82,17 +89,13 @@ final class DiskHistory {
                 true,
                 Medium.DISK));
         if (!delta.hasOutput()) {
-            return delta.getOutcome() == CacheOutcome.TOO_MANY_ROWS ? Optional.empty() : Optional.of(delta);
+            return delta.getOutcome() == CacheOutcome.TOO_MANY_ROWS && !isReadAhead
+                    ? Optional.empty()
+                    : Optional.of(delta);
         }
-        // A cube exists beside the segments if its rows did not fit, and is then read ahead too.
-        return isReadAhead
-                ? Optional.empty()
-                : Optional.of(CacheResult.ofDelta(
-                                CacheOutcome.FROM_DISK,
-                                delta.summary().readRowCount(),
-                                delta.getAdded(),
-                                delta.getRemoved())
-                        .withWindows(List.of(new ChangeWindow(times, cut.positions()))));
+        return Optional.of(CacheResult.ofDelta(
+                        CacheOutcome.FROM_DISK, delta.summary().readRowCount(), delta.getAdded(), delta.getRemoved())
+                .withWindows(List.of(new ChangeWindow(times, cut.positions()))));
     }
 
     private Set<CubeDefinition> getShapes(TableCut cut) {

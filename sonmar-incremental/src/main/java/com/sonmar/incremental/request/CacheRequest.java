@@ -78,6 +78,8 @@ public sealed interface CacheRequest {
         FIRST_EXECUTION,
         REPEATED_EXECUTION,
         /** Only requests the slices that later reads need. */
-        READ_AHEAD
+        READ_AHEAD,
+        /** Only loads the rows that later reads need to disk, or keeps them there. */
+        LOAD_AHEAD
     }
 }

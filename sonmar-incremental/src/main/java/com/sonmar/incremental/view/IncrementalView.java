@@ -11,6 +11,7 @@ import com.sonmar.common.error.SonmarException;
 import com.sonmar.execution.aggregate.RetractableTable;
 import com.sonmar.incremental.plan.ViewKey;
 import com.sonmar.incremental.plan.ViewPlan;
+import com.sonmar.incremental.request.CacheRequest;
 import com.sonmar.incremental.request.CacheResult;
 import com.sonmar.incremental.request.TableCut;
 import java.time.Duration;
@@ -38,7 +39,7 @@ final class IncrementalView {
     private volatile long lastUseNanos = System.nanoTime();
     private volatile long lastStepNanos = lastUseNanos;
     private volatile Usage usage = Usage.EXECUTED_ONCE;
-    private volatile boolean isFromCube;
+    private volatile CacheRequest.@Nullable CubePurpose readAhead;
     private @Nullable SharedTask<CacheResult> start;
 
     // Guarded by stateLock. A standby copy stays encoded until it is needed.
@@ -105,12 +106,13 @@ final class IncrementalView {
         lastUseNanos = System.nanoTime();
     }
 
-    boolean isFromCube() {
-        return isFromCube;
+    /** Returns how the source of the view's history is prepared for later views, if it has one. */
+    Optional<CacheRequest.CubePurpose> findReadAhead() {
+        return Optional.ofNullable(readAhead);
     }
 
-    void markFromCube() {
-        isFromCube = true;
+    void setReadAhead(CacheRequest.CubePurpose purpose) {
+        readAhead = purpose;
     }
 
     /**

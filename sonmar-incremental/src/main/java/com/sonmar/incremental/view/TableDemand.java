@@ -10,12 +10,14 @@ import com.sonmar.incremental.plan.CubePlan;
 import com.sonmar.incremental.plan.CubePlanner;
 import com.sonmar.incremental.plan.FilterStatistics;
 import com.sonmar.incremental.plan.ViewPlan;
+import com.sonmar.incremental.request.CacheRequest;
 import com.sonmar.incremental.time.TimeColumn;
 import com.sonmar.incremental.time.TimeRanges;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** What the recent aggregations of each table have asked for. Thread-safe. */
 final class TableDemand {
@@ -42,7 +44,7 @@ final class TableDemand {
             .build();
     private long periodStartNanos = System.nanoTime();
 
-    private record ReadAhead(CubeDefinition cube, TimeRanges minutes) {}
+    private record ReadAhead(long tableId, @Nullable CubeDefinition cube, TimeRanges minutes) {}
 
     /** Once requests have come in a burst, their times stay shared: waiting for the rows holds further requests back. */
     private static final class Burst {
@@ -91,13 +93,24 @@ final class TableDemand {
                 && Futures.getResult(sharing.copy().completeOnTimeout(false, waitNanos, TimeUnit.NANOSECONDS));
     }
 
-    /** Returns whether {@code plan} is to read its cube ahead. One view does that for all that have the same cube and times. */
-    boolean takeReadAheadTurn(ViewPlan plan) {
-        CubePlan cubePlan = CubePlanner.planCube(
-                plan.body(), listVaryingColumns(plan.getFragment().table()));
+    /** Returns whether {@code plan} is to read its history ahead. One view does that for all that have the same cube and times. */
+    boolean takeReadAheadTurn(ViewPlan plan, CacheRequest.CubePurpose purpose) {
+        boolean needsCube = purpose == CacheRequest.CubePurpose.READ_AHEAD;
+        CubePlan cubePlan = !needsCube
+                ? null
+                : CubePlanner.planCube(
+                        plan.body(), listVaryingColumns(plan.getFragment().table()));
         TimeRanges minutes = plan.findHistory().alignOutward(TimeUnit.MINUTES.toMicros(1));
-        return cubePlan != null
-                && readAheads.asMap().putIfAbsent(new ReadAhead(cubePlan.cube(), minutes), true) == null;
+        return (cubePlan != null || !needsCube)
+                && readAheads
+                                .asMap()
+                                .putIfAbsent(
+                                        new ReadAhead(
+                                                plan.getFragment().table().id(),
+                                                cubePlan == null ? null : cubePlan.cube(),
+                                                minutes),
+                                        true)
+                        == null;
     }
 
     List<Integer> listVaryingColumns(TableDefinition table) {

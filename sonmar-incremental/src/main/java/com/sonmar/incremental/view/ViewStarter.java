@@ -76,7 +76,10 @@ record ViewStarter(ViewRegistry registry, ViewStepper stepper, Archive archive, 
         if (!cube.hasOutput()) {
             return isRepeated ? Optional.empty() : Optional.of(CacheResult.of(CacheOutcome.FIRST_EXECUTION));
         }
-        view.markFromCube();
+        view.setReadAhead(
+                cube.getOutcome() == CacheOutcome.FROM_DISK
+                        ? CacheRequest.CubePurpose.LOAD_AHEAD
+                        : CacheRequest.CubePurpose.READ_AHEAD);
         // Another serving group would have to read the history again, so this one waits for its missing rows.
         CacheResult remainder = stepper.requestDelta(target, cube.summary().windows(), null, true);
         return Optional.of(installState(

@@ -220,15 +220,18 @@ public final class Views {
 
     private void scheduleCheckpoint(IncrementalView view) {
         List<Member> standbys = peers.listStandbys(view.getPlacementKey());
-        if (view.hasState() && view.getCheckpoints().takeTurn(standbys) && (view.isFromCube() || !standbys.isEmpty())) {
+        if (view.hasState()
+                && view.getCheckpoints().takeTurn(standbys)
+                && (view.findReadAhead().isPresent() || !standbys.isEmpty())) {
             runInBackground(() -> {
                 if (!standbys.isEmpty()) {
                     sendCheckpoint(view, standbys);
                 }
-                return view.isFromCube()
-                                && demand.takeReadAheadTurn(view.getVersion().plan())
-                        ? starter.readCube(view.getVersion(), CacheRequest.CubePurpose.READ_AHEAD)
-                        : CacheResult.of(CacheOutcome.REFRESHED);
+                return view.findReadAhead()
+                        .filter(purpose ->
+                                demand.takeReadAheadTurn(view.getVersion().plan(), purpose))
+                        .map(purpose -> starter.readCube(view.getVersion(), purpose))
+                        .orElse(CacheResult.of(CacheOutcome.REFRESHED));
             });
         }
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sonmar.incremental.TableFixture;
 import com.sonmar.incremental.plan.ViewPlan;
+import com.sonmar.incremental.request.CacheRequest;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -23,9 +24,12 @@ class TableDemandTest {
                     .toList();
             plans.forEach(demand::recordRequest);
 
-            assertThat(plans.stream().filter(demand::takeReadAheadTurn)).hasSize(1);
+            assertThat(plans.stream()
+                            .filter(plan -> demand.takeReadAheadTurn(plan, CacheRequest.CubePurpose.READ_AHEAD)))
+                    .hasSize(1);
             assertThat(List.of(PANEL.formatted("count(*)", 3, 1), PANEL.formatted("sum(amount)", 2, 1)))
-                    .allMatch(panel -> demand.takeReadAheadTurn(tables.planView(panel, TableFixture.NOW)));
+                    .allMatch(panel -> demand.takeReadAheadTurn(
+                            tables.planView(panel, TableFixture.NOW), CacheRequest.CubePurpose.READ_AHEAD));
         }
     }
 }

@@ -236,6 +236,7 @@ class ViewServingTest {
                             "SELECT approx_count_distinct(customer), approx_percentile(amount, 0.9) FROM %s",
                             "SELECT sum(e.amount * d.rate) FROM %s e JOIN dimension d USING (store)",
                             "SELECT extract(hour FROM t AT TIME ZONE d.zone), count(*) FROM %s JOIN dimension d USING (store) GROUP BY 1",
+                            "SELECT d.store, count(*) FROM %s JOIN dimension d ON t >= date_trunc('century', now(), d.zone) GROUP BY 1",
                             "SELECT count(*) FROM %s WHERE now() - t < interval '1 hour'")
                     .map(panel -> panel.formatted(table))
                     .toList();
