@@ -1,0 +1,31 @@
+# Refusing excess queries
+
+## Problem
+
+The [admission queue](overload.md) refuses nothing. At five times the query rate the backlog grew until clients timed out, and the cluster
+worked for clients that had gone. A driver's Terminate message hid the end of its connection, and HTTP connections were not watched.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Refuse whenever latency stays high, as CoDel does | Not built: a cold start and the backlog of a failover look the same, and must have no errors. |
+| A fixed limit on running queries | Not built: wallboards send thousands on one tick. |
+| Refuse if latency is high and the mean rate since it rose is 2.5 to 30 times the earlier one, or else after a minute | Chosen. An outage's backlog does not raise that mean, and a cold start has no earlier rate. |
+
+A refusal precedes parsing, because a driver's Parse message already costs a cut and a plan. Only shapes that have been fast are refused, so
+a closed loop of analysts still waits. The JDK's HTTP server does not report a closed connection. Writing to it would fix the status too
+early, so `DisconnectWatcher` reaches its channel by reflection.
+
+## Figures
+
+`bench overload --scenario queries --scale 0.001 --change-rate 10000 --query-rate 400 --workers 1 --analysts 0`: one run each, on 8 cores of a
+busy machine whose load differed between them.
+
+| | Capacity, queries/s | Served | Added panels that timed out | Refused | Normal panels from 10 s after |
+| --- | --- | --- | --- | --- | --- |
+| Before | 873 | 62% | 32,224 | 0 | Median 1.8 s, 137 failed |
+| After | 1,236 | 94% | 0 | 19,993, median 9 ms, p99 3.1 s | Median 27 ms, none failed |
+
+The slow refusals are probably those of the first seconds, while the backlog from before the detection drains and thousands of connections open.
+Refusals do not prefer the clients that were there first.
