@@ -46,6 +46,41 @@ network threads 39%, the event loop 24%, the disk 19%, and waking and parking th
 We expected the interval to save a third. The cost is mostly a fixed one, though: 100 requests of 10,000 rows a second take 1.6 cores. A
 fifth of that fills new log files with zeros.
 
+## The fixed cost of a request
+
+Figures are from 8 cores of a busy AMD EPYC, with a load average of 100 to 220 on 32 cores. Both versions ran at the same time, each with 150
+requests of 500 rows a second, for three intervals. CPU time excludes the compiler threads.
+
+### Roofline
+
+| Work | Lower bound | Measured |
+| --- | --- | --- |
+| A request with a key on the log nodes: 29 socket writes for the cut round, the registration, the parts and two groups' tail reads; 9 `fdatasync` calls | 1.7 ms in system calls, at their prices here | 4.8 to 5.4 ms |
+| An Arrow row on the gateway, 130 bytes in and 25 out: about six passes at 10 GB/s | 80 ns | 200 ns in a loop on one thread; 550 ns in the gateway, with sockets and SHA-256 |
+
+The rest of a log node's profile is flat: no Java method has 1%. Its cost follows the number of bursts, each of which probably starts with cold caches.
+
+### Changes
+
+| Change | Measure, for each request | Before | After |
+| --- | --- | --- | --- |
+| The loop's tasks run on the network or disk thread that has their input; canceled timers wake nothing | Log nodes' context switches | 44, 39, 41 | 23, 29, 28 |
+| The same | Log nodes' CPU | 4.8, 4.6, 5.1 ms | 4.2, 5.0, 4.8 ms, under a profiler |
+| That, and one buffer, one timer and one burst for all calls of an iteration | Log nodes' CPU | 5.6, 5.5, 5.9 ms | 4.8, 5.0, 5.4 ms |
+| The same | Log nodes' context switches; reads and writes | 61; 92 | 38; 74 |
+| The same | Gateway's CPU | 2.5, 2.4, 2.6 ms | 2.2, 2.4, 2.4 ms |
+| Workers poll from callbacks, without a thread for each shard | Workers' CPU | 2.9, 2.9, 2.9 ms | 2.6, 2.6, 2.6 ms |
+| A text column enters its dictionary in a loop without calls, with a cheaper hash | Median for each value, in a microbenchmark | 19, 19, 14 ns | 8, 8, 12 ns |
+
+We expected the first change to save a third, since wakeups were that prominent in the profile. Its gain in CPU is within the noise.
+
+| Option | Verdict |
+| --- | --- |
+| A leader defers the `fdatasync` of its own entries for up to 3 ms, to share that of its peers' entries | Tried by a switch in one running cluster: 4.0, 3.9 and 3.5 ms without, 4.2, 4.0 and 3.9 ms with it, and a worse p99. A busy disk already groups them. |
+| The third replica gets its entries every 20 ms | Not built. It would save 7 socket writes and 1.5 `fdatasync` calls, but a commit would wait for the slower of two disks. |
+| No cut round before an HTTP write | Not built. It is 3 of the 29 writes, and a body that was decoded for a stale definition cannot be read again. |
+| Larger reads of a request's body | Not built. The JDK's HTTP server reads at most 8 KiB at a time, at about 40 ns a row. |
+
 ## Not tried
 
 Parsing one text request on several cores; sending a request's registration together with its parts; a faster parser for

@@ -35,7 +35,7 @@ final class AdmittedInput extends FilterInputStream {
             permit.resumeComputing();
         } else {
             quantumBytes = 0;
-            permit.acquireCore(false);
+            permit.yieldCore();
         }
         onBytesRead.accept(Math.max(0, byteCount));
         return byteCount;

@@ -33,7 +33,7 @@ final class LoadReader implements StatementRows.Source {
     @Override
     public long produceRows(Consumer<InputRows> output) {
         // The number of SQL connections bounds the queue of COPY statements, whose clients rarely retry.
-        permit.acquireCore(!(load.format() instanceof InputFormat.Copy));
+        permit.acquireCore(load.table().id(), !(load.format() instanceof InputFormat.Copy));
         RowValidator validator = new RowValidator(load.table());
         InputStream input = new AdmittedInput(
                 load.input(),

@@ -1,5 +1,7 @@
 package com.sonmar.ingest;
 
+import com.google.common.collect.MultimapBuilder;
+import com.google.common.collect.SetMultimap;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.settings.Settings;
@@ -8,15 +10,16 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.LongSupplier;
 
 /**
- * Keeps a gateway's excess writes in two FIFO queues, where they cost neither CPU nor the log's memory. Thread-safe.
+ * Keeps a gateway's excess writes in queues, where they cost neither CPU nor the log's memory. Thread-safe.
  *
  * <p>Every write waits until its bytes fit in the window of unacknowledged appends. A load also waits before it reads its input, until
- * a core is free and no write waits for the window. An HTTP load is refused instead if the queues are long.
+ * a core is free and no write waits for the window. Tables take turns. An HTTP load is refused instead if the queues are long.
  */
 final class WriteAdmission {
     /** This many writes may always wait, so that a few clients with one request each are only slowed down, also by a failover. */
@@ -34,7 +37,8 @@ final class WriteAdmission {
     private final Duration timeout;
     private final LongSupplier nanoClock;
     private final ReentrantLock lock = new ReentrantLock();
-    private final SequencedSet<Permit> coreQueue = new LinkedHashSet<>();
+    private final SetMultimap<Long, Permit> coreQueuesByTableId =
+            MultimapBuilder.linkedHashKeys().linkedHashSetValues().build();
     private final SequencedSet<Permit> windowQueue = new LinkedHashSet<>();
     private final Deque<Long> recentStartNanos = new ArrayDeque<>();
     private int computingCount;
@@ -60,7 +64,7 @@ final class WriteAdmission {
     int getQueuedCount() {
         lock.lock();
         try {
-            return coreQueue.size() + memoryWaiterCount + windowQueue.size();
+            return coreQueuesByTableId.size() + memoryWaiterCount + windowQueue.size();
         } finally {
             lock.unlock();
         }
@@ -83,12 +87,28 @@ final class WriteAdmission {
             usedWindowBytes += next.requestedBytes;
             next.admitted.signal();
         }
-        while (windowQueue.isEmpty() && !coreQueue.isEmpty() && computingCount < coreCount) {
-            Permit next = coreQueue.removeFirst();
+        while (windowQueue.isEmpty() && !coreQueuesByTableId.isEmpty() && computingCount < coreCount) {
+            Permit next = removeNextLoad();
             next.setComputing(true);
             recentStartNanos.add(nanoClock.getAsLong());
             next.admitted.signal();
         }
+    }
+
+    /** Removes the oldest load of the first table, and moves that table behind the others. */
+    private Permit removeNextLoad() {
+        Permit next = coreQueuesByTableId.values().iterator().next();
+        coreQueuesByTableId.remove(next.tableId, next);
+        if (coreQueuesByTableId.keySet().size() > 1) {
+            coreQueuesByTableId.putAll(next.tableId, coreQueuesByTableId.removeAll(next.tableId));
+        }
+        return next;
+    }
+
+    /** A table with less than half of the waiting loads has twice the limit, so that the table with the excess is refused first. */
+    private boolean isQueueFull(long tableId) {
+        boolean isMinority = 2 * coreQueuesByTableId.get(tableId).size() < coreQueuesByTableId.size();
+        return getQueuedCount() >= computeQueueLimit() * (isMinority ? 2 : 1);
     }
 
     /** By Little's law, a queue of the loads that started within a period takes that period to drain. */
@@ -104,20 +124,27 @@ final class WriteAdmission {
     final class Permit implements AutoCloseable {
         private final Condition admitted = lock.newCondition();
         private boolean isComputing;
+        private long tableId;
         private long requestedBytes;
         private long heldBytes;
 
         /** Waits for a core. If {@code isRefusable} and the queues are full, it throws SQLSTATE 53000 at once. */
-        void acquireCore(boolean isRefusable) {
+        void acquireCore(long loadedTableId, boolean isRefusable) {
             updateState(() -> {
+                tableId = loadedTableId;
                 setComputing(false);
-                if (getQueuedCount() >= computeQueueLimit() && isRefusable) {
+                if (isQueueFull(tableId) && isRefusable) {
                     throw SqlState.INSUFFICIENT_RESOURCES.toException(
                             "the gateway is overloaded: its %d queued writes exceed %s (%d ms); retry later",
                             getQueuedCount(), IngestSettings.MAX_QUEUE_DELAY.key(), maxQueueDelay.toMillis());
                 }
-                waitInQueue(coreQueue);
+                waitInQueue(coreQueuesByTableId.get(tableId));
             });
+        }
+
+        /** Waits for a core again, behind the loads that are waiting. */
+        void yieldCore() {
+            acquireCore(tableId, false);
         }
 
         /** Counts as computing without waiting, even beyond the limit: a write that has started holds memory, so it finishes first. */
@@ -169,7 +196,7 @@ final class WriteAdmission {
             isComputing = value;
         }
 
-        private void waitInQueue(SequencedSet<Permit> queue) {
+        private void waitInQueue(Set<Permit> queue) {
             queue.add(this);
             admitWaiters();
             try {

@@ -62,6 +62,20 @@ class WriteAdmissionTest extends WriteFixture {
     }
 
     @Test
+    void oneTablesExcessLoadsDoNotCauseAnothersRefusal() throws Exception {
+        fillWindow();
+        startWrite(createInsert(UNBUCKETED, null, 1, 1));
+        waitUntilQueued(1);
+        startLoads(MIN_QUEUE_LIMIT - 1, 1);
+        waitUntilQueued(MIN_QUEUE_LIMIT);
+
+        startWrite(createLoad(EVENTS, 7));
+        await().until(() -> results.getLast().isDone() || limited.getQueuedCount() > MIN_QUEUE_LIMIT);
+        resumed.complete(null);
+        assertThat(results.getLast().get()).isEqualTo(7);
+    }
+
+    @Test
     void aCanceledWriteLeavesTheQueueWithoutWriting() {
         fillWindow();
         startWrite(createInsert(UNBUCKETED, null, 1, 1));
@@ -120,12 +134,12 @@ class WriteAdmissionTest extends WriteFixture {
         int startedCount = 2 * MIN_QUEUE_LIMIT;
         try (WriteAdmission.Permit running = admission.createPermit()) {
             for (int count = 0; count < startedCount; count++) {
-                running.acquireCore(true);
+                running.acquireCore(1, true);
             }
             for (int count = 1; count < startedCount; count++) {
                 clients.execute(() -> {
                     try (WriteAdmission.Permit permit = admission.createPermit()) {
-                        permit.acquireCore(true);
+                        permit.acquireCore(1, true);
                     }
                 });
             }
@@ -133,9 +147,30 @@ class WriteAdmissionTest extends WriteFixture {
             nanos.set(TimeUnit.SECONDS.toNanos(1));
             assertFails(
                     SqlState.INSUFFICIENT_RESOURCES,
-                    () -> admission.createPermit().acquireCore(true));
+                    () -> admission.createPermit().acquireCore(1, true));
         }
         clients.close();
+    }
+
+    @Test
+    void tablesTakeTurns() {
+        WriteAdmission admission = new WriteAdmission(settings, System::nanoTime);
+        List<Long> startedTableIds = new ArrayList<>();
+        try (WriteAdmission.Permit running = admission.createPermit()) {
+            running.acquireCore(1, true);
+            for (long tableId : List.of(1L, 1L, 1L, 2L)) {
+                int expectedCount = admission.getQueuedCount() + 1;
+                clients.execute(() -> {
+                    try (WriteAdmission.Permit permit = admission.createPermit()) {
+                        permit.acquireCore(tableId, true);
+                        startedTableIds.add(tableId);
+                    }
+                });
+                await().until(() -> admission.getQueuedCount() == expectedCount);
+            }
+        }
+        clients.close();
+        assertThat(startedTableIds).containsExactly(1L, 2L, 1L, 1L);
     }
 
     private void fillWindow() {
