@@ -42,3 +42,12 @@ An earlier filter was expected always to be cheaper. It is not: TPC-H 19 and TPC
 filter drops those rows for less than a disjunction costs. TPC-DS 54 loses too, probably because its subqueries now run before the
 join instead of beside it. Both rewrites stay, because on a time column they decide between reading a day and six years, and
 these tables have none. Applying an implied filter only to file pruning was not tried.
+
+## Wide inputs
+
+In TPC-H query 2, the gateway fetched all 100,000 suppliers with their text as a sample, discarded them as too large, and scanned them again. An input with over
+8 MiB of estimated text that no join condition reads is now sampled without that text, and stays on the workers.
+
+On tables of the same shape at scale factor 10, on a busy machine, sampling ended after 50 ms and not 115 ms, in one trace each. Whole queries took
+237 to 310 ms before and 246 to 306 ms after, and 281 to 392 and 231 to 377 ms of CPU, so the noise exceeded the gain. Seven steps still run one after
+another, and three of them scan `partsupp`. Untried: evaluating the build sides of a chain of joins at once, and keeping the subquery's outer rows.
