@@ -45,6 +45,6 @@ Three metadata nodes, three log nodes and one object store, until all are health
 
 The default cluster of 11 nodes took 10.4 s on 32 cores and 26.2 s on 2, at a load average of up to 45.
 
-The archive is not adopted. It needs a training run for the class list and 7.8 s to dump after every rebuild, which is
+The archive was adopted only [later](jvm-warm-up.md). It needs a training run for the class list and 7.8 s to dump after every rebuild, which is
 more than one start saves. It would pay in a packaged release, where it is built once; `--jvm-option
 ROLE=-XX:SharedArchiveFile=FILE` uses one.
