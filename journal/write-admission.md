@@ -42,10 +42,19 @@ acknowledged 96% of a capacity of 697,000 rows/s, with no wrong answer. The pane
 
 That run showed a flaw of one FIFO queue: the excess went to its own table, but the other tables' producers were refused 36 times, and
 their median acknowledgement rose from 54 ms to 2.6 s. Tables now take turns, and one with a minority of the waiting loads has twice the limit.
+In two more runs those producers were never refused, and no answer was wrong:
+
+| Capacity, rows/s | Acknowledged | Refusal p99 | Other tables' acknowledgement p50 | Panels' p99 before, during, after |
+| --- | --- | --- | --- | --- |
+| 1,068,000 | 65% | 0.72 s | 0.66 s | 0.36, 0.74, 0.21 s |
+| 1,883,000 | 70% | 2.1 s | 0.51 s | 0.13, 1.1, 0.16 s |
+
+Both miss the target of 80%. They were not profiled, and the machine's other load varied, so the effect of the turns on throughput is not known.
+The likely cause is the refused bodies, which the load generator sends and the gateway discards on the same cores.
 
 ## Not solved
 
-- A refused body is still read and discarded, because closing the socket would lose the reply. That costs the gateway about a sixth
-  of an accepted Arrow request.
+- A refused body is still read and discarded, because closing the socket would lose the reply. By the share of reads in its profile, that costs the gateway
+  about a sixth of an accepted Arrow request, outside of `ingest.cores`. Not tried: replying first, and discarding a few bodies at a time.
 - Nothing slows producers when the workers or tiering, and not the gateway or the log, are the bottleneck. The log's disks then fill up
   to their reserve, and writes fail with `53100`.
