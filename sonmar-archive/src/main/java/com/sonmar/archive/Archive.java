@@ -70,8 +70,9 @@ public final class Archive {
             return new LogCoverage(
                     entry.startPositions(), new long[entry.definition().bucketCount()]);
         }
-        return Futures.getResult(coverages.loadValue(
+        LogCoverage stored = Futures.getResult(coverages.loadValue(
                 pointer.offsetsLocation(), () -> JsonFiles.read(store, pointer.offsetsLocation(), LogCoverage.class)));
+        return new LogCoverage(entry.clampPositions(stored.positions()), stored.offsets());
     }
 
     public ImportLedger loadLedger(TableEntry entry) {

@@ -35,6 +35,7 @@ import picocli.CommandLine.Spec;
             ScanCommand.class,
             TpchCommand.class,
             MetadataCommand.class,
+            TablesCommand.class,
             ChaosCommand.class
         })
 final class BenchCommand {

@@ -4,6 +4,7 @@ import com.google.common.base.Ticker;
 import com.sonmar.archive.Archive;
 import com.sonmar.archive.ObjectStore;
 import com.sonmar.common.batch.BatchStream;
+import com.sonmar.common.concurrent.TaskGroup;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.settings.Settings;
 import com.sonmar.dispatch.CacheClient;
@@ -27,6 +28,7 @@ import com.sonmar.metadata.TableEntry;
 import com.sonmar.rpc.RpcClient;
 import com.sonmar.union.SplitPlanner;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
@@ -36,6 +38,7 @@ import org.slf4j.LoggerFactory;
 public final class Coordinator implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(Coordinator.class);
     private static final Duration ADOPTION_RETRY_DELAY = Duration.ofSeconds(1);
+    private static final int SNAPSHOT_LOAD_PARALLELISM = 16;
     private static final double JOIN_SIDE_HEAP_FRACTION = 0.03;
 
     private final CatalogStore catalogStore;
@@ -156,13 +159,15 @@ public final class Coordinator implements AutoCloseable {
 
     /** Adopts a version once its snapshots are loaded, so that no query waits for the object store after a tiering commit. */
     private void adoptCatalogVersions() {
+        Catalog loaded = Catalog.EMPTY;
         try {
             while (true) {
                 catalogChanges.acquire();
                 catalogChanges.drainPermits();
                 try {
                     Catalog catalog = catalogStore.getCached();
-                    catalog.getTables().forEach(this::loadSnapshot);
+                    loadNewSnapshots(catalog, loaded);
+                    loaded = catalog;
                     cuts.adopt(catalog);
                 } catch (SonmarException e) {
                     LOGGER.warn("Cannot adopt the latest catalog version yet: {}", e.getMessage());
@@ -172,6 +177,23 @@ public final class Coordinator implements AutoCloseable {
             }
         } catch (InterruptedException e) {
             LOGGER.debug("Stopped following the catalog");
+        }
+    }
+
+    /** Leaves the snapshot of an idle table to its first query. */
+    private void loadNewSnapshots(Catalog catalog, Catalog loaded) {
+        try (TaskGroup loads = new TaskGroup(SNAPSHOT_LOAD_PARALLELISM)) {
+            for (TableEntry table : catalog.getTables()) {
+                boolean isLoaded = table.archive() == null
+                        || loaded.findTable(table.definition().id())
+                                .filter(earlier -> earlier.getSnapshotId() == table.getSnapshotId()
+                                        && Objects.equals(earlier.definition(), table.definition()))
+                                .isPresent();
+                if (!isLoaded && table.findIdleGroup(catalog.getIdleGroups()).isEmpty()) {
+                    loads.submit(() -> loadSnapshot(table));
+                }
+            }
+            loads.awaitCompletion();
         }
     }
 

@@ -20,6 +20,7 @@ import com.sonmar.log.LogClient;
 import com.sonmar.log.ReadRequest;
 import com.sonmar.log.ReadResult;
 import com.sonmar.log.RequestRegistration;
+import com.sonmar.log.TableListing;
 import com.sonmar.log.entry.RowChanges;
 import com.sonmar.metadata.Catalog;
 import com.sonmar.metadata.TableEntry;
@@ -185,6 +186,11 @@ final class FakeCluster implements LogClient, CutResolver, QueryRunner {
     @Override
     public CompletableFuture<ReadResult> read(ReadRequest request) {
         return log.read(request);
+    }
+
+    @Override
+    public CompletableFuture<TableListing> listTables(int shard, long fromPosition) {
+        return log.listTables(shard, fromPosition);
     }
 
     @Override

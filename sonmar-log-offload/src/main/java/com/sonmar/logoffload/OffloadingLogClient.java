@@ -9,6 +9,7 @@ import com.sonmar.log.LogClient;
 import com.sonmar.log.ReadRequest;
 import com.sonmar.log.ReadResult;
 import com.sonmar.log.RequestRegistration;
+import com.sonmar.log.TableListing;
 import java.util.concurrent.CompletableFuture;
 
 /** The whole log: what {@code walClient} reports as trimmed is read from {@code offloadStore}. */
@@ -57,6 +58,11 @@ public record OffloadingLogClient(LogClient walClient, OffloadStore offloadStore
     @Override
     public CompletableFuture<Void> trim(int shard, long position) {
         return walClient.trim(shard, position);
+    }
+
+    @Override
+    public CompletableFuture<TableListing> listTables(int shard, long fromPosition) {
+        return walClient.listTables(shard, fromPosition);
     }
 
     @Override

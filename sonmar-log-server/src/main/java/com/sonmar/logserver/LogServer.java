@@ -109,6 +109,9 @@ public final class LogServer {
                 ClientProtocol.CUT,
                 context.loop()::executeUnordered,
                 request -> CompletableFuture.completedFuture(confirmCut(request)));
+        register(
+                ClientProtocol.LIST_TABLES,
+                request -> reader.listTables(getShard(request.shard()), request.fromPosition()));
         register(ClientProtocol.READ, request -> reader.read(getShard(request.shard()), request));
         register(ClientProtocol.TRIM, request -> getShard(request.shard()).trim(request.position()));
         register(PeerProtocol.HEARTBEAT, _ -> CompletableFuture.completedFuture(getStatus()));

@@ -18,6 +18,7 @@ import com.sonmar.log.LogClient;
 import com.sonmar.log.ReadRequest;
 import com.sonmar.log.ReadResult;
 import com.sonmar.log.RequestRegistration;
+import com.sonmar.log.TableActivity;
 import com.sonmar.log.client.RemoteLogClient;
 import com.sonmar.metadata.Role;
 import com.sonmar.node.NodeContext;
@@ -92,6 +93,25 @@ class LogNodeTest {
         assertThat(Futures.getResult(client.registerRequest("load-17", repeated)))
                 .usingRecursiveComparison()
                 .isEqualTo(registration);
+    }
+
+    @Test
+    void listsTheTablesOfOpenAndSealedEpochs() {
+        Futures.getResult(client.append(AppendRequest.of(0, 5, 0, new byte[1], 1)));
+        Futures.getResult(client.append(AppendRequest.of(0, 6, 0, new byte[1], 1)));
+        cluster.stopNode("log-0");
+        Futures.getResult(client.append(AppendRequest.of(0, 7, 0, new byte[1], 1)));
+        Futures.getResult(client.trim(0, 1));
+
+        TableActivity activity = TableActivity.createEmpty(SHARD_COUNT).readNewEntries(client);
+
+        assertThat(activity.mayHaveEntries(5, 0, 0)).isTrue();
+        assertThat(activity.mayHaveEntries(5, 0, 1)).isFalse();
+        assertThat(activity.mayHaveEntries(6, 0, 1)).isTrue();
+        assertThat(activity.mayHaveEntries(6, 0, 2)).isFalse();
+        assertThat(activity.mayHaveEntries(7, 0, 2)).isTrue();
+        assertThat(activity.mayHaveEntries(7, 1, 0)).isFalse();
+        assertThat(activity.mayHaveEntries(7, activity.getEndPositions())).isFalse();
     }
 
     @Test

@@ -35,4 +35,10 @@ public interface LogClient extends LogReader {
 
     /** Returns the first position of {@code shard} that is not trimmed. */
     CompletableFuture<Long> readTrimPosition(int shard);
+
+    /**
+     * Lists the tables of a bounded number of entries, without reading those. It fails with SQLSTATE 72000 if {@code fromPosition},
+     * which is before a committed end, has been trimmed.
+     */
+    CompletableFuture<TableListing> listTables(int shard, long fromPosition);
 }

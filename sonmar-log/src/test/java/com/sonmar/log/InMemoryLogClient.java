@@ -159,6 +159,18 @@ public final class InMemoryLogClient implements LogClient {
     }
 
     @Override
+    public CompletableFuture<TableListing> listTables(int shard, long fromPosition) {
+        return read(new ReadRequest(shard, fromPosition, null, Integer.MAX_VALUE, Duration.ZERO))
+                .thenApply(result -> new TableListing(
+                        result.entries().stream()
+                                .collect(Collectors.toMap(
+                                        entry -> Long.hashCode(entry.tableId()),
+                                        entry -> entry.position() + 1,
+                                        Math::max)),
+                        result.nextPosition()));
+    }
+
+    @Override
     public synchronized CompletableFuture<Long> readTrimPosition(int shard) {
         return CompletableFuture.completedFuture(shards.get(shard).trimPosition);
     }

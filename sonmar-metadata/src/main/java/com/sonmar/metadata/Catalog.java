@@ -2,6 +2,8 @@ package com.sonmar.metadata;
 
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.CatalogObject;
+import com.sonmar.common.schema.CatalogObject.IdleGroup;
+import com.sonmar.common.schema.CatalogObject.IdleTables;
 import com.sonmar.common.schema.CatalogObject.SavedCut;
 import java.util.Collection;
 import java.util.Comparator;
@@ -46,6 +48,9 @@ public final class Catalog {
         for (CatalogEdit edit : edits) {
             newTables.compute(edit.id(), (_, _) -> edit.entry());
             newObjects.compute(edit.id(), (_, _) -> edit.object());
+        }
+        if (newObjects.get(IdleTables.ID) instanceof IdleTables idleTables) {
+            newTables.replaceAll((_, table) -> table.withIdlePositions(idleTables.groups()));
         }
         Catalog catalog = new Catalog(newVersion, newContentVersion, newTables.values());
         catalog.objectsById.putAll(newObjects);
@@ -135,6 +140,10 @@ public final class Catalog {
 
     public List<CatalogObject.KafkaSource> getKafkaSources() {
         return listObjects(CatalogObject.KafkaSource.class);
+    }
+
+    public List<IdleGroup> getIdleGroups() {
+        return objectsById.get(IdleTables.ID) instanceof IdleTables idleTables ? idleTables.groups() : List.of();
     }
 
     public boolean hasRelation(String name) {

@@ -1,6 +1,7 @@
 package com.sonmar.metadata;
 
 import com.sonmar.common.schema.TableDefinition;
+import java.time.Instant;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -61,6 +62,14 @@ public interface CatalogStore {
             ArchivePointer newPointer,
             TaskLease lease,
             boolean isContentChange);
+
+    /**
+     * Advances the coverage of {@code tables} to {@code positions} in one version, which is not a content change. The caller has
+     * found no entry of theirs in between. A table whose entry has changed since is left out.
+     *
+     * @param time {@code positions} include every write that was acknowledged before it
+     */
+    Catalog advanceIdleTables(List<TableEntry> tables, List<Long> positions, Instant time);
 
     /** Returns the horizon as of the last {@link #readHistory} or later, without a remote call. */
     long getCachedHorizon();

@@ -10,9 +10,14 @@ import java.util.NavigableMap;
  * @param retained entries that some version at or above the horizon contains; empty once the table's DROP is at or
  *     behind the horizon
  * @param saved the entry in each saved cut that has the table
+ * @param isIdle whether the start positions of the first retained entry are its coverage
  */
 public record TableHistory(
-        long tableId, NavigableMap<Long, TableEntry> expired, List<TableEntry> retained, List<SavedEntry> saved) {
+        long tableId,
+        NavigableMap<Long, TableEntry> expired,
+        List<TableEntry> retained,
+        List<SavedEntry> saved,
+        boolean isIdle) {
     /** What a saved cut reads of a table: the snapshot of {@code entry}, and the log from there to {@code endPositions}. */
     public record SavedEntry(TableEntry entry, List<Long> endPositions) {}
 }

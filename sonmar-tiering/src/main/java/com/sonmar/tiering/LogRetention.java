@@ -42,8 +42,9 @@ final class LogRetention implements SegmentRetention {
                 }
             }
             if (!history.retained().isEmpty()) {
+                TableEntry oldest = history.retained().getFirst();
                 positionsByTable.put(
-                        history.tableId(), loadPositions(history.retained().getFirst(), archive));
+                        history.tableId(), history.isIdle() ? oldest.startPositions() : loadPositions(oldest, archive));
             }
         }
     }

@@ -69,20 +69,29 @@ public final class ObjectCollector {
 
     /** Deletes what only expired snapshots refer to. It reads the manifests that their successors replaced, and no others. */
     public synchronized void deleteExpiredObjects() {
-        readHistory().filter(history -> !history.expired().isEmpty()).ifPresent(history -> {
-            if (tryDeleteReplacedObjects(history)) {
-                metadata.getCatalogStore().removeExpired(history);
-            } else {
-                sweepObjects();
-            }
-        });
+        readHistory().ifPresent(this::deleteExpiredObjects);
+    }
+
+    /** Like {@link #deleteExpiredObjects()}, for a {@code history} from {@link BackupStore#readBackedUpHistory}. */
+    synchronized void deleteExpiredObjects(TableHistory history) {
+        if (history.expired().isEmpty()) {
+            return;
+        }
+        if (tryDeleteReplacedObjects(history)) {
+            metadata.getCatalogStore().removeExpired(history);
+        } else {
+            sweepObjects();
+        }
     }
 
     /** Lists all objects, and so also deletes those that ended leases never committed. Returns how many it deleted. */
     public synchronized long sweepObjects() {
-        return readHistory()
-                .map(history -> new Sweep(history).deleteUnreferencedObjects())
-                .orElse(0L);
+        return readHistory().map(this::sweepObjects).orElse(0L);
+    }
+
+    /** Like {@link #sweepObjects()}, for a {@code history} from {@link BackupStore#readBackedUpHistory}. */
+    synchronized long sweepObjects(TableHistory history) {
+        return new Sweep(history).deleteUnreferencedObjects();
     }
 
     private boolean tryDeleteReplacedObjects(TableHistory history) {
@@ -189,6 +198,9 @@ public final class ObjectCollector {
          * history is read; so if the object is ever committed, either the history has it or it is skipped.
          */
         private void deleteCandidates() {
+            if (candidates.isEmpty()) {
+                return;
+            }
             Optional<String> idleLeaseId = awaitIdleLease.get();
             Set<String> activeLeaseIds = new HashSet<>(metadata.getTaskLeases().readLeaseIds());
             idleLeaseId.ifPresent(activeLeaseIds::remove);

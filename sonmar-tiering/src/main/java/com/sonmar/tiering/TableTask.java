@@ -14,16 +14,15 @@ import com.sonmar.common.schema.TableOption;
 import com.sonmar.common.settings.Setting;
 import com.sonmar.metadata.Catalog;
 import com.sonmar.metadata.LatestPins;
-import com.sonmar.metadata.MetadataSettings;
 import com.sonmar.metadata.Pin;
 import com.sonmar.metadata.TableEntry;
+import com.sonmar.metadata.TableHistory;
 import com.sonmar.metadata.TaskLease;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -52,6 +51,8 @@ final class TableTask implements AutoCloseable {
 
     /** Sharing outlasts a few small rounds, so that each node keeps the key indexes of its shards. */
     private static final int SHARED_ROUND_COUNT = 5;
+    /** A job uses what another table's job has read within this part of its interval. */
+    private static final int SHARED_READS_PER_INTERVAL = 10;
 
     private final TieringContext context;
     private final SharedRound sharedRound;
@@ -69,9 +70,11 @@ final class TableTask implements AutoCloseable {
     private final Counter tieredRows;
     private final Counter compactedFiles;
     private final Gauge lag;
-    private final Duration idleInterval;
+
     private int remainingSharedRoundCount;
-    private long lastTieringCommitNanos = System.nanoTime();
+    /** A snapshot that needs no incremental compaction; 0 stands for none. */
+    private long compactSnapshotId;
+
     private volatile long retentionDueNanos = System.nanoTime();
 
     /** The archive has every write that was acknowledged before this time; null until the snapshot is read. */
@@ -81,15 +84,9 @@ final class TableTask implements AutoCloseable {
     /** A new lease starts with a sweep, for what the previous lease left uncommitted. */
     private volatile long sweepDueNanos = System.nanoTime();
 
-    /** Whether a round that finds no rows commits its positions. */
-    private enum EmptyRound {
-        COMMIT,
-        COMMIT_IF_DUE
-    }
-
     /** @param time when {@code positions} were requested; null if they are a caller's */
     private record RoundTarget(
-            List<Long> positions, @Nullable Instant time, EmptyRound emptyRound) {}
+            List<Long> positions, @Nullable Instant time) {}
 
     private enum RoundResult {
         CAUGHT_UP,
@@ -111,9 +108,7 @@ final class TableTask implements AutoCloseable {
                 CompactionPlanner.INCREMENTAL, context.writerPool().getThreadCount());
         collector = context.createCollector(
                 tableId, () -> runLocked(() -> lease.isHeld() ? Optional.of(lease.getId()) : Optional.empty()));
-        idleInterval = Collections.min(List.of(
-                context.settings().get(TieringSettings.IDLE_INTERVAL),
-                context.settings().get(MetadataSettings.CUT_RETENTION)));
+
         tieredRows = context.meterRegistry().counter("sonmar.tiering.rows");
         compactedFiles = context.meterRegistry().counter("sonmar.compaction.files");
         lag = Gauge.builder("sonmar.tiering.lag", this::getLagSeconds)
@@ -129,7 +124,10 @@ final class TableTask implements AutoCloseable {
                 ? context.settings().get(TieringSettings.INTERVAL)
                 : Setting.parseDuration(intervalOption);
         executor.execute(this::restoreCoveredTime);
-        executor.execute(new PeriodicJob("Tiering of table " + tableId, interval, this::tierNewRows));
+        executor.execute(new PeriodicJob(
+                "Tiering of table " + tableId,
+                interval,
+                () -> tierNewRows(interval.dividedBy(SHARED_READS_PER_INTERVAL))));
         executor.execute(new PeriodicJob("Compaction of table " + tableId, interval, this::compactIncrementally));
         executor.execute(new PeriodicJob(
                 "Retention of table " + tableId, TieringNode.getExpiryInterval(context.settings()), () -> {
@@ -137,14 +135,8 @@ final class TableTask implements AutoCloseable {
                         removeExpiredRows();
                     }
                 }));
-        executor.execute(
-                new PeriodicJob("Expiry of table " + tableId, TieringNode.getExpiryInterval(context.settings()), () -> {
-                    if (System.nanoTime() - sweepDueNanos >= 0) {
-                        sweepObjects();
-                    } else {
-                        collector.deleteExpiredObjects();
-                    }
-                }));
+        executor.execute(new PeriodicJob(
+                "Expiry of table " + tableId, TieringNode.getExpiryInterval(context.settings()), this::collectObjects));
     }
 
     /** Returns whether the task was started with the options of {@code table}. */
@@ -181,7 +173,7 @@ final class TableTask implements AutoCloseable {
                     removeExpiredRows();
                     new Expiry(context).expireSharedState();
                     collector.deleteExpiredObjects();
-                    sweepObjects();
+                    collector.sweepObjects();
                 }
             }
             return true;
@@ -204,26 +196,33 @@ final class TableTask implements AutoCloseable {
     /** Continues the lag of the previous lease. */
     private void restoreCoveredTime() {
         try {
-            context.archive()
-                    .loadSnapshot(readHead())
-                    .findCoveredTime()
+            Catalog catalog = context.metadata().getCatalogStore().getCached();
+            TableEntry table = catalog.getTable(tableId);
+            table.findIdleGroup(catalog.getIdleGroups())
+                    .map(group -> Instant.ofEpochMilli(group.timestampMillis()))
+                    .or(() -> context.archive().loadSnapshot(table).findCoveredTime())
                     .ifPresent(time -> coveredTime.compareAndSet(null, time));
         } catch (SonmarException e) {
             LOGGER.warn("The tiering lag of table {} restarts from 0: {}", tableId, e.getMessage());
         }
     }
 
-    private void tierNewRows() {
+    private void tierNewRows(Duration maxActivityAge) {
+        Optional<Instant> idleTime = context.idleTables().findIdleTime(getCachedHead(), maxActivityAge);
+        if (idleTime.isPresent()) {
+            coveredTime.set(idleTime.get());
+            return;
+        }
         Instant time = Instant.now();
         if (runRounds(new RoundTarget(
-                        Futures.getResult(context.log().runCutRound()).positions(), time, EmptyRound.COMMIT_IF_DUE))
+                        Futures.getResult(context.log().runCutRound()).positions(), time))
                 == RoundResult.CAUGHT_UP) {
             coveredTime.set(time);
         }
     }
 
     private void tierUpTo(List<Long> positions) {
-        if (runRounds(new RoundTarget(positions, null, EmptyRound.COMMIT)) == RoundResult.PAUSED) {
+        if (runRounds(new RoundTarget(positions, null)) == RoundResult.PAUSED) {
             throw SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.toException(
                     "tiering of table \"%s\" is paused; call sonmar.resume_tiering first",
                     readHead().definition().name());
@@ -252,9 +251,7 @@ final class TableTask implements AutoCloseable {
         remainingSharedRoundCount = rowCount >= context.settings().get(TieringSettings.SHARED_ROUND_ROWS)
                 ? SHARED_ROUND_COUNT
                 : Math.max(0, remainingSharedRoundCount - 1);
-        boolean isIdleCommitDue = System.nanoTime() - lastTieringCommitNanos >= idleInterval.toNanos();
-        if (change.end().equals(change.start())
-                || (rowCount == 0 && target.emptyRound() == EmptyRound.COMMIT_IF_DUE && !isIdleCommitDue)) {
+        if (change.end().equals(change.start())) {
             return RoundResult.CAUGHT_UP;
         }
         if (readHead().tieringPaused()) {
@@ -271,16 +268,24 @@ final class TableTask implements AutoCloseable {
             }
             throw e;
         }
-        lastTieringCommitNanos = System.nanoTime();
+
         tieredRows.increment((double) rowCount);
         return isBehind ? RoundResult.BEHIND : RoundResult.CAUGHT_UP;
     }
 
     private void compactIncrementally() {
-        boolean hasCompacted = true;
+        boolean hasCompacted = getCachedHead().getSnapshotId() != compactSnapshotId;
         while (hasCompacted) {
-            hasCompacted = runOnHead(head -> !head.tieringPaused() && runCompactionPass(head, incrementalSelector));
+            hasCompacted = runOnHead(head -> !head.tieringPaused() && runIncrementalPass(head));
         }
+    }
+
+    private boolean runIncrementalPass(TableEntry head) {
+        boolean hasCompacted = runCompactionPass(head, incrementalSelector);
+        if (incrementalSelector.isComplete()) {
+            compactSnapshotId = head.getSnapshotId();
+        }
+        return hasCompacted;
     }
 
     private void compactFully() {
@@ -317,10 +322,28 @@ final class TableTask implements AutoCloseable {
         return catalog.isPresent();
     }
 
-    private void sweepObjects() {
-        collector.sweepObjects();
-        sweepDueNanos = System.nanoTime()
-                + context.settings().get(TieringSettings.SWEEP_INTERVAL).toNanos();
+    private void collectObjects() {
+        TableHistory history = context.histories()
+                .getValue(TieringNode.getExpiryInterval(context.settings()).dividedBy(SHARED_READS_PER_INTERVAL))
+                .get(tableId);
+        if (history == null) {
+            return;
+        }
+        if (System.nanoTime() - sweepDueNanos >= 0 && context.sweepPermits().tryAcquire()) {
+            try {
+                collector.sweepObjects(history);
+            } finally {
+                context.sweepPermits().release();
+            }
+            sweepDueNanos = System.nanoTime()
+                    + context.settings().get(TieringSettings.SWEEP_INTERVAL).toNanos();
+        } else {
+            collector.deleteExpiredObjects(history);
+        }
+    }
+
+    private TableEntry getCachedHead() {
+        return context.metadata().getCatalogStore().getCached().getTable(tableId);
     }
 
     private TableEntry readHead() {

@@ -12,8 +12,11 @@ import com.sonmar.keyed.KeyLocator;
 import com.sonmar.log.LogClient;
 import com.sonmar.logoffload.OffloadStore;
 import com.sonmar.metadata.MetadataClient;
+import com.sonmar.metadata.TableHistory;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 
 /** What the tasks of one tiering node share. */
@@ -28,6 +31,9 @@ record TieringContext(
         SpillableMemory memory,
         KeyLocator keyLocator,
         WriterPool writerPool,
+        IdleTableDetector idleTables,
+        RecentValue<Map<Long, TableHistory>> histories,
+        Semaphore sweepPermits,
         MeterRegistry meterRegistry) {
     String getTableLocation(long tableId) {
         return ObjectLocations.getTableLocation(

@@ -1,5 +1,7 @@
 package com.sonmar.tiering;
 
+import com.google.common.collect.Comparators;
+import com.google.common.collect.Maps;
 import com.sonmar.archive.Archive;
 import com.sonmar.archive.ArchiveReader;
 import com.sonmar.archive.ObjectStore;
@@ -20,6 +22,7 @@ import com.sonmar.metadata.Member;
 import com.sonmar.metadata.MetadataSettings;
 import com.sonmar.metadata.Role;
 import com.sonmar.metadata.TableEntry;
+import com.sonmar.metadata.TableHistory;
 import com.sonmar.node.NodeContext;
 import com.sonmar.node.RoleService;
 import java.time.Duration;
@@ -31,6 +34,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
 
 /**
  * The tiering role. Rendezvous hashing over the tiering nodes says which one applies for a table's lease; a holder releases
@@ -43,6 +47,9 @@ public final class TieringNode implements RoleService {
     private static final long SHARED_EXPIRY_ID = 0;
     /** Compaction reads a chunk once, so the heap is better spent on writers. */
     private static final double CHUNK_CACHE_FRACTION = 0.05;
+
+    /** Each new lease starts with a sweep. Beyond this many at once, a sweep waits for its table's next expiry. */
+    private static final int MAX_SWEEP_COUNT = 16;
 
     private final Member self;
     private final TieringContext context;
@@ -62,17 +69,24 @@ public final class TieringNode implements RoleService {
         SpillableMemory memory =
                 SpillableMemory.create(settings, node.dataDirectory().resolve("spill"));
         OffloadStore offloadStore = new OffloadStore(store, node.metadata().getClusterInfo());
+        Archive archive = new Archive(store);
+        BackupStore backups = new BackupStore(store, this::backUpRegisters);
         context = new TieringContext(
                 settings,
                 node.metadata(),
                 new OffloadingLogClient(log, offloadStore),
                 offloadStore,
-                new BackupStore(store, this::backUpRegisters),
-                new Archive(store),
+                backups,
+                archive,
                 reader,
                 memory,
                 new KeyLocator(reader, memory),
                 new WriterPool(settings.get(TieringSettings.THREAD_COUNT)),
+                new IdleTableDetector(log, archive),
+                new RecentValue<>(
+                        Map.of(),
+                        _ -> Maps.uniqueIndex(backups.readBackedUpHistory(node.metadata()), TableHistory::tableId)),
+                new Semaphore(MAX_SWEEP_COUNT),
                 node.meterRegistry());
         sharedRound = new SharedRound(context, node.rpcClient(), self);
     }
@@ -91,6 +105,13 @@ public final class TieringNode implements RoleService {
         Duration retention =
                 Collections.max(List.of(MIN_EXPIRY_INTERVAL, settings.get(MetadataSettings.CUT_RETENTION)));
         return Collections.min(List.of(retention, settings.get(TieringSettings.EXPIRY_INTERVAL)));
+    }
+
+    private static Duration getIdleInterval(Settings settings) {
+        return Comparators.max(
+                settings.get(TieringSettings.INTERVAL),
+                Comparators.min(
+                        settings.get(TieringSettings.IDLE_INTERVAL), settings.get(MetadataSettings.CUT_RETENTION)));
     }
 
     @Override
@@ -126,6 +147,11 @@ public final class TieringNode implements RoleService {
         executor.execute(new PeriodicJob("Log retention", getExpiryInterval(context.settings()), () -> {
             if (isAssignedHere(SHARED_EXPIRY_ID)) {
                 new Expiry(context).expireSharedState();
+            }
+        }));
+        executor.execute(new PeriodicJob("Advance of idle tables", getIdleInterval(context.settings()), () -> {
+            if (isAssignedHere(SHARED_EXPIRY_ID)) {
+                context.idleTables().advanceIdleTables(context.metadata().getCatalogStore());
             }
         }));
         // Table IDs are positive, so the shards are assigned under negative ones.

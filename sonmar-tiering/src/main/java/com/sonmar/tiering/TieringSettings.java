@@ -11,7 +11,7 @@ public final class TieringSettings {
     public static final Setting<Duration> IDLE_INTERVAL = Setting.ofDuration(
             "tiering.idle-interval",
             "1m",
-            "Minimum time between commits that only advance the log positions of a table with no new rows, so that the log can be trimmed. A shorter cut.retention replaces it.");
+            "Minimum time between the catalog versions that advance the log positions of all tables with no new rows, so that the log can be trimmed. A shorter cut.retention replaces it.");
     public static final Setting<Integer> ROUND_ROWS_PER_SHARD = Setting.ofInteger(
             "tiering.round-rows-per-shard",
             4_200_000,

@@ -279,6 +279,36 @@ class TieringNodeTest {
         assertThat(fixture.readHead(idleTable).archive()).isEqualTo(pointer);
     }
 
+    @Test
+    void idleTablesDoNotCommitAndTheLogIsTrimmed() {
+        fixture = new TieringFixture(directory, Map.of("tiering.interval", "50ms", "cut.retention", "0"));
+        TableDefinition emptyTable = fixture.createTable(COLUMNS, List.of(), 1);
+        TableDefinition idleTable = fixture.createTable(COLUMNS, List.of(), 1);
+        appendEvents(idleTable, 0, 100);
+        fixture.tierTable(idleTable);
+        ArchivePointer pointer = fixture.readHead(idleTable).archive();
+
+        appendEvents(fixture.createTable(COLUMNS, List.of(), 1), 0, 100);
+
+        await().atMost(TIMEOUT)
+                .until(() -> fixture.log
+                        .readTrimPosition(0)
+                        .join()
+                        .equals(fixture.getEndPositions().getFirst()));
+        assertThat(fixture.readHead(emptyTable).archive()).isNull();
+        assertThat(fixture.readHead(idleTable).archive()).isEqualTo(pointer);
+
+        appendEvents(idleTable, 100, 100);
+
+        await().atMost(TIMEOUT)
+                .until(() -> fixture.log
+                        .readTrimPosition(0)
+                        .join()
+                        .equals(fixture.getEndPositions().getFirst()));
+        fixture.tierTable(idleTable);
+        assertThat(fixture.readRows(fixture.readHead(idleTable), TABLE_COLUMNS)).hasSize(200);
+    }
+
     private void appendEvents(TableDefinition table, long firstId, int count) {
         LongVector ids =
                 LongVector.of(LongStream.range(firstId, firstId + count).toArray());

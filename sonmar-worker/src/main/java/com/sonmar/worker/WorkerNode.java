@@ -6,9 +6,10 @@ import com.sonmar.archive.ArchiveSettings;
 import com.sonmar.archive.ObjectStore;
 import com.sonmar.archive.cache.ColumnCache;
 import com.sonmar.common.batch.Batch;
-import com.sonmar.common.concurrent.Futures;
+import com.sonmar.common.concurrent.TaskGroup;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.memory.SpillableMemory;
+import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.settings.Settings;
 import com.sonmar.dispatch.ServingGroup;
 import com.sonmar.dispatch.WorkerAssignment;
@@ -33,16 +34,15 @@ import com.sonmar.incremental.segment.StoreContext;
 import com.sonmar.keyed.KeyLocator;
 import com.sonmar.log.LogClient;
 import com.sonmar.log.client.RemoteLogClient;
-import com.sonmar.log.entry.BucketRouter;
 import com.sonmar.logoffload.OffloadStore;
 import com.sonmar.logoffload.OffloadingLogClient;
 import com.sonmar.metadata.Member;
 import com.sonmar.metadata.Role;
-import com.sonmar.metadata.TableEntry;
 import com.sonmar.node.NodeContext;
 import com.sonmar.node.RoleService;
 import com.sonmar.rpc.RpcServer;
 import com.sonmar.union.ChangeReader;
+import com.sonmar.union.LogRange;
 import com.sonmar.union.Split;
 import com.sonmar.union.SplitPlanner;
 import com.sonmar.union.SplitReader;
@@ -52,16 +52,11 @@ import com.sonmar.union.tail.TailView;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
@@ -78,6 +73,7 @@ public final class WorkerNode implements RoleService {
     private static final int MAX_LONG_FILL_COUNT =
             Math.clamp(Runtime.getRuntime().maxMemory() >> 31, 2, 4);
     private static final Duration FILL_QUEUE_TIMEOUT = Duration.ofMinutes(10);
+    private static final int MAX_COUNTED_TABLE_COUNT = 16;
     private static final Duration IDLE_TAIL_TIMEOUT = Duration.ofSeconds(30);
 
     /** The heap for Parquet chunks, relative to the column cache. They serve the key locator and concurrent first reads. */
@@ -89,6 +85,7 @@ public final class WorkerNode implements RoleService {
     private final ObjectStore store;
     private final Archive archive;
     private final TailStore tails;
+    private final FollowerScheduler followers;
     private final ColumnCache columnCache;
     private final SharedLogReader sharedLog;
     private final WorkerClient workers;
@@ -98,12 +95,9 @@ public final class WorkerNode implements RoleService {
     private final ScanResources resources;
     private final ScanRegistry scans = new ScanRegistry();
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
-    private final Map<TableShard, Future<?>> followers = new HashMap<>();
 
     private final ScanAdmission fillAdmission = new ScanAdmission(MAX_LONG_FILL_COUNT, FILL_QUEUE_TIMEOUT);
     private volatile boolean isReady;
-
-    private record TableShard(long tableId, int shard) {}
 
     private WorkerNode(NodeContext context) {
         this.context = context;
@@ -120,6 +114,7 @@ public final class WorkerNode implements RoleService {
         tails = new TailStore(sharedLog, archive, memory);
         ArchiveReader archiveReader =
                 new ArchiveReader(store, CHUNK_CACHE_RATIO * settings.get(ArchiveSettings.HEAP_CACHE_FRACTION));
+        followers = new FollowerScheduler(context, log, archive, tails, this::findOwnedShards);
         columnCache = new ColumnCache(archiveReader, settings, context.dataDirectory());
         KeyLocator locator = new KeyLocator(archiveReader, memory);
         SplitReader reader = new SplitReader(tails, archiveReader, columnCache, locator);
@@ -183,14 +178,11 @@ public final class WorkerNode implements RoleService {
         server.register(WorkerProtocol.POLL, node.scans::poll);
         server.register(WorkerProtocol.CANCEL, scanId -> CompletableFuture.completedFuture(node.scans.cancel(scanId)));
         server.register(WorkerProtocol.COUNT_CHANGES, node::countChanges);
-        server.register(
-                WorkerProtocol.ESTIMATE_ROWS,
-                request -> node.readTails(
-                        request,
-                        views -> views.stream()
-                                .mapToLong(TailView::estimateRowCount)
-                                .sum()));
+        server.register(WorkerProtocol.ESTIMATE_ROWS, node::estimateRowCount);
         node.threads.execute(node::runMaintenance);
+        if (context.self().role() == Role.WORKER) {
+            node.threads.execute(node.followers);
+        }
         return node;
     }
 
@@ -253,23 +245,29 @@ public final class WorkerNode implements RoleService {
     }
 
     private CompletableFuture<long[][]> countChanges(CountRequest[] requests) {
-        List<CompletableFuture<long[]>> replies = Arrays.stream(requests)
-                .map(request -> readTails(request, views -> {
-                    long[] counts = new long[request.table().definition().bucketCount()];
-                    views.forEach(view -> view.advanceOffsets(counts));
-                    return counts;
-                }))
-                .toList();
         return CompletableFuture.supplyAsync(
-                () -> replies.stream().map(Futures::getResult).toArray(long[][]::new), threads);
+                () -> TaskGroup.mapConcurrently(List.of(requests), MAX_COUNTED_TABLE_COUNT, this::countBucketChanges)
+                        .toArray(long[][]::new),
+                threads);
     }
 
-    private <T> CompletableFuture<T> readTails(CountRequest request, Function<List<TailView>, T> reader) {
-        List<Future<TailView>> views = request.ranges().stream()
-                .map(range -> threads.submit(() -> tails.getView(request.table(), range)))
+    /** Monitoring asks for all tables, which must not make this worker follow the idle ones. */
+    private long[] countBucketChanges(CountRequest request) {
+        TableDefinition table = request.table().definition();
+        List<LogRange> ranges = request.ranges().stream()
+                .filter(range -> followers.mayHaveEntries(table.id(), range))
                 .toList();
+        long[] counts = new long[table.bucketCount()];
+        tails.getViews(request.table(), ranges).forEach(view -> view.advanceOffsets(counts));
+        return counts;
+    }
+
+    private CompletableFuture<Long> estimateRowCount(CountRequest request) {
         return CompletableFuture.supplyAsync(
-                () -> reader.apply(views.stream().map(Futures::getResult).toList()), threads);
+                () -> tails.getViews(request.table(), request.ranges()).stream()
+                        .mapToLong(TailView::estimateRowCount)
+                        .sum(),
+                threads);
     }
 
     private void runMaintenance() {
@@ -278,7 +276,7 @@ public final class WorkerNode implements RoleService {
                 scans.cancelAbandonedScans();
                 tails.evictIdleTails(IDLE_TAIL_TIMEOUT);
                 if (context.self().role() == Role.WORKER) {
-                    updateFollowers();
+                    sharedLog.setOwnedShards(findOwnedShards());
                 }
                 isReady = true;
             } catch (SonmarException e) {
@@ -288,43 +286,16 @@ public final class WorkerNode implements RoleService {
         }
     }
 
-    private void updateFollowers() {
-        Set<TableShard> ownedShards = findOwnedShards();
-        sharedLog.setOwnedShards(ownedShards.stream().map(TableShard::shard).collect(Collectors.toSet()));
-        followers
-                .entrySet()
-                .removeIf(follower -> follower.getValue().isDone()
-                        || (!ownedShards.contains(follower.getKey())
-                                && follower.getValue().cancel(true)));
-        Duration tailRetention = context.settings().get(WorkerSettings.TAIL_RETENTION);
-        for (TableShard owned : ownedShards) {
-            followers.computeIfAbsent(
-                    owned,
-                    _ -> threads.submit(new TailFollower(
-                            owned.tableId(),
-                            owned.shard(),
-                            context.metadata().getCatalogStore(),
-                            archive,
-                            tails,
-                            tailRetention)));
-        }
-    }
-
-    private Set<TableShard> findOwnedShards() {
+    private Set<Integer> findOwnedShards() {
         List<Member> members = context.metadata().getMembership().getMembers(Role.WORKER);
-        Set<TableShard> ownedShards = new HashSet<>();
-        if (!members.isEmpty()) {
-            ServingGroup group = new WorkerAssignment(members, context.settings()).findGroup(context.self());
-            for (TableEntry table :
-                    context.metadata().getCatalogStore().getCached().getTables()) {
-                IntStream.range(0, BucketRouter.getUsedShardCount(table.definition(), log.getShardCount()))
-                        .filter(shard -> group.getShardOwner(shard)
-                                .name()
-                                .equals(context.self().name()))
-                        .forEach(shard -> ownedShards.add(
-                                new TableShard(table.definition().id(), shard)));
-            }
+        if (members.isEmpty()) {
+            return Set.of();
         }
-        return ownedShards;
+        ServingGroup group = new WorkerAssignment(members, context.settings()).findGroup(context.self());
+        return IntStream.range(0, log.getShardCount())
+                .filter(shard ->
+                        group.getShardOwner(shard).name().equals(context.self().name()))
+                .boxed()
+                .collect(Collectors.toSet());
     }
 }

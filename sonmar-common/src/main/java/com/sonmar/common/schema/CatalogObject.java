@@ -41,6 +41,24 @@ public sealed interface CatalogObject {
         }
     }
 
+    /** Extends the log coverage of the tables that have no new entries, so that they need no commits of their own. */
+    record IdleTables(List<IdleGroup> groups) implements CatalogObject {
+        public static final long ID = Long.MIN_VALUE;
+
+        @Override
+        public long id() {
+            return ID;
+        }
+    }
+
+    /**
+     * Tables whose snapshots hold all their entries before {@code positions}.
+     *
+     * @param timestampMillis {@code positions} include every write that was acknowledged before this time
+     * @param snapshotIds by table ID; 0 for a table without a snapshot
+     */
+    record IdleGroup(List<Long> positions, long timestampMillis, Map<Long, Long> snapshotIds) {}
+
     /** A table or view that a view reads, with the column names that the view's text uses, by column ID. */
     record Source(long relationId, Map<Integer, String> columnNames) {}
 

@@ -2,6 +2,7 @@ package com.sonmar.logserver.replication;
 
 import com.sonmar.common.error.SqlState;
 import com.sonmar.log.ReadRequest;
+import com.sonmar.log.TableListing;
 import com.sonmar.log.protocol.ClientProtocol;
 import com.sonmar.log.protocol.EntryCodec;
 import com.sonmar.log.protocol.EntryHeader;
@@ -29,6 +30,9 @@ public final class ShardReader {
 
     private static final int MIN_READ_BYTES = 128 << 10;
 
+    /** Bounds the time of a listing on the loop. */
+    private static final int MAX_LISTED_ENTRY_COUNT = 4096;
+
     private final EntryStore store;
     private int pendingBytes;
     private int pendingReadCount;
@@ -40,11 +44,7 @@ public final class ShardReader {
     public CompletableFuture<ClientProtocol.ReadReply> read(Shard shard, ReadRequest request) {
         ShardRecord record = shard.getRecord();
         long fromPosition = request.fromPosition();
-        if (fromPosition < record.trimPosition()) {
-            throw SqlState.SNAPSHOT_TOO_OLD.toException(
-                    "position %d of log shard %d is trimmed; the log starts at %d",
-                    fromPosition, record.shard(), record.trimPosition());
-        }
+        checkNotTrimmed(record, fromPosition);
         Optional<SealedEpoch> past = record.findSealedEpoch(fromPosition);
         if (past.isPresent()) {
             return readRange(request, past.get().number(), past.get().endPosition());
@@ -54,6 +54,33 @@ public final class ShardReader {
                 .thenCompose(_ -> fromPosition < commits.getCommittedEnd()
                         ? readRange(request, record.epoch().number(), commits.getCommittedEnd())
                         : CompletableFuture.completedFuture(new ClientProtocol.ReadReply(List.of(), fromPosition)));
+    }
+
+    public CompletableFuture<TableListing> listTables(Shard shard, long fromPosition) {
+        ShardRecord record = shard.getRecord();
+        checkNotTrimmed(record, fromPosition);
+        Optional<SealedEpoch> past = record.findSealedEpoch(fromPosition);
+        long endPosition = past.map(SealedEpoch::endPosition)
+                .orElseGet(() -> shard.getLeader().getCommits().getCommittedEnd());
+        EntryKey firstKey = new EntryKey(
+                LogKind.ENTRIES,
+                record.shard(),
+                past.map(SealedEpoch::number).orElse(record.epoch().number()),
+                fromPosition);
+        EpochLog log = store.findLog(firstKey);
+        if (log == null || fromPosition >= endPosition || !log.hasEntry(fromPosition)) {
+            throw SqlState.CANNOT_CONNECT_NOW.toException("this node has no committed copy of %s", firstKey);
+        }
+        return CompletableFuture.completedFuture(
+                log.listTables(fromPosition, Math.min(endPosition, fromPosition + MAX_LISTED_ENTRY_COUNT)));
+    }
+
+    private static void checkNotTrimmed(ShardRecord record, long position) {
+        if (position < record.trimPosition()) {
+            throw SqlState.SNAPSHOT_TOO_OLD.toException(
+                    "position %d of log shard %d is trimmed; the log starts at %d",
+                    position, record.shard(), record.trimPosition());
+        }
     }
 
     /** Returns whatever this node has, committed or not, for a node that knows the end up to which it counts. */

@@ -1,6 +1,7 @@
 package com.sonmar.logserver.storage;
 
 import com.google.common.collect.RangeSet;
+import com.sonmar.log.TableListing;
 import com.sonmar.log.protocol.EntryCodec;
 import com.sonmar.log.runtime.EventLoop;
 import com.sonmar.logserver.wal.EntryKey;
@@ -216,6 +217,21 @@ public final class EpochLog {
                 failure -> {
                     throw failure;
                 });
+    }
+
+    /** Lists the tables of the entries from {@code fromPosition} to {@code endPosition} or the first missing one. */
+    public TableListing listTables(long fromPosition, long endPosition) {
+        Map<Integer, Long> endsByTableHash = new HashMap<>();
+        long position = fromPosition;
+        for (; position < endPosition && hasEntry(position); position++) {
+            byte[] entry = unsyncedEntries.get(position);
+            endsByTableHash.put(
+                    entry == null
+                            ? index.getTableHash(position)
+                            : Long.hashCode(EntryCodec.decodeHeader(entry).tableId()),
+                    position + 1);
+        }
+        return new TableListing(endsByTableHash, position);
     }
 
     /** The gap makes the node copy the entry again. A segment that was reclaimed during the read is not corrupt. */

@@ -109,6 +109,11 @@ final class PositionIndex {
                 && getField(position, SIZE) != 0;
     }
 
+    /** Returns {@link Long#hashCode(long)} of the table ID of the entry at {@code position}, which is present. */
+    int getTableHash(long position) {
+        return getField(position, TABLE_HASH);
+    }
+
     long getHeapBytes() {
         return packedBytes
                 + (long) packedChunks.size() * MAP_ENTRY_BYTES

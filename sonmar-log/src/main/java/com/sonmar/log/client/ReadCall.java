@@ -14,18 +14,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** Reads from the leader. Any holder can serve a sealed epoch, so retries of such a read rotate through them. */
-final class ReadCall extends ShardCall<ReadResult, ReadResult> {
+/** Reads committed entries. */
+final class ReadCall extends CommittedReadCall<ReadResult> {
     /** Readers poll an idle shard for this long. A longer wait is for an entry that is known to be committed. */
     private static final Duration MAX_EXPECTED_WAIT = Duration.ofSeconds(1);
 
-    /** No new epoch ends an attempt on a silent former replica. Each unanswered attempt adds this much again. */
-    private static final Duration NON_LEADER_TIMEOUT = Duration.ofMillis(250);
-
     private final ReadRequest request;
     private final long startNanos;
-    private int sealedAttemptCount;
-    private int timeoutCount;
 
     ReadCall(ClientContext context, ReadRequest request) {
         super(context, request.shard());
@@ -35,26 +30,12 @@ final class ReadCall extends ShardCall<ReadResult, ReadResult> {
 
     @Override
     CompletableFuture<ReadResult> sendAttempt(ShardRecord record) {
+        
         long elapsedNanos = context.loop().getNanos() - startNanos;
         Duration maxWait = Duration.ofNanos(Math.max(0, request.maxWait().toNanos() - elapsedNanos));
-        Replica target = record.epoch().getLeader();
-        Duration timeout = ATTEMPT_TIMEOUT.plus(maxWait);
-        if (request.fromPosition() < record.epoch().startPosition()) {
-            List<Replica> holders = record.getHolders();
-            target = holders.get(sealedAttemptCount++ % holders.size());
-            if (!target.equals(record.epoch().getLeader())) {
-                timeout = Comparators.min(timeout, NON_LEADER_TIMEOUT.multipliedBy(1L + timeoutCount));
-            }
-        }
         var attempt = new ReadRequest(shard, request.fromPosition(), request.tableId(), request.maxBytes(), maxWait);
-        return context.rpc()
-                .call(target.address(), ClientProtocol.READ, attempt, timeout)
+        return callHolder(record, request.fromPosition(), ClientProtocol.READ, attempt, ATTEMPT_TIMEOUT.plus(maxWait))
                 .thenApply(ReadCall::decodeReply);
-    }
-
-    @Override
-    void onUnknownOutcome() {
-        timeoutCount++;
     }
 
     @Override
@@ -75,10 +56,5 @@ final class ReadCall extends ShardCall<ReadResult, ReadResult> {
                     EntryCodec.copyPayload(positioned.entry())));
         }
         return new ReadResult(entries, reply.nextPosition());
-    }
-
-    @Override
-    void onReply(ReadResult reply) {
-        result.complete(reply);
     }
 }

@@ -13,6 +13,7 @@ import com.sonmar.log.ReadRequest;
 import com.sonmar.log.ReadResult;
 import com.sonmar.log.RefusalReason;
 import com.sonmar.log.RequestRegistration;
+import com.sonmar.log.TableListing;
 import com.sonmar.log.protocol.ClientProtocol;
 import com.sonmar.log.protocol.EntryCodec;
 import com.sonmar.log.protocol.EntryHeader;
@@ -252,6 +253,12 @@ public final class RemoteLogClient implements LogClient, AutoCloseable {
     @Override
     public CompletableFuture<Void> trim(int shard, long position) {
         return sendTrim(shard, position).thenAccept(_ -> {});
+    }
+
+    @Override
+    public CompletableFuture<TableListing> listTables(int shard, long fromPosition) {
+        return new ListTablesCall(context, new ClientProtocol.ListTables(shard, fromPosition))
+                .start(context.requestTimeout());
     }
 
     @Override

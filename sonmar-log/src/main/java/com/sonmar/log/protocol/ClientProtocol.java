@@ -3,6 +3,7 @@ package com.sonmar.log.protocol;
 import com.sonmar.log.KeyReservation;
 import com.sonmar.log.ReadRequest;
 import com.sonmar.log.RefusalReason;
+import com.sonmar.log.TableListing;
 import com.sonmar.rpc.RpcMethod;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,8 @@ public final class ClientProtocol {
             new RpcMethod<>("log.cut", CutRequest.class, CutReply.class);
     public static final RpcMethod<ReadRequest, ReadReply> READ =
             new RpcMethod<>("log.read", ReadRequest.class, ReadReply.class);
+    public static final RpcMethod<ListTables, TableListing> LIST_TABLES =
+            new RpcMethod<>("log.list-tables", ListTables.class, TableListing.class);
     public static final RpcMethod<Trim, TrimReply> TRIM = new RpcMethod<>("log.trim", Trim.class, TrimReply.class);
 
     private ClientProtocol() {}
@@ -59,6 +62,8 @@ public final class ClientProtocol {
     public record PositionedEntry(long position, byte[] entry) {}
 
     public record ReadReply(List<PositionedEntry> entries, long nextPosition) {}
+
+    public record ListTables(int shard, long fromPosition) {}
 
     public record Trim(int shard, long position) {}
 

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -18,7 +19,6 @@ import java.util.stream.LongStream;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.Watcher;
 import org.apache.zookeeper.ZooKeeper;
-import org.apache.zookeeper.data.Stat;
 import org.jspecify.annotations.Nullable;
 
 /** This process's copy of the catalog's history. From its first use on, watches keep it current. */
@@ -26,6 +26,7 @@ final class CatalogCache {
     private final ZooKeeperSession session;
     private final BackgroundTaskSet listeners;
     private final ReentrantLock refreshLock = new ReentrantLock();
+    private final Lock commitLock = new ReentrantLock(true);
     private final AtomicBoolean watching = new AtomicBoolean();
     private volatile @Nullable CatalogHistory history;
 
@@ -44,16 +45,8 @@ final class CatalogCache {
         this.listeners = session.createListenerGroup();
     }
 
-    /** Returns the latest version. It is the data version of the catalog node, which every change increments, plus the base. */
-    static long readLatestVersion(ZooKeeper zooKeeper, @Nullable Watcher watcher)
-            throws KeeperException, InterruptedException {
-        Stat stat = new Stat();
-        return decodeBaseVersion(zooKeeper.getData(Znodes.CATALOG, watcher, stat)) + stat.getVersion();
-    }
-
-    /** The catalog node is empty unless a restore has set a base. */
-    static long decodeBaseVersion(byte[] data) {
-        return data.length == 0 ? 0 : Znodes.decode(data, Long.class);
+    Lock getCommitLock() {
+        return commitLock;
     }
 
     CatalogHistory getHistory() {
@@ -113,7 +106,7 @@ final class CatalogCache {
         refreshLock.lockInterruptibly();
         try {
             CatalogHistory known = history;
-            long latestVersion = readLatestVersion(zooKeeper, watcher);
+            long latestVersion = VersionCounter.readLatestVersion(zooKeeper, watcher);
             long horizon = Horizon.read(zooKeeper, watcher, null).version();
             NavigableMap<Long, CatalogChange> changes = new TreeMap<>();
             Set<Long> versions;
@@ -135,7 +128,7 @@ final class CatalogCache {
                 // Likewise, the versions up to here include every cut that was saved before the horizon passed it.
                 long lastListedVersion =
                         versions.stream().mapToLong(Long::longValue).max().orElse(latestVersion);
-                LongStream.rangeClosed(lastListedVersion + 1, readLatestVersion(zooKeeper, null))
+                LongStream.rangeClosed(lastListedVersion + 1, VersionCounter.readLatestVersion(zooKeeper, null))
                         .forEach(versions::add);
                 if (known != null) {
                     changes.putAll(known.getChanges());

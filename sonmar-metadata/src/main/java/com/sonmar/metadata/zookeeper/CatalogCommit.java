@@ -9,6 +9,7 @@ import com.sonmar.metadata.CommitOutcome;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.Lock;
 import java.util.function.Function;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.Op;
@@ -67,8 +68,7 @@ final class CatalogCommit {
     /** Returns the new catalog. Throws SQLSTATE 40003 if the outcome is unknown; any other error changed nothing. */
     Catalog execute(ZooKeeperSession session) {
         try {
-            CatalogHistory committed = session.run("change the catalog", this::attemptCommit);
-            cache.adoptCommit(committed);
+            CatalogHistory committed = session.run("change the catalog", this::attemptInTurn);
             return committed.getLatest();
         } catch (SonmarException e) {
             if (unconfirmed == null) {
@@ -78,6 +78,19 @@ final class CatalogCommit {
                     SqlState.STATEMENT_COMPLETION_UNKNOWN,
                     "the outcome of the catalog change is unknown: " + e.getMessage(),
                     e);
+        }
+    }
+
+    /** Of concurrent attempts only one can succeed, so those of one process take turns. */
+    private CatalogHistory attemptInTurn(ZooKeeper zooKeeper) throws KeeperException, InterruptedException {
+        Lock commitLock = cache.getCommitLock();
+        commitLock.lockInterruptibly();
+        try {
+            CatalogHistory committed = attemptCommit(zooKeeper);
+            cache.adoptCommit(committed);
+            return committed;
+        } finally {
+            commitLock.unlock();
         }
     }
 
@@ -95,14 +108,13 @@ final class CatalogCommit {
             unconfirmed = null;
         }
         List<Op> operations = new ArrayList<>();
-        byte[] base = zooKeeper.getData(Znodes.CATALOG, false, null);
+        VersionCounter counter = VersionCounter.readAtVersion(zooKeeper, latest.getVersion());
         CatalogHistory proposed = history;
         for (CatalogEdit edit : createEdits.apply(latest)) {
             long version = proposed.getLatest().getVersion() + 1;
             CatalogChange change =
                     new CatalogChange(commitId, isContentChange ? version : latest.getContentVersion(), edit);
-            operations.add(Op.setData(
-                    Znodes.CATALOG, base, Math.toIntExact(version - 1 - CatalogCache.decodeBaseVersion(base))));
+            operations.addAll(counter.incrementVersion());
             operations.add(Znodes.createPersistent(Znodes.getPath(Znodes.CATALOG, version), Znodes.encode(change)));
             proposed = proposed.withChange(change);
             if (edit.object() instanceof SavedCut cut

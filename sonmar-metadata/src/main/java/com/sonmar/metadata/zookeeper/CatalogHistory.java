@@ -4,6 +4,8 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Maps;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.CatalogObject.IdleGroup;
+import com.sonmar.common.schema.CatalogObject.IdleTables;
 import com.sonmar.common.schema.CatalogObject.SavedCut;
 import com.sonmar.metadata.Catalog;
 import com.sonmar.metadata.CatalogBackup;
@@ -40,6 +42,7 @@ final class CatalogHistory {
     /** The saved cuts that some version from the horizon on contains, by ID. */
     private final Map<Long, SavedCut> retainedCuts = new HashMap<>();
 
+    private final NavigableMap<Long, IdleTables> idleTablesByVersion = new TreeMap<>();
     private final Cache<Long, Catalog> catalogs =
             CacheBuilder.newBuilder().maximumSize(MAX_CACHED_VERSIONS).build();
 
@@ -50,6 +53,8 @@ final class CatalogHistory {
         changes.forEach((version, change) -> {
             if (change.edit().object() instanceof SavedCut cut) {
                 retainedCuts.put(cut.id(), cut);
+            } else if (change.edit().object() instanceof IdleTables idleTables) {
+                idleTablesByVersion.put(version, idleTables);
             } else if (version <= horizon) {
                 retainedCuts.remove(change.edit().id());
             }
@@ -95,14 +100,21 @@ final class CatalogHistory {
             NavigableMap<Long, TableEntry> expired = collectEntries(findUnneededChanges(tableChanges, baseVersions));
             long firstRetained = Objects.requireNonNullElse(tableChanges.floorKey(horizon), horizon);
             NavigableMap<Long, TableEntry> retained = collectEntries(tableChanges.tailMap(firstRetained, true));
+            retained.replaceAll((version, entry) -> entry.withIdlePositions(getIdleGroups(Math.max(version, horizon))));
+            boolean isIdle = !retained.isEmpty()
+                    && retained.firstEntry()
+                            .getValue()
+                            .findIdleGroup(getIdleGroups(horizon))
+                            .isPresent();
             List<TableHistory.SavedEntry> saved = retainedCuts.values().stream()
                     .flatMap(cut -> Optional.ofNullable(tableChanges.floorEntry(cut.catalogVersion()))
                             .map(change -> change.getValue().edit().entry())
-                            .map(entry -> new TableHistory.SavedEntry(entry, cut.positions()))
+                            .map(entry -> new TableHistory.SavedEntry(
+                                    entry.withIdlePositions(getIdleGroups(cut.catalogVersion())), cut.positions()))
                             .stream())
                     .toList();
             if (!expired.isEmpty() || !retained.isEmpty() || !saved.isEmpty()) {
-                histories.add(new TableHistory(tableId, expired, List.copyOf(retained.values()), saved));
+                histories.add(new TableHistory(tableId, expired, List.copyOf(retained.values()), saved, isIdle));
             }
         });
         return histories;
@@ -202,6 +214,11 @@ final class CatalogHistory {
         NavigableSet<Long> versions = new TreeSet<>(Set.of(horizon));
         retainedCuts.values().forEach(cut -> versions.add(Math.min(horizon, cut.catalogVersion())));
         return versions;
+    }
+
+    private List<IdleGroup> getIdleGroups(long version) {
+        Map.Entry<Long, IdleTables> entry = idleTablesByVersion.floorEntry(version);
+        return entry == null ? List.of() : entry.getValue().groups();
     }
 
     private Map<Long, NavigableMap<Long, CatalogChange>> groupChangesById() {

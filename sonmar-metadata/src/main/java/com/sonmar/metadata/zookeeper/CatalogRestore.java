@@ -31,7 +31,7 @@ final class CatalogRestore {
                         role.getLabel());
             }
         }
-        boolean isUsed = CatalogCache.readLatestVersion(zooKeeper, null) > 0;
+        boolean isUsed = VersionCounter.readLatestVersion(zooKeeper, null) > 0;
         for (String shard : zooKeeper.getChildren(Znodes.EPOCHS, false)) {
             isUsed |= zooKeeper.getData(Znodes.getPath(Znodes.EPOCHS, shard), false, null).length > 0;
         }

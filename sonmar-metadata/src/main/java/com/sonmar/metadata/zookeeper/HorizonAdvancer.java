@@ -45,7 +45,7 @@ final class HorizonAdvancer {
     private long findOldestNeededVersion(ZooKeeper zooKeeper) throws KeeperException, InterruptedException {
         ZooKeeperSession.synchronize(zooKeeper);
         // A pin that moves up is atomically recorded as ended, so reading in this order misses none.
-        long oldest = Math.min(CatalogCache.readLatestVersion(zooKeeper, null), findOldestPin(zooKeeper));
+        long oldest = Math.min(VersionCounter.readLatestVersion(zooKeeper, null), findOldestPin(zooKeeper));
         return Math.min(oldest, findOldestEndedPin(zooKeeper));
     }
 

@@ -2,6 +2,8 @@ package com.sonmar.metadata.zookeeper;
 
 import com.google.common.collect.Iterables;
 import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.schema.CatalogObject.IdleGroup;
+import com.sonmar.common.schema.CatalogObject.IdleTables;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.metadata.ArchivePointer;
 import com.sonmar.metadata.Catalog;
@@ -17,10 +19,15 @@ import com.sonmar.metadata.TableHistory;
 import com.sonmar.metadata.TaskLease;
 import com.sonmar.metadata.zookeeper.CatalogCache.Scope;
 import com.sonmar.metadata.zookeeper.CatalogCommit.RefusedException;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -132,6 +139,36 @@ final class ZooKeeperCatalogStore implements CatalogStore {
                 default -> throw e;
             };
         }
+    }
+
+    @Override
+    public Catalog advanceIdleTables(List<TableEntry> tables, List<Long> positions, Instant time) {
+        Function<Catalog, List<CatalogEdit>> createEdits = catalog -> {
+            Map<Long, Long> snapshotIds = new HashMap<>();
+            for (TableEntry table : tables) {
+                if (catalog.findTable(table.definition().id()).equals(Optional.of(table))
+                        && table.clampPositions(positions).equals(positions)) {
+                    snapshotIds.put(table.definition().id(), table.getSnapshotId());
+                }
+            }
+            List<IdleGroup> groups =
+                    new ArrayList<>(List.of(new IdleGroup(positions, time.toEpochMilli(), snapshotIds)));
+            // A table that has new entries keeps its earlier positions until its next snapshot includes them.
+            for (IdleGroup group : catalog.getIdleGroups()) {
+                Map<Long, Long> remainingIds = new HashMap<>(group.snapshotIds());
+                remainingIds
+                        .keySet()
+                        .removeIf(tableId -> snapshotIds.containsKey(tableId)
+                                || catalog.findTable(tableId)
+                                        .flatMap(table -> table.findIdleGroup(List.of(group)))
+                                        .isEmpty());
+                if (!remainingIds.isEmpty()) {
+                    groups.add(new IdleGroup(group.positions(), group.timestampMillis(), remainingIds));
+                }
+            }
+            return List.of(CatalogEdit.forObject(new IdleTables(groups)));
+        };
+        return new CatalogCommit(cache, createEdits, false, List.of()).execute(session);
     }
 
     @Override

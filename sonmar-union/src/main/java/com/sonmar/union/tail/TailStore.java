@@ -28,6 +28,8 @@ public final class TailStore {
     private final SpillableMemory memory;
     private final ConcurrentMap<Key, List<Entry>> entriesByKey = new ConcurrentHashMap<>();
 
+    private final ConcurrentMap<Long, Long> lastQueryNanosByTable = new ConcurrentHashMap<>();
+
     public TailStore(LogReader log, Archive archive, SpillableMemory memory) {
         this.log = log;
         this.archive = archive;
@@ -48,6 +50,7 @@ public final class TailStore {
 
     /** Returns the changes of {@code range}, which starts at the coverage of {@code table}. */
     public TailView getView(TableEntry table, LogRange range) {
+        lastQueryNanosByTable.put(table.definition().id(), System.nanoTime());
         while (true) {
             ShardTail tail = getTail(table, range.shard(), range.start());
             tail.readUpTo(range.end());
@@ -98,9 +101,15 @@ public final class TailStore {
         return entry.tail;
     }
 
+    /** Returns whether {@link #getView} was called for the table within the timeout of {@link #evictIdleTails}. */
+    public boolean isQueried(long tableId) {
+        return lastQueryNanosByTable.containsKey(tableId);
+    }
+
     /** Drops the tails that nobody has asked for within {@code idleTimeout}. Open views stay readable. */
     public void evictIdleTails(Duration idleTimeout) {
         long now = System.nanoTime();
+        lastQueryNanosByTable.values().removeIf(queryNanos -> now - queryNanos >= idleTimeout.toNanos());
         for (Key key : entriesByKey.keySet()) {
             entriesByKey.computeIfPresent(key, (_, entries) -> {
                 List<Entry> retained = entries.stream()
