@@ -50,6 +50,25 @@ final class FileKeyIndex {
         return getRow(findSlot(keys, index));
     }
 
+    void prefetchSlots(ProbeBatch batch) {
+        for (int probe = 0; probe < batch.count; probe++) {
+            batch.loadedValues[probe] = getRow(Math.unsignedMultiplyHigh(batch.hashes[probe], capacity));
+        }
+    }
+
+    /** Prefetches the first digest that {@link #findRow} compares with each key. */
+    void prefetchDigests(ProbeBatch batch) {
+        for (int probe = 0; probe < batch.count; probe++) {
+            long hash = batch.hashes[probe];
+            batch.loadedValues[probe] = Math.max(0, getRow(skipOtherHashes(Math.unsignedMultiplyHigh(hash, capacity), hash)));
+        }
+        for (int probe = 0; probe < batch.count; probe++) {
+            long row = batch.loadedValues[probe];
+            batch.loadedValues[probe] = firstDigests.getAtIndex(ValueLayout.JAVA_LONG, row)
+                    + (secondDigests == null ? 0 : secondDigests.getAtIndex(ValueLayout.JAVA_LONG, row));
+        }
+    }
+
     private int getRow(long slot) {
         return (slots.getAtIndex(ValueLayout.JAVA_INT, slot) & rowMask) - 1;
     }
@@ -57,12 +76,25 @@ final class FileKeyIndex {
     /** Returns the key's slot, or the empty one where it belongs. */
     private long findSlot(KeyDigests keys, int index) {
         long hash = keys.computeHash(index);
-        for (long slot = Math.unsignedMultiplyHigh(hash, capacity); ; slot = slot + 1 == capacity ? 0 : slot + 1) {
+        long slot = skipOtherHashes(Math.unsignedMultiplyHigh(hash, capacity), hash);
+        while (getRow(slot) != ABSENT && !hasKey(getRow(slot), keys, index)) {
+            slot = skipOtherHashes(getNextSlot(slot), hash);
+        }
+        return slot;
+    }
+
+    /** Returns the first slot from {@code startSlot} on that is empty or has the bits of {@code hash}. */
+    private long skipOtherHashes(long startSlot, long hash) {
+        for (long slot = startSlot; ; slot = getNextSlot(slot)) {
             int entry = slots.getAtIndex(ValueLayout.JAVA_INT, slot);
-            if (entry == 0 || (((entry ^ (int) hash) & ~rowMask) == 0 && hasKey((entry & rowMask) - 1, keys, index))) {
+            if (entry == 0 || ((entry ^ (int) hash) & ~rowMask) == 0) {
                 return slot;
             }
         }
+    }
+
+    private long getNextSlot(long slot) {
+        return slot + 1 == capacity ? 0 : slot + 1;
     }
 
     private boolean hasKey(int row, KeyDigests keys, int index) {

@@ -30,29 +30,34 @@ final class FileSupersession {
 
     /** Adds the keys of consecutive rows, from row 0 on. A file holds each key once. */
     void addKeys(KeyDigests keys, int firstRow) {
-        filter.addKeys(keys);
-
-        for (int i = 0; i < keys.size(); i++) {
-            rowsByKey.addKey(keys, i, firstRow + i);
-            minDigest = Math.min(minDigest, keys.first()[i]);
-            maxDigest = Math.max(maxDigest, keys.first()[i]);
-        }
-    }
-
-    void matchKeys(KeyDigests keys, KeyLocator.MatchConsumer consumer) {
-        for (int i = 0; i < keys.size(); i++) {
-            int row = findRow(keys, i);
-            if (row != FileKeyIndex.ABSENT) {
-                consumer.addMatch(i, row);
+        ProbeBatch batch = new ProbeBatch(keys.size());
+        for (int start = 0; start < keys.size(); start += ProbeBatch.CAPACITY) {
+            batch.takeKeys(keys, start, keys.size());
+            filter.prefetchWords(batch);
+            rowsByKey.prefetchSlots(batch);
+            for (int index = start; index < start + batch.count; index++) {
+                filter.addHash(batch.hashes[index - start]);
+                rowsByKey.addKey(keys, index, firstRow + index);
+                minDigest = Math.min(minDigest, keys.first()[index]);
+                maxDigest = Math.max(maxDigest, keys.first()[index]);
             }
         }
     }
 
-    private int findRow(KeyDigests keys, int index) {
-        long digest = keys.first()[index];
-        return digest >= minDigest && digest <= maxDigest && filter.mayContain(keys, index)
-                ? rowsByKey.findRow(keys, index)
-                : FileKeyIndex.ABSENT;
+    void matchKeys(KeyDigests keys, KeyLocator.MatchConsumer consumer) {
+        ProbeBatch batch = new ProbeBatch(keys.size());
+        for (int start = 0; start < keys.size(); start += ProbeBatch.CAPACITY) {
+            batch.takeKeysWithin(keys, start, minDigest, maxDigest);
+            filter.retainCandidates(batch);
+            rowsByKey.prefetchSlots(batch);
+            rowsByKey.prefetchDigests(batch);
+            for (int probe = 0; probe < batch.count; probe++) {
+                int row = rowsByKey.findRow(keys, batch.keyIndexes[probe]);
+                if (row != FileKeyIndex.ABSENT) {
+                    consumer.addMatch(batch.keyIndexes[probe], row);
+                }
+            }
+        }
     }
 
     synchronized SupersessionMarks applyChanges(KeyChangeLog log) {

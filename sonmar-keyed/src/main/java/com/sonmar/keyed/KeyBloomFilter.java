@@ -18,15 +18,36 @@ public final class KeyBloomFilter {
 
     public void addKeys(KeyDigests keys) {
         for (int index = 0; index < keys.size(); index++) {
-            long hash = keys.computeHash(index);
-            long word = Math.unsignedMultiplyHigh(hash, wordCount);
-            words.setAtIndex(ValueLayout.JAVA_LONG, word, words.getAtIndex(ValueLayout.JAVA_LONG, word) | toBits(hash));
+            addHash(keys.computeHash(index));
+        }
+    }
+
+    void addHash(long hash) {
+        words.setAtIndex(ValueLayout.JAVA_LONG, Math.unsignedMultiplyHigh(hash, wordCount), getWord(hash) | toBits(hash));
+    }
+
+    /** Removes the keys from {@code batch} that were certainly not added. */
+    void retainCandidates(ProbeBatch batch) {
+        prefetchWords(batch);
+        int count = 0;
+        for (int probe = 0; probe < batch.count; probe++) {
+            long hash = batch.hashes[probe];
+            batch.keyIndexes[count] = batch.keyIndexes[probe];
+            batch.hashes[count] = hash;
+            count += Long.numberOfLeadingZeros(~batch.loadedValues[probe] & toBits(hash)) / Long.SIZE;
+        }
+        batch.count = count;
+    }
+
+    void prefetchWords(ProbeBatch batch) {
+        for (int probe = 0; probe < batch.count; probe++) {
+            batch.loadedValues[probe] = getWord(batch.hashes[probe]);
         }
     }
 
     public boolean mayContain(KeyDigests keys, int index) {
         long hash = keys.computeHash(index);
-        return (~words.getAtIndex(ValueLayout.JAVA_LONG, Math.unsignedMultiplyHigh(hash, wordCount)) & toBits(hash))
+        return (~getWord(hash) & toBits(hash))
                 == 0;
     }
 
@@ -38,6 +59,10 @@ public final class KeyBloomFilter {
         }
         return false;
     }
+
+    private long getWord(long hash) {
+return words.getAtIndex(ValueLayout.JAVA_LONG, Math.unsignedMultiplyHigh(hash, wordCount));
+}
 
     /** A shift uses the low six bits of its distance. */
     private static long toBits(long hash) {

@@ -1,5 +1,7 @@
 package com.sonmar.keyed;
 
+import com.google.common.primitives.Longs;
+import java.util.TreeMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -47,15 +49,20 @@ class KeyIndexTest {
     void tailIndexReturnsThePreviousRowUnlessItWasReleased(int columnCount) {
         long[] ids = random.longs(5 * KEY_COUNT, -KEY_COUNT, KEY_COUNT).toArray();
         KeyDigests keys = createKeys(columnCount, ids);
-        PartitionedKeyIndex index = new PartitionedKeyIndex(memory);
+        PartitionedKeyIndex index = new PartitionedKeyIndex(0, memory);
         Map<Long, Long> rowsById = new HashMap<>();
-        for (int row = 0; row < ids.length; row++) {
-            long firstRetainedRow = Math.max(0, row - KEY_COUNT);
+        for (int start = 0; start < ids.length; ) {
+            long firstRetainedRow = Math.max(0, start - KEY_COUNT);
             index.releaseRowsBefore(firstRetainedRow);
-            long expected = Objects.requireNonNullElse(rowsById.put(ids[row], (long) row), KeyHashTable.ABSENT);
+            int end = Math.min(ids.length, start + random.nextInt(1000));
 
-            assertThat(index.put(keys, row, row))
-                    .isIn(expected, expected < firstRetainedRow ? KeyHashTable.ABSENT : expected);
+            long[] previousRows = index.putKeys(keys, start, end, start);
+
+            for (int row = start; row < end; row++) {
+                long expected = Objects.requireNonNullElse(rowsById.put(ids[row], (long) row), KeyHashTable.ABSENT);
+                assertThat(previousRows[row - start]).isIn(expected, expected < firstRetainedRow ? KeyHashTable.ABSENT : expected);
+            }
+            start = end;
         }
     }
 
@@ -88,6 +95,20 @@ class KeyIndexTest {
         assertThat(IntStream.range(0, KEY_COUNT)).allMatch(index -> filter.mayContain(added, index));
         assertThat(IntStream.range(0, KEY_COUNT).filter(index -> filter.mayContain(absent, index)))
                 .hasSizeLessThan(KEY_COUNT / 100);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void batchedProbesMatchExactlyTheKeysOfAFile(int columnCount) {
+        long[] fileIds = random.longs(-KEY_COUNT, KEY_COUNT).distinct().limit(KEY_COUNT).toArray();
+        long[] probedIds = LongStream.range(-2 * KEY_COUNT, 2 * KEY_COUNT).toArray();
+        FileSupersession file = new FileSupersession(defineTable(columnCount), KEY_COUNT, memory);
+        file.addKeys(createKeys(columnCount, fileIds), 0);
+        Map<Integer, Long> idsByRow = new TreeMap<>();
+
+        file.matchKeys(createKeys(columnCount, probedIds), (index, row) -> assertThat(idsByRow.put(row, probedIds[index])).isNull());
+
+        assertThat(Longs.toArray(idsByRow.values())).isEqualTo(fileIds);
     }
 
     @Test

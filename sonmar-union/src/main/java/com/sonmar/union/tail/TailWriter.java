@@ -46,7 +46,7 @@ final class TailWriter {
         this.memory = memory;
         storesDigests = !KeyDigests.isIdentity(table);
         nextOffsets = startOffsets;
-        rowsByKey = new PartitionedKeyIndex(memory);
+        rowsByKey = new PartitionedKeyIndex(0, memory);
     }
 
     long getRowCount() {
@@ -139,9 +139,10 @@ final class TailWriter {
     /** A delete supersedes itself, so it is never visible. */
     private void markSupersededRows(long position, RowChanges changes, KeyDigests keys, int start, int end) {
 
-        for (int index = start; index < end; index++) {
+        long[] previousRows = rowsByKey.putKeys(keys, start, end, rowCount);
+for (int index = start; index < end; index++) {
             long row = rowCount + index - start;
-            long previousRow = rowsByKey.put(keys, index, row);
+            long previousRow = previousRows[index - start];
             markRow(previousRow, position);
             openColumns.getLast().appendLong(previousRow == KeyHashTable.ABSENT ? 0 : row - previousRow);
             if (changes.isDelete(index)) {
