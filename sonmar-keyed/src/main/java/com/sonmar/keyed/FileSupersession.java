@@ -1,5 +1,7 @@
 package com.sonmar.keyed;
 
+import java.util.function.Supplier;
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
@@ -16,7 +18,9 @@ final class FileSupersession {
     /** Keeps absent keys away from {@code rowsByKey}, which is seven times larger and may have spilled. */
     private final KeyBloomFilter filter;
 
-    private final SupersessionMarks marks;
+    /** Only scans need them; tiering and views just look up keys. */
+private final Supplier<SupersessionMarks> marks;
+
 
     private final RangeSet<Long> appliedPositions = TreeRangeSet.create();
     private long minDigest = Long.MAX_VALUE;
@@ -25,7 +29,7 @@ final class FileSupersession {
     FileSupersession(TableDefinition table, int rowCount, SpillableMemory memory) {
         filter = new KeyBloomFilter(rowCount, memory);
         rowsByKey = new FileKeyIndex(table, rowCount, memory);
-        marks = new SupersessionMarks(rowCount, memory);
+        marks = Suppliers.memoize(() -> new SupersessionMarks(rowCount, memory));
     }
 
     /** Adds the keys of consecutive rows, from row 0 on. A file holds each key once. */
@@ -71,14 +75,15 @@ final class FileSupersession {
             }
             appliedPositions.add(required);
         }
-        return marks;
+        return marks.get();
     }
 
     private void markRows(KeyChanges changes, long startPosition, long endPosition) {
         long[] positions = changes.positions();
+SupersessionMarks fileMarks = marks.get();
         matchKeys(changes.keys(), (index, row) -> {
             if (positions[index] >= startPosition && positions[index] < endPosition) {
-                marks.mark(row, positions[index]);
+                fileMarks.mark(row, positions[index]);
             }
         });
     }

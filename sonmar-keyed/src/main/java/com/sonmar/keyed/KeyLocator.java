@@ -1,5 +1,6 @@
 package com.sonmar.keyed;
 
+import java.util.stream.IntStream;
 import com.github.benmanes.caffeine.cache.AsyncCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.sonmar.archive.ArchiveFile;
@@ -45,9 +46,9 @@ public final class KeyLocator {
 
     /** Returns the rows of a file that have one of {@code keys}, deleted and superseded ones too. */
     public RoaringBitmap findRows(TableDefinition table, ArchiveFile file, KeyDigests keys) {
-        RoaringBitmap rows = new RoaringBitmap();
+        IntStream.Builder rows = IntStream.builder();
         matchKeys(table, file, keys, (_, row) -> rows.add(row));
-        return rows;
+        return RoaringBitmap.bitmapOfUnordered(rows.build().toArray());
     }
 
     @FunctionalInterface
@@ -65,10 +66,7 @@ public final class KeyLocator {
         getIndex(table, file);
     }
 
-    /** Returns the file's rows that {@code changes} supersede. It may include rows that the snapshot already deletes. */
-    public RoaringBitmap findSupersededRows(TableDefinition table, ArchiveFile file, KeyChangeLog changes) {
-        return getMarks(table, file, changes).findRows(changes.getStartPosition(), changes.getEndPosition());
-    }
+    
 
     /** Frees the index of a file that has left the table. */
     public void evictFile(ArchiveFile file) {

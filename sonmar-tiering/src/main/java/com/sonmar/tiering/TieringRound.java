@@ -1,5 +1,9 @@
 package com.sonmar.tiering;
 
+import java.util.function.Consumer;
+import com.sonmar.log.TableLogReader;
+import com.sonmar.keyed.KeyDigests;
+import com.sonmar.log.entry.RowChanges;
 import com.sonmar.archive.ArchiveFile;
 import com.sonmar.archive.DataFileWriter;
 import com.sonmar.archive.LogCoverage;
@@ -40,7 +44,7 @@ final class TieringRound {
     /** A shard that waits for the log or for a writer uses no core. */
     private static final int SHARDS_PER_WRITER = 2;
 
-    /** A keyed change takes this many times the memory of an appended row, with its mark and its index slots. */
+    /** A keyed change takes this many times the memory of an appended row, with its digest and its index slots. */
     private static final int KEYED_ROW_WEIGHT = 3;
 
     private static final int SLICE_ROW_COUNT = DataFileWriter.MAX_ROW_COUNT * 5 / 8;
@@ -57,12 +61,12 @@ final class TieringRound {
     private final LogCoverage start;
     private final long[] offsets;
     private final Queue<WrittenFile> files = new ConcurrentLinkedQueue<>();
-    private final Queue<CountedView> smallViews = new ConcurrentLinkedQueue<>();
+    private final Queue<List<ChangeBlock>> smallSlices = new ConcurrentLinkedQueue<>();
 
     /** All deleted rows of each file from which the round deletes a row that is still live. */
     private final Map<ArchiveFile, RoaringBitmap> deletedRows = new ConcurrentHashMap<>();
 
-    private record CountedView(TailView view, long rowCount) {}
+    
 
     TieringRound(TieringContext context, ObjectLocations locations, TableEntry base) {
         this.context = context;
@@ -84,109 +88,121 @@ final class TieringRound {
                 .filter(range -> !range.isEmpty())
                 .toList();
         int writerCount = context.writerPool().getThreadCount();
-        try (TaskGroup shards = new TaskGroup(SHARDS_PER_WRITER * writerCount);
-                TaskGroup lookups = new TaskGroup(KEY_LOOKUPS_PER_WRITER * writerCount)) {
+        int lookupsPerShard = KEY_LOOKUPS_PER_WRITER * writerCount / Math.clamp(ranges.size(), 1, SHARDS_PER_WRITER * writerCount);
+try (TaskGroup shards = new TaskGroup(SHARDS_PER_WRITER * writerCount)) {
             for (LogRange range : ranges) {
                 shards.submit(() -> positions.set(
-                        range.shard(), table.isKeyed() ? copyKeyedShard(range, lookups) : copyAppendOnlyShard(range)));
+                        range.shard(), table.isKeyed() ? copyKeyedShard(range, lookupsPerShard) : copyAppendOnlyShard(range)));
             }
             shards.awaitCompletion();
-            lookups.awaitCompletion();
+            
         }
-        context.writerPool().runJobs(groupSmallViews(), this::writeFiles, files::addAll);
+        context.writerPool().runJobs(groupSmallSlices(), this::writeSlice, files::addAll);
         return new SnapshotChange.Tiering(start, new LogCoverage(positions, offsets), List.copyOf(files), deletedRows);
     }
 
     /** Returns the position reached. The whole range is read first, since its last change may supersede its first. */
-    private long copyKeyedShard(LogRange range, TaskGroup lookups) {
-        ShardTail tail = createTail(range);
-        long end = tail.readUpTo(range.end(), Math.ceilDiv(getMaxShardRowCount(), KEYED_ROW_WEIGHT));
-        TailView view = tail.getView().narrow(new LogRange(range.shard(), range.start(), end));
-        if (advanceOffsets(view) > 0) {
-            // Computing the bounds sorts all keys on the heap.
-            ScanBounds keyBounds = context.writerPool().runJob(view::getKeyBounds);
-            lookups.submit(() -> context.archive().loadSnapshot(base).planFiles(keyBounds).stream()
-                    .filter(file -> file.shard() == range.shard() && file.getLiveRowCount() > 0)
-                    .forEach(file -> lookups.submit(() -> addDeletedRows(file, view))));
-            files.addAll(context.writerPool().runJob(() -> writeFiles(List.of(view))));
+    private long copyKeyedShard(LogRange range, int maxLookupCount) {
+        List<ChangeBlock> blocks = new ArrayList<>();
+        long end = readBlocks(range, Math.ceilDiv(getMaxShardRowCount(), KEYED_ROW_WEIGHT), blocks::addAll);
+        if (blocks.isEmpty()) {
+return end;
+}
+try (TaskGroup lookups = new TaskGroup(maxLookupCount)) {
+files.addAll(context.writerPool().runJob(() -> {
+                LatestChanges changes = new LatestChanges(table, blocks, context.memory());
+                KeyDigests keys = changes.getKeys();
+                ScanBounds keyBounds = changes.getKeyBounds();
+                lookups.submit(() -> context.archive().loadSnapshot(base).planFiles(keyBounds).stream()
+                        .filter(file -> file.shard() == range.shard() && file.getLiveRowCount() > 0)
+                        .forEach(file -> lookups.submit(() -> addDeletedRows(file, keys))));
+                DataFileWriter writer = context.createWriter(locations, table, range.shard());
+                changes.forEachLiveBatch(writer::appendEncodedRows);
+                return writer.finishFiles();
+}));
+lookups.awaitCompletion();
         }
         return end;
     }
 
     /** Returns the position reached. Each slice of the range is written while the next ones are read. */
     private long copyAppendOnlyShard(LogRange range) {
-        ShardTail tail = createTail(range);
+        List<ChangeBlock> blocks = new ArrayList<>();
         Deque<Future<List<WrittenFile>>> writes = new ArrayDeque<>();
         try {
-            long end = range.start();
-            long sliceEndRow = 0;
-            for (boolean isLast = false; !isLast; ) {
-                sliceEndRow = Math.min(getMaxShardRowCount(), sliceEndRow + SLICE_ROW_COUNT);
-                long sliceEnd = tail.readUpTo(range.end(), sliceEndRow);
-                long readEndRow = Math.min(getMaxShardRowCount(), sliceEndRow + MIN_LAST_SLICE_ROW_COUNT);
-                long readEnd = tail.readUpTo(range.end(), readEndRow);
-                isLast = readEnd == range.end() || readEndRow == getMaxShardRowCount();
-                TailView view = tail.getView().narrow(new LogRange(range.shard(), end, isLast ? readEnd : sliceEnd));
-                end = view.getEndPosition();
-                tail.trim(end);
-                long rowCount = advanceOffsets(view);
-                if (rowCount >= MIN_JOB_ROW_COUNT) {
-                    writes.addLast(context.writerPool().submitJob(() -> writeFiles(List.of(view))));
-                } else if (rowCount > 0) {
-                    smallViews.add(new CountedView(view, rowCount));
+            long end = readBlocks(range, getMaxShardRowCount(), newBlocks -> {
+                blocks.addAll(newBlocks);
+                while (ChangeBlock.countRows(blocks) >= SLICE_ROW_COUNT + MIN_LAST_SLICE_ROW_COUNT) {
+                    List<ChangeBlock> slice = removeFirstSlice(blocks);
+                    writes.addLast(context.writerPool().submitJob(() -> writeSlice(slice)));
+                    awaitWrites(writes, MAX_PENDING_SLICE_COUNT);
                 }
-                while (writes.size() > (isLast ? 0 : MAX_PENDING_SLICE_COUNT)) {
-                    files.addAll(Futures.getResult(writes.getFirst()));
-                    var _ = writes.removeFirst();
-                }
+            });
+            if (ChangeBlock.countRows(blocks) >= MIN_JOB_ROW_COUNT) {
+                writes.addLast(context.writerPool().submitJob(() -> writeSlice(blocks)));
+            } else if (!blocks.isEmpty()) {
+                smallSlices.add(blocks);
             }
+            awaitWrites(writes, 0);
             return end;
         } finally {
             writes.forEach(write -> write.cancel(true));
         }
     }
 
-    private List<List<TailView>> groupSmallViews() {
-        List<List<TailView>> jobs = new ArrayList<>();
-        long jobRowCount = MIN_JOB_ROW_COUNT;
-        for (CountedView small : smallViews) {
-            if (jobRowCount >= MIN_JOB_ROW_COUNT) {
-                jobs.add(new ArrayList<>());
-                jobRowCount = 0;
-            }
-            jobs.getLast().add(small.view());
-            jobRowCount += small.rowCount();
+    /** Passes on the changes of {@code range} until they exceed {@code maxRowCount}, and returns the position reached. */
+    private long readBlocks(LogRange range, long maxRowCount, Consumer<List<ChangeBlock>> consumer) {
+        ChangeBlockWriter writer = new ChangeBlockWriter(table, start.offsets(), context.memory());
+        long end = new TableLogReader(context.log(), table.id(), range.shard()).readRange(range.start(), range.end(), maxRowCount,
+                result -> consumer.accept(writer.writeBlocks(result.entries().stream()
+                        .filter(entry -> entry.position() < range.end()  && !RowChanges.isTruncated(table, entry))
+                        .toList())));
+        for (int bucket = range.shard(); bucket < offsets.length; bucket += context.log().getShardCount()) {
+            offsets[bucket] = writer.getNextOffset(bucket);
         }
-        return jobs;
+        return Math.min(range.end(), end);
     }
 
-    private ShardTail createTail(LogRange range) {
-        return new ShardTail(table, range.shard(), range.start(), start.offsets(), context.log(), context.memory());
+    private static List<ChangeBlock> removeFirstSlice(List<ChangeBlock> blocks) {
+        int blockCount = 0;
+        for (long rowCount = 0; rowCount < SLICE_ROW_COUNT; blockCount++) {
+            rowCount += blocks.get(blockCount).rowCount();
+        }
+        List<ChangeBlock> slice = List.copyOf(blocks.subList(0, blockCount));
+        blocks.subList(0, blockCount).clear();
+        return slice;
+    }
+
+    private void awaitWrites(Deque<Future<List<WrittenFile>>> writes, int maxPendingCount) {
+        while (writes.size() > maxPendingCount) {
+            files.addAll(Futures.getResult(writes.getFirst()));
+            var _ = writes.removeFirst();
+        }
+    }
+
+    private List<List<ChangeBlock>> groupSmallSlices() {
+        List<List<ChangeBlock>> jobs = new ArrayList<>();
+        for (List<ChangeBlock> slice : smallSlices) {
+            if (jobs.isEmpty() || ChangeBlock.countRows(jobs.getLast()) >= MIN_JOB_ROW_COUNT) {
+                jobs.add(new ArrayList<>());
+            }
+            jobs.getLast().addAll(slice);
+        }
+        return jobs;
     }
 
     private int getMaxShardRowCount() {
         return context.settings().get(TieringSettings.ROUND_ROWS_PER_SHARD);
     }
 
-    /** Adds the changes of {@code view} to the round's end offsets, and returns their number. */
-    private synchronized long advanceOffsets(TailView view) {
-        long previousSum = Arrays.stream(offsets).sum();
-        view.advanceOffsets(offsets);
-        return Arrays.stream(offsets).sum() - previousSum;
-    }
-
-    private List<WrittenFile> writeFiles(List<TailView> views) {
-        DataFileWriter writer = context.createWriter(
-                locations, table, table.isKeyed() ? views.getFirst().getRange().shard() : ArchiveFile.ANY_SHARD);
-        List<Integer> columns = StoredColumns.getWholeRowColumns(table);
-        for (TailView view : views) {
-            view.getRuns(ScanBounds.ALL).forEach(run -> run.fetchRows(columns).scanRows(writer::appendEncodedRows));
-        }
+    private List<WrittenFile> writeSlice(List<ChangeBlock> slice) {
+        DataFileWriter writer = context.createWriter(locations, table, ArchiveFile.ANY_SHARD);
+        slice.forEach(block -> writer.appendEncodedRows(block.openChanges(table).rows()));
         return writer.finishFiles();
     }
 
-    private void addDeletedRows(ArchiveFile file, TailView view) {
-        RoaringBitmap rows = context.keyLocator().findSupersededRows(table, file, view);
+    private void addDeletedRows(ArchiveFile file, KeyDigests keys) {
+        RoaringBitmap rows = context.keyLocator().findRows(table, file, keys);
         if (!rows.isEmpty()) {
             RoaringBitmap earlierRows = context.reader().loadDeletedRows(file);
             if (!earlierRows.contains(rows)) {

@@ -1,5 +1,6 @@
 package com.sonmar.common.batch;
 
+import com.sonmar.common.collect.Transforms;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -39,10 +40,6 @@ public record EncodedBatch(List<EncodedColumn> columns, int @Nullable [] rows, i
 
     public Batch decodeRows() {
         ArrayPool pool = ArrayPool.createAllocating();
-        return new Batch(
-                columns.stream()
-                        .map(column -> column.decodeRows(rows, rowCount, pool))
-                        .toList(),
-                rowCount);
-    }
+        return new Batch(Transforms.mapList(columns, column -> column.decodeRows(rows, rowCount, pool)), rowCount);
+}
 }

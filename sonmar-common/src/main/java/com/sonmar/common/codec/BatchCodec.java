@@ -1,5 +1,7 @@
 package com.sonmar.common.codec;
 
+import com.sonmar.common.batch.EncodedColumn;
+import com.sonmar.common.batch.EncodedBatch;
 import com.sonmar.common.batch.ArrayPool;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.Vector;
@@ -36,18 +38,21 @@ public final class BatchCodec {
     }
 
     public static Batch decode(byte[] bytes) {
-        ByteBuffer buffer = ByteSink.wrap(bytes);
+        return openBatch(ByteSink.wrap(bytes)).decodeRows();
+    }
+
+    /** Returns the batch at the position of the little-endian {@code buffer}, and moves that past it. Integers stay packed in {@code buffer}. */
+    public static EncodedBatch openBatch(ByteBuffer buffer) {
         int version = buffer.get();
         if (version != FORMAT_VERSION) {
             throw SqlState.DATA_CORRUPTED.toException(
                     "batch format version %d is not supported; expected %d", version, FORMAT_VERSION);
         }
         int rowCount = buffer.getInt();
-        ArrayPool pool = ArrayPool.createAllocating();
-        List<Vector> columns = new ArrayList<>();
+        List<EncodedColumn> columns = new ArrayList<>();
         for (int count = buffer.getInt(); count > 0; count--) {
-            columns.add(VectorCodec.openColumn(buffer, rowCount).decodeRows(null, rowCount, pool));
+            columns.add(VectorCodec.openColumn(buffer, rowCount));
         }
-        return new Batch(columns, rowCount);
+        return new EncodedBatch(columns, null, rowCount);
     }
 }

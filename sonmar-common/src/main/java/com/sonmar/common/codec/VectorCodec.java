@@ -1,5 +1,7 @@
 package com.sonmar.common.codec;
 
+import java.util.function.Supplier;
+import com.google.common.base.Suppliers;
 import com.github.luben.zstd.Zstd;
 import com.sonmar.common.batch.ArrayPool;
 import com.sonmar.common.batch.BinaryVector;
@@ -100,9 +102,7 @@ public final class VectorCodec {
                         readNulls(nullBits, rows, count, pool),
                         count);
             }
-            case BYTES ->
-                EncodedColumn.of(
-                        readPlainBytes(buffer, readNulls(nullBits, null, size, ArrayPool.createAllocating()), size));
+            case BYTES -> openCompressedBytes(buffer, nullBits, size);
             case UNCOMPRESSED_BYTES -> openUncompressedBytes(buffer, nullBits, size);
             case DICTIONARY -> {
                 BytesVector dictionary = readPlainBytes(buffer, null, buffer.getInt());
@@ -131,6 +131,15 @@ public final class VectorCodec {
             values[i] = Double.longBitsToDouble(bits[i]);
         }
         return values;
+    }
+
+    private static EncodedColumn openCompressedBytes(ByteBuffer buffer, byte[] nullBits, int size) {
+        ByteBuffer column = buffer.duplicate().order(buffer.order());
+        var _ = new PackedLongs(buffer, size);
+        int length = buffer.getInt();
+        buffer.position(buffer.position() + length);
+        Supplier<EncodedColumn> decompressed = Suppliers.memoize(() -> EncodedColumn.of(readPlainBytes(column, readNulls(nullBits, null, size, ArrayPool.createAllocating()), size)));
+        return (rows, count, pool) -> decompressed.get().decodeRows(rows, count, pool);
     }
 
     private static EncodedColumn openUncompressedBytes(ByteBuffer buffer, byte[] nullBits, int size) {

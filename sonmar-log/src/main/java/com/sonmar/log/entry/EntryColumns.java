@@ -1,5 +1,8 @@
 package com.sonmar.log.entry;
 
+import com.sonmar.common.collect.Transforms;
+import com.sonmar.common.batch.EncodedColumn;
+import org.jspecify.annotations.Nullable;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BinaryVector;
 import com.sonmar.common.batch.DoubleVector;
@@ -38,22 +41,21 @@ final class EntryColumns {
         return columns;
     }
 
-    static Batch toTableRows(TableDefinition table, List<Vector> entryColumns, int rowCount) {
-        List<Vector> columns = new ArrayList<>(table.columns().size());
-        for (Column column : table.columns()) {
-            Vector stored = column.id() <= entryColumns.size() ? entryColumns.get(column.id() - 1) : null;
-            Representation representation = column.type().getRepresentation();
-            if (stored instanceof LongVector unscaled && representation == Representation.OBJECT) {
-                columns.add(unscaled.toWideNumeric(column.type().scale()));
-            } else if (stored != null && getRepresentation(stored) == representation) {
-                columns.add(stored);
-            } else {
-                // Another representation means that the entry is newer than the definition, whose cuts never include
-                // it.
-                columns.add(VectorBuilder.repeat(Value.ofNull(column.type()), rowCount));
-            }
+    static List<EncodedColumn> toTableColumns(TableDefinition table, List<EncodedColumn> entryColumns) {
+        return Transforms.mapList(table.columns(), column -> (rows, count, pool) -> toTableVector(
+                column.type(),
+                column.id() <= entryColumns.size() ? entryColumns.get(column.id() - 1).decodeRows(rows, count, pool) : null,
+                count));
+    }
+
+    private static Vector toTableVector(DataType type, @Nullable Vector stored, int rowCount) {
+        if (stored instanceof LongVector unscaled && type.getRepresentation() == Representation.OBJECT) {
+            return unscaled.toWideNumeric(type.scale());
         }
-        return new Batch(columns, rowCount);
+        // Another representation means that the entry is newer than the definition, whose cuts never include it.
+        return stored != null && getRepresentation(stored) == type.getRepresentation()
+                ? stored
+                : VectorBuilder.repeat(Value.ofNull(type), rowCount);
     }
 
     private static Representation getRepresentation(Vector vector) {

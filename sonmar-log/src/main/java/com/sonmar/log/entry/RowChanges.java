@@ -1,5 +1,6 @@
 package com.sonmar.log.entry;
 
+import com.sonmar.common.codec.ByteSink;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.batch.Vector;
@@ -42,29 +43,20 @@ public record RowChanges(Batch rows, int[] buckets, boolean @Nullable [] deletes
 
     /** Returns an entry's changes as {@code table} defines its rows; none if a TRUNCATE has removed them. */
     public static RowChanges decode(TableDefinition table, DataEntry entry) {
-        return entry.catalogVersion() < table.truncateVersion()
+        return isTruncated(table, entry)
                 ? new RowChanges(Batch.concatenate(table.getColumnTypes(), List.of()), new int[0], null)
                 : decode(table, entry.payload());
     }
 
     public static RowChanges decode(TableDefinition table, byte[] payload) {
-        Batch batch = BatchCodec.decode(payload);
-        long[] operations = ((LongVector) batch.getColumn(0)).values();
-        int[] buckets = new int[batch.rowCount()];
-        boolean[] deletes = null;
-        for (int row = 0; row < buckets.length; row++) {
-            buckets[row] = (int) (operations[row] >>> 1);
-            if ((operations[row] & 1) != 0) {
-                deletes = deletes == null ? new boolean[buckets.length] : deletes;
-                deletes[row] = true;
-            }
-        }
-        return new RowChanges(
-                EntryColumns.toTableRows(
-                        table, batch.columns().subList(1, batch.columns().size()), batch.rowCount()),
-                buckets,
-                deletes);
+        EncodedChanges changes = EncodedChanges.openPayload(table, ByteSink.wrap(payload));
+        return new RowChanges(changes.rows().decodeRows(), changes.buckets(), changes.deletes());
     }
+
+    public static boolean isTruncated(TableDefinition table, DataEntry entry) {
+        return entry.catalogVersion() < table.truncateVersion();
+    }
+
 
     /** Returns a batch whose first column is twice the bucket, plus one for a delete, followed by the {@link EntryColumns}. */
     public byte[] encode(TableDefinition table) {

@@ -1,5 +1,6 @@
 package com.sonmar.union.tail;
 
+import com.sonmar.log.TableLogReader;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.concurrent.SingleFlight;
 import com.sonmar.common.error.SqlState;
@@ -23,14 +24,12 @@ import org.jspecify.annotations.Nullable;
 
 /** One table's changes in one shard, from an archive snapshot's position on. It reads the log on demand. Thread-safe. */
 public final class ShardTail {
-    /** After a restart all tails read at once, and each holds up to two replies and a copy on the heap. */
-    private static final int MAX_READ_BYTES = Math.clamp(Runtime.getRuntime().maxMemory() >> 10, 1 << 18, 4 << 20);
-    /** A cut's positions are committed, so a reader waits only for a replica to learn that. */
-    private static final Duration COMMIT_WAIT = Duration.ofSeconds(10);
+    
 
     private final TableDefinition table;
     private final int shard;
     private final LogReader log;
+private final TableLogReader reader;
     private final ReentrantLock writerLock = new ReentrantLock();
     private final SingleFlight reads = new SingleFlight();
     /** Null after a failure in the middle of an entry. */
@@ -49,6 +48,7 @@ public final class ShardTail {
         this.table = table;
         this.shard = shard;
         this.log = log;
+reader = new TableLogReader(log, table.id(), shard);
         int shardCount = log.getShardCount();
         long[] shardOffsets = IntStream.iterate(
                         shard, bucket -> bucket < table.bucketCount(), bucket -> bucket + shardCount)
@@ -72,27 +72,16 @@ public final class ShardTail {
     /** Reads up to the committed position {@code endPosition}, and possibly further. */
     public void readUpTo(long endPosition) {
         while (published.getEndPosition() < endPosition) {
-            reads.runOrAwait(() -> readUpTo(endPosition, Long.MAX_VALUE));
-        }
-    }
-
-    /**
-     * Reads up to the committed position {@code endPosition}, but stops after the read that brings the number of changes
-     * since the tail was created to {@code maxRowCount}. Returns the position reached, at most {@code endPosition}.
-     */
-    public long readUpTo(long endPosition, long maxRowCount) {
-        if (published.getEndPosition() < endPosition) {
-            runLocked(lockedWriter -> readRange(lockedWriter, endPosition, maxRowCount));
-        }
-        return Math.min(endPosition, published.getEndPosition());
-    }
+            reads.runOrAwait(() -> runLocked(lockedWriter -> reader.readRange(published.getEndPosition(), endPosition, Long.MAX_VALUE, result -> applyEntries(lockedWriter, result))));
+}
+}
 
     /** Reads what is committed now, up to one reply's size, and returns whether the table has new changes. */
     public boolean readCommitted() {
         AtomicBoolean hasChanges = new AtomicBoolean();
         runLocked(lockedWriter -> {
             long rowCount = lockedWriter.getRowCount();
-            applyEntries(lockedWriter, Futures.getResult(startRead(published.getEndPosition(), Duration.ZERO)));
+            applyEntries(lockedWriter, reader.readCommitted(published.getEndPosition()));
             hasChanges.set(lockedWriter.getRowCount() > rowCount);
         });
         return hasChanges.get();
@@ -113,33 +102,7 @@ public final class ShardTail {
         });
     }
 
-    /** Each read is in flight while the entries of the previous one are decoded. */
-    private void readRange(TailWriter lockedWriter, long endPosition, long maxRowCount) {
-        Future<ReadResult> nextRead = null;
-        while (published.getEndPosition() < endPosition && lockedWriter.getRowCount() < maxRowCount) {
-            long position = published.getEndPosition();
-            ReadResult result = Futures.getResult(nextRead == null ? startRead(position, COMMIT_WAIT) : nextRead);
-            if (result.nextPosition() == position) {
-                throw SqlState.SYSTEM_ERROR.toException(
-                        "shard %d has no committed entry at position %d, before the required end %d",
-                        shard, position, endPosition);
-            }
-            long rowCount = lockedWriter.getRowCount()
-                    + result.entries().stream().mapToLong(DataEntry::rowCount).sum();
-            nextRead = result.nextPosition() < endPosition && rowCount < maxRowCount
-                    ? startRead(result.nextPosition(), COMMIT_WAIT)
-                    : null;
-            applyEntries(lockedWriter, result);
-            if (nextRead != null && nextRead.isDone()) {
-                // A virtual thread that never blocks would keep its carrier from all queries until the range ends.
-                LockSupport.parkNanos(1);
-            }
-        }
-    }
-
-    private Future<ReadResult> startRead(long position, Duration maxWait) {
-        return log.read(new ReadRequest(shard, position, table.id(), MAX_READ_BYTES, maxWait));
-    }
+    
 
     private void applyEntries(TailWriter lockedWriter, ReadResult result) {
         boolean isApplied = false;

@@ -114,14 +114,7 @@ public final class TailView implements KeyChangeLog {
         return offsets;
     }
 
-    /** Returns bounds that admit every changed key of a keyed table, to find the files that may hold them. */
-    public ScanBounds getKeyBounds() {
-        int column = table.primaryKey().getFirst();
-        List<Vector> keys = getPieces(range.start(), range.end(), ScanBounds.ALL).stream()
-                .map(piece -> piece.readChanges(TailChunk.FIRST_TABLE_COLUMN + column))
-                .toList();
-        return KeyRanges.findKeyBounds(table, keys);
-    }
+    
 
     /** Returns the changes from {@code startPosition} on. The view must start at a snapshot's coverage. */
     public TailChanges readChanges(long startPosition, List<Integer> columns) {

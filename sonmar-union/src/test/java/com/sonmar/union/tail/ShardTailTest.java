@@ -82,9 +82,7 @@ class ShardTailTest {
             assertThat(counts).isEqualTo(expectedCounts);
             checkKeyLookup(
                     table, view, changes.get(random.nextInt(changes.size())).key(), keyCount);
-            ScanBounds bounds = view.getKeyBounds();
-            assertThat(getChanges(view.getRange()).map(change -> boxKey(table, change.key())))
-                    .allMatch(key -> bounds.overlaps(0, key, key));
+            
         }
         assertThat(memory.getNativeBytes()).isLessThanOrEqualTo(budgetBytes);
         assertThat(memory.getSpilledBytes() > 0).isEqualTo(budgetBytes < 1_000_000);

@@ -1,0 +1,51 @@
+package com.sonmar.log;
+
+import java.util.function.Consumer;
+import com.sonmar.common.error.SqlState;
+import java.util.concurrent.Future;
+import java.time.Duration;
+import com.sonmar.common.concurrent.Futures;
+import java.util.concurrent.locks.LockSupport;
+/** Reads one table's entries in one shard. Methods block. */
+public record TableLogReader(LogReader log, long tableId, int shard) {
+    /** After a restart all tails read at once, and each holds up to two replies and a copy on the heap. */
+    private static final int MAX_READ_BYTES = Math.clamp(Runtime.getRuntime().maxMemory() >> 10, 1 << 18, 4 << 20);
+    /** A cut's positions are committed, so a reader waits only for a replica to learn that. */
+    private static final Duration COMMIT_WAIT = Duration.ofSeconds(10);
+
+    /** Returns what is committed from {@code position} on, up to one reply's size. */
+    public ReadResult readCommitted(long position) {
+        return Futures.getResult(startRead(position, Duration.ZERO));
+    }
+
+    /**
+     * Passes on replies until one reaches the committed position {@code endPosition}, or until they have {@code maxRowCount} rows.
+     * Returns the position reached, which may be beyond {@code endPosition}. Each read is in flight while the previous reply is consumed.
+     */
+    public long readRange(long startPosition, long endPosition, long maxRowCount, Consumer<ReadResult> consumer) {
+        long position = startPosition;
+        long rowCount = 0;
+        Future<ReadResult> nextRead = position < endPosition ? startRead(position, COMMIT_WAIT) : null;
+        while (nextRead != null) {
+            ReadResult result = Futures.getResult(nextRead);
+            if (result.nextPosition() == position) {
+                throw SqlState.SYSTEM_ERROR.toException(
+                        "shard %d has no committed entry at position %d, before the required end %d",
+                        shard, position, endPosition);
+            }
+            position = result.nextPosition();
+            rowCount += result.entries().stream().mapToLong(DataEntry::rowCount).sum();
+            nextRead = position < endPosition && rowCount < maxRowCount ? startRead(position, COMMIT_WAIT) : null;
+            consumer.accept(result);
+            if (nextRead != null && nextRead.isDone()) {
+                // A virtual thread that never blocks would keep its carrier from all queries until the range ends.
+                LockSupport.parkNanos(1);
+            }
+        }
+        return position;
+}
+
+private Future<ReadResult> startRead(long position, Duration maxWait) {
+return log.read(new ReadRequest(shard, position, tableId, MAX_READ_BYTES, maxWait));
+}
+}
