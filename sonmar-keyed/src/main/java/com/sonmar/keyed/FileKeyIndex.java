@@ -60,7 +60,8 @@ final class FileKeyIndex {
     void prefetchDigests(ProbeBatch batch) {
         for (int probe = 0; probe < batch.count; probe++) {
             long hash = batch.hashes[probe];
-            batch.loadedValues[probe] = Math.max(0, getRow(skipOtherHashes(Math.unsignedMultiplyHigh(hash, capacity), hash)));
+            batch.loadedValues[probe] =
+                    Math.max(0, getRow(skipOtherHashes(Math.unsignedMultiplyHigh(hash, capacity), hash)));
         }
         for (int probe = 0; probe < batch.count; probe++) {
             long row = batch.loadedValues[probe];

@@ -1,12 +1,12 @@
 package com.sonmar.keyed;
 
-import java.util.function.Supplier;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import com.sonmar.common.memory.SpillableMemory;
 import com.sonmar.common.schema.TableDefinition;
+import java.util.function.Supplier;
 
 /**
  * The rows of one archive file that later changes supersede. Every log range that starts at a snapshot holding the file
@@ -19,8 +19,7 @@ final class FileSupersession {
     private final KeyBloomFilter filter;
 
     /** Only scans need them; tiering and views just look up keys. */
-private final Supplier<SupersessionMarks> marks;
-
+    private final Supplier<SupersessionMarks> marks;
 
     private final RangeSet<Long> appliedPositions = TreeRangeSet.create();
     private long minDigest = Long.MAX_VALUE;
@@ -80,7 +79,7 @@ private final Supplier<SupersessionMarks> marks;
 
     private void markRows(KeyChanges changes, long startPosition, long endPosition) {
         long[] positions = changes.positions();
-SupersessionMarks fileMarks = marks.get();
+        SupersessionMarks fileMarks = marks.get();
         matchKeys(changes.keys(), (index, row) -> {
             if (positions[index] >= startPosition && positions[index] < endPosition) {
                 fileMarks.mark(row, positions[index]);

@@ -23,7 +23,8 @@ public final class KeyBloomFilter {
     }
 
     void addHash(long hash) {
-        words.setAtIndex(ValueLayout.JAVA_LONG, Math.unsignedMultiplyHigh(hash, wordCount), getWord(hash) | toBits(hash));
+        words.setAtIndex(
+                ValueLayout.JAVA_LONG, Math.unsignedMultiplyHigh(hash, wordCount), getWord(hash) | toBits(hash));
     }
 
     /** Removes the keys from {@code batch} that were certainly not added. */
@@ -47,8 +48,7 @@ public final class KeyBloomFilter {
 
     public boolean mayContain(KeyDigests keys, int index) {
         long hash = keys.computeHash(index);
-        return (~getWord(hash) & toBits(hash))
-                == 0;
+        return (~getWord(hash) & toBits(hash)) == 0;
     }
 
     public boolean mayContainAny(KeyDigests keys) {
@@ -61,8 +61,8 @@ public final class KeyBloomFilter {
     }
 
     private long getWord(long hash) {
-return words.getAtIndex(ValueLayout.JAVA_LONG, Math.unsignedMultiplyHigh(hash, wordCount));
-}
+        return words.getAtIndex(ValueLayout.JAVA_LONG, Math.unsignedMultiplyHigh(hash, wordCount));
+    }
 
     /** A shift uses the low six bits of its distance. */
     private static long toBits(long hash) {

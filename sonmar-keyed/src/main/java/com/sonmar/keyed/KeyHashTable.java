@@ -37,9 +37,11 @@ public final class KeyHashTable {
     }
 
     /** Returns a value for {@link ProbeBatch#loadedValues}. */
-long prefetchSlot(long hash) {
-return capacity == 0 ? 0 : slots.getAtIndex(ValueLayout.JAVA_LONG, Math.unsignedMultiplyHigh(hash, capacity) * slotWidth);
-}
+    long prefetchSlot(long hash) {
+        return capacity == 0
+                ? 0
+                : slots.getAtIndex(ValueLayout.JAVA_LONG, Math.unsignedMultiplyHigh(hash, capacity) * slotWidth);
+    }
 
     /** Lets the index drop the keys of rows before {@code row} when it next grows. */
     public void releaseRowsBefore(long row) {

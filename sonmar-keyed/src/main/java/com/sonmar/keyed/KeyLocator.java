@@ -1,6 +1,5 @@
 package com.sonmar.keyed;
 
-import java.util.stream.IntStream;
 import com.github.benmanes.caffeine.cache.AsyncCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.sonmar.archive.ArchiveFile;
@@ -13,6 +12,7 @@ import com.sonmar.common.schema.TableDefinition;
 import java.time.Duration;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -65,8 +65,6 @@ public final class KeyLocator {
     public void loadIndex(TableDefinition table, ArchiveFile file) {
         getIndex(table, file);
     }
-
-    
 
     /** Frees the index of a file that has left the table. */
     public void evictFile(ArchiveFile file) {

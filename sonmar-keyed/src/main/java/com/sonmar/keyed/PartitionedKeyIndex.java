@@ -10,8 +10,8 @@ public final class PartitionedKeyIndex {
     private final KeyHashTable[] partitions = new KeyHashTable[PARTITION_COUNT];
 
     /** The index does not grow until it has about {@code expectedKeyCount} keys. */
-public PartitionedKeyIndex(long expectedKeyCount, SpillableMemory memory) {
-long minCapacity = PARTITION_COUNT + expectedKeyCount * 3 / 2 / PARTITION_COUNT;
+    public PartitionedKeyIndex(long expectedKeyCount, SpillableMemory memory) {
+        long minCapacity = PARTITION_COUNT + expectedKeyCount * 3 / 2 / PARTITION_COUNT;
         // Unequal initial sizes keep the partitions from growing at the same time.
         Arrays.setAll(partitions, index -> new KeyHashTable(minCapacity + index * 3L / 2, memory));
     }

@@ -12,6 +12,7 @@ final class ProbeBatch {
     final long[] hashes;
     /** Storing what a prefetch loads keeps the compiler from removing it. */
     final long[] loadedValues;
+
     int count;
 
     ProbeBatch(int keyCount) {

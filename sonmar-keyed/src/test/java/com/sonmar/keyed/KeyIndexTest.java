@@ -1,10 +1,9 @@
 package com.sonmar.keyed;
 
-import com.google.common.primitives.Longs;
-import java.util.TreeMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.primitives.Longs;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.batch.Vector;
@@ -24,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -60,7 +60,8 @@ class KeyIndexTest {
 
             for (int row = start; row < end; row++) {
                 long expected = Objects.requireNonNullElse(rowsById.put(ids[row], (long) row), KeyHashTable.ABSENT);
-                assertThat(previousRows[row - start]).isIn(expected, expected < firstRetainedRow ? KeyHashTable.ABSENT : expected);
+                assertThat(previousRows[row - start])
+                        .isIn(expected, expected < firstRetainedRow ? KeyHashTable.ABSENT : expected);
             }
             start = end;
         }
@@ -100,13 +101,16 @@ class KeyIndexTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3})
     void batchedProbesMatchExactlyTheKeysOfAFile(int columnCount) {
-        long[] fileIds = random.longs(-KEY_COUNT, KEY_COUNT).distinct().limit(KEY_COUNT).toArray();
+        long[] fileIds =
+                random.longs(-KEY_COUNT, KEY_COUNT).distinct().limit(KEY_COUNT).toArray();
         long[] probedIds = LongStream.range(-2 * KEY_COUNT, 2 * KEY_COUNT).toArray();
         FileSupersession file = new FileSupersession(defineTable(columnCount), KEY_COUNT, memory);
         file.addKeys(createKeys(columnCount, fileIds), 0);
         Map<Integer, Long> idsByRow = new TreeMap<>();
 
-        file.matchKeys(createKeys(columnCount, probedIds), (index, row) -> assertThat(idsByRow.put(row, probedIds[index])).isNull());
+        file.matchKeys(
+                createKeys(columnCount, probedIds),
+                (index, row) -> assertThat(idsByRow.put(row, probedIds[index])).isNull());
 
         assertThat(Longs.toArray(idsByRow.values())).isEqualTo(fileIds);
     }

@@ -1,11 +1,12 @@
 package com.sonmar.log;
 
-import java.util.function.Consumer;
-import com.sonmar.common.error.SqlState;
-import java.util.concurrent.Future;
-import java.time.Duration;
 import com.sonmar.common.concurrent.Futures;
+import com.sonmar.common.error.SqlState;
+import java.time.Duration;
+import java.util.concurrent.Future;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+
 /** Reads one table's entries in one shard. Methods block. */
 public record TableLogReader(LogReader log, long tableId, int shard) {
     /** After a restart all tails read at once, and each holds up to two replies and a copy on the heap. */
@@ -43,9 +44,9 @@ public record TableLogReader(LogReader log, long tableId, int shard) {
             }
         }
         return position;
-}
+    }
 
-private Future<ReadResult> startRead(long position, Duration maxWait) {
-return log.read(new ReadRequest(shard, position, tableId, MAX_READ_BYTES, maxWait));
-}
+    private Future<ReadResult> startRead(long position, Duration maxWait) {
+        return log.read(new ReadRequest(shard, position, tableId, MAX_READ_BYTES, maxWait));
+    }
 }

@@ -1,11 +1,14 @@
 package com.sonmar.metadata;
 
+import com.sonmar.common.batch.BinarySearch;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.CatalogObject;
 import com.sonmar.common.schema.CatalogObject.IdleGroup;
 import com.sonmar.common.schema.CatalogObject.IdleTables;
 import com.sonmar.common.schema.CatalogObject.SavedCut;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -14,6 +17,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** One immutable version of all tables, views, comments and saved cuts. Versions are dense, and version 0 is the empty catalog. */
 public final class Catalog {
@@ -22,37 +26,61 @@ public final class Catalog {
     private final long version;
     private final long contentVersion;
     private final List<TableEntry> tables;
-    private final Map<String, TableEntry> tablesByName = new HashMap<>();
-    private final Map<Long, TableEntry> tablesById = new HashMap<>();
+    /** Versions that create, drop or rename no table share it. */
+    private final Map<String, Integer> tableIndexesByName;
 
     private final NavigableMap<Long, CatalogObject> objectsById = new TreeMap<>();
     private final Map<String, CatalogObject.View> viewsByName = new HashMap<>();
     private final Map<String, CatalogObject.Account> accountsByName = new LinkedHashMap<>();
 
     public Catalog(long version, long contentVersion, Collection<TableEntry> tables) {
+        this(
+                version,
+                contentVersion,
+                tables.stream()
+                        .sorted(Comparator.comparingLong(
+                                table -> table.definition().id()))
+                        .toList(),
+                null);
+    }
+
+    private Catalog(
+            long version,
+            long contentVersion,
+            List<TableEntry> sortedTables,
+            @Nullable Map<String, Integer> knownIndexesByName) {
         this.version = version;
         this.contentVersion = contentVersion;
-        this.tables = tables.stream()
-                .sorted(Comparator.comparingLong(table -> table.definition().id()))
-                .toList();
-        for (TableEntry table : tables) {
-            tablesByName.put(table.definition().name(), table);
-            tablesById.put(table.definition().id(), table);
-        }
+        tables = Collections.unmodifiableList(sortedTables);
+        tableIndexesByName = knownIndexesByName != null ? knownIndexesByName : indexNames(sortedTables);
     }
 
     /** Returns the catalog that results from applying {@code edits} in order. */
     public Catalog withEdits(long newVersion, long newContentVersion, List<CatalogEdit> edits) {
-        Map<Long, TableEntry> newTables = new HashMap<>(tablesById);
-        Map<Long, CatalogObject> newObjects = new HashMap<>(objectsById);
-        for (CatalogEdit edit : edits) {
-            newTables.compute(edit.id(), (_, _) -> edit.entry());
-            newObjects.compute(edit.id(), (_, _) -> edit.object());
+        Map<Long, CatalogEdit> lastEditsById = new TreeMap<>();
+        edits.forEach(edit -> lastEditsById.put(edit.id(), edit));
+        Map<Long, CatalogObject> newObjects = new TreeMap<>(objectsById);
+        lastEditsById.forEach((id, edit) -> newObjects.compute(id, (_, _) -> edit.object()));
+        List<IdleGroup> idleGroups = findIdleGroups(newObjects);
+        List<TableEntry> newTables = new ArrayList<>(tables);
+        boolean hasSameNames = true;
+        for (CatalogEdit edit : lastEditsById.values()) {
+            hasSameNames &= findTable(edit.id())
+                    .map(Catalog::getName)
+                    .equals(Optional.ofNullable(edit.entry()).map(Catalog::getName));
+            int index = countTablesBefore(newTables, edit.id());
+            if (findTable(edit.id()).isPresent()) {
+                newTables.remove(index);
+            }
+            if (edit.entry() instanceof TableEntry entry) {
+                newTables.add(index, entry.withIdlePositions(idleGroups));
+            }
         }
-        if (newObjects.get(IdleTables.ID) instanceof IdleTables idleTables) {
-            newTables.replaceAll((_, table) -> table.withIdlePositions(idleTables.groups()));
+        if (lastEditsById.containsKey(IdleTables.ID)) {
+            newTables.replaceAll(table -> table.withIdlePositions(idleGroups));
         }
-        Catalog catalog = new Catalog(newVersion, newContentVersion, newTables.values());
+        Catalog catalog =
+                new Catalog(newVersion, newContentVersion, newTables, hasSameNames ? tableIndexesByName : null);
         catalog.objectsById.putAll(newObjects);
         catalog.getViews().forEach(view -> catalog.viewsByName.put(view.name(), view));
         for (CatalogObject object : catalog.objectsById.values()) {
@@ -78,11 +106,14 @@ public final class Catalog {
     }
 
     public Optional<TableEntry> findTable(String name) {
-        return Optional.ofNullable(tablesByName.get(name));
+        return Optional.ofNullable(tableIndexesByName.get(name)).map(tables::get);
     }
 
     public Optional<TableEntry> findTable(long tableId) {
-        return Optional.ofNullable(tablesById.get(tableId));
+        int index = countTablesBefore(tables, tableId);
+        return index < tables.size() && tables.get(index).definition().id() == tableId
+                ? Optional.of(tables.get(index))
+                : Optional.empty();
     }
 
     /** Returns the table, or throws SQLSTATE 42P01. */
@@ -143,11 +174,11 @@ public final class Catalog {
     }
 
     public List<IdleGroup> getIdleGroups() {
-        return objectsById.get(IdleTables.ID) instanceof IdleTables idleTables ? idleTables.groups() : List.of();
+        return findIdleGroups(objectsById);
     }
 
     public boolean hasRelation(String name) {
-        return tablesByName.containsKey(name) || viewsByName.containsKey(name);
+        return tableIndexesByName.containsKey(name) || viewsByName.containsKey(name);
     }
 
     /** Throws SQLSTATE 42P07 if a table or view has {@code name}. */
@@ -155,6 +186,29 @@ public final class Catalog {
         if (hasRelation(name)) {
             throw SqlState.DUPLICATE_TABLE.toException("relation \"%s\" already exists", name);
         }
+    }
+
+    private static List<IdleGroup> findIdleGroups(Map<Long, CatalogObject> objectsById) {
+        return objectsById.get(IdleTables.ID) instanceof IdleTables idleTables ? idleTables.groups() : List.of();
+    }
+
+    private static int countTablesBefore(List<TableEntry> sortedTables, long tableId) {
+        return BinarySearch.findPartitionPoint(
+                0,
+                sortedTables.size(),
+                index -> sortedTables.get(index).definition().id() < tableId);
+    }
+
+    private static Map<String, Integer> indexNames(List<TableEntry> tables) {
+        Map<String, Integer> indexesByName = HashMap.newHashMap(tables.size());
+        for (int index = 0; index < tables.size(); index++) {
+            indexesByName.put(getName(tables.get(index)), index);
+        }
+        return indexesByName;
+    }
+
+    private static String getName(TableEntry table) {
+        return table.definition().name();
     }
 
     private <T extends CatalogObject> List<T> listObjects(Class<T> type) {

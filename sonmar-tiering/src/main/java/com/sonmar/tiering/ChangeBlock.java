@@ -1,23 +1,24 @@
 package com.sonmar.tiering;
 
-import java.util.List;
-import com.sonmar.common.schema.HiddenColumn;
+import com.sonmar.common.batch.EncodedBatch;
 import com.sonmar.common.batch.EncodedColumn;
 import com.sonmar.common.codec.BatchCodec;
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
+import com.sonmar.common.schema.HiddenColumn;
 import com.sonmar.common.schema.TableDefinition;
-import java.nio.ByteOrder;
-import com.sonmar.common.batch.EncodedBatch;
 import com.sonmar.log.entry.EncodedChanges;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Consecutive changes of one shard, off heap.
  *
  * @param bytes an entry's payload, and then a batch of its rows' buckets and offsets
- 
+ *
  */
-record ChangeBlock(ByteBuffer bytes,  int rowCount) {
+record ChangeBlock(ByteBuffer bytes, int rowCount) {
     /** @param rows has the columns of {@code StoredColumns#getWholeRowColumns} */
     record Changes(EncodedBatch rows, boolean @Nullable [] deletes) {}
 

@@ -1,22 +1,23 @@
 package com.sonmar.tiering;
 
+import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.EncodedBatch;
 import com.sonmar.common.batch.Vector;
-import java.util.List;
+import com.sonmar.common.collect.Transforms;
+import com.sonmar.common.memory.SpillableMemory;
 import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.common.schema.TableDefinition;
-import com.sonmar.common.collect.Transforms;
-import java.util.Collections;
-import com.sonmar.common.batch.EncodedBatch;
-import java.util.BitSet;
-import com.sonmar.common.batch.Batch;
-import java.util.function.Consumer;
-import com.sonmar.keyed.KeyHashTable;
-import com.sonmar.keyed.PartitionedKeyIndex;
-import com.sonmar.common.memory.SpillableMemory;
-import com.sonmar.keyed.KeyRanges;
-import java.util.ArrayList;
-import com.sonmar.keyed.KeyDigests;
 import com.sonmar.common.type.DataType;
+import com.sonmar.keyed.KeyDigests;
+import com.sonmar.keyed.KeyHashTable;
+import com.sonmar.keyed.KeyRanges;
+import com.sonmar.keyed.PartitionedKeyIndex;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Consumer;
+
 /** The last change of each key among the blocks of one shard of a keyed table. */
 final class LatestChanges {
     private final TableDefinition table;
@@ -36,7 +37,8 @@ final class LatestChanges {
         long firstRow = 0;
         for (ChangeBlock block : blocks) {
             EncodedBatch rows = block.openChanges(table).rows();
-            Batch blockKeys = rows.withColumns(Transforms.mapList(table.primaryKey(), rows.columns()::get)).decodeRows();
+            Batch blockKeys = rows.withColumns(Transforms.mapList(table.primaryKey(), rows.columns()::get))
+                    .decodeRows();
             KeyDigests digests = KeyDigests.of(blockKeys);
             long[] previousRows = rowsByKey.putKeys(digests, 0, block.rowCount(), firstRow);
             int[] newKeyRows = new int[previousRows.length];
@@ -52,7 +54,8 @@ final class LatestChanges {
             leadingKeys.add(blockKeys.getColumn(0).select(newKeyRows, newKeyCount));
             firstRow += block.rowCount();
         }
-        keys = KeyDigests.of(Batch.concatenate(Collections.nCopies(distinctDigests.getFirst().columns().size(), DataType.BIGINT), distinctDigests));
+        keys = KeyDigests.of(Batch.concatenate(
+                Collections.nCopies(distinctDigests.getFirst().columns().size(), DataType.BIGINT), distinctDigests));
         keyBounds = KeyRanges.findKeyBounds(table, leadingKeys);
     }
 

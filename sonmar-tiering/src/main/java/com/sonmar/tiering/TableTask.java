@@ -72,6 +72,7 @@ final class TableTask implements AutoCloseable {
     private final Gauge lag;
 
     private int remainingSharedRoundCount;
+    private boolean isIdle = true;
     /** A snapshot that needs no incremental compaction; 0 stands for none. */
     private long compactSnapshotId;
 
@@ -209,10 +210,32 @@ final class TableTask implements AutoCloseable {
 
     private void tierNewRows(Duration maxActivityAge) {
         Optional<Instant> idleTime = context.idleTables().findIdleTime(getCachedHead(), maxActivityAge);
+        boolean wasIdle = isIdle;
+        isIdle = idleTime.isPresent();
         if (idleTime.isPresent()) {
             coveredTime.set(idleTime.get());
-            return;
+        } else if (wasIdle) {
+            tierAfterIdleness();
+        } else {
+            tierToCommittedEnd();
         }
+    }
+
+    /** When many idle tables are written at once, they queue here, and not ahead of the busy ones. */
+    private void tierAfterIdleness() {
+        try {
+            context.firstRoundPermits().acquire();
+        } catch (InterruptedException e) {
+            throw Futures.toCancellation(e);
+        }
+        try {
+            tierToCommittedEnd();
+        } finally {
+            context.firstRoundPermits().release();
+        }
+    }
+
+    private void tierToCommittedEnd() {
         Instant time = Instant.now();
         if (runRounds(new RoundTarget(
                         Futures.getResult(context.log().runCutRound()).positions(), time))

@@ -34,6 +34,7 @@ record TieringContext(
         IdleTableDetector idleTables,
         RecentValue<Map<Long, TableHistory>> histories,
         Semaphore sweepPermits,
+        Semaphore firstRoundPermits,
         MeterRegistry meterRegistry) {
     String getTableLocation(long tableId) {
         return ObjectLocations.getTableLocation(

@@ -51,6 +51,9 @@ public final class TieringNode implements RoleService {
     /** Each new lease starts with a sweep. Beyond this many at once, a sweep waits for its table's next expiry. */
     private static final int MAX_SWEEP_COUNT = 16;
 
+    /** A small round mostly waits for the object store. */
+    private static final int MAX_FIRST_ROUND_COUNT = 48;
+
     private final Member self;
     private final TieringContext context;
     private final SharedRound sharedRound;
@@ -87,6 +90,7 @@ public final class TieringNode implements RoleService {
                         Map.of(),
                         _ -> Maps.uniqueIndex(backups.readBackedUpHistory(node.metadata()), TableHistory::tableId)),
                 new Semaphore(MAX_SWEEP_COUNT),
+                new Semaphore(MAX_FIRST_ROUND_COUNT, true),
                 node.meterRegistry());
         sharedRound = new SharedRound(context, node.rpcClient(), self);
     }

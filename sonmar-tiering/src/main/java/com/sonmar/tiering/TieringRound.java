@@ -1,28 +1,23 @@
 package com.sonmar.tiering;
 
-import java.util.function.Consumer;
-import com.sonmar.log.TableLogReader;
-import com.sonmar.keyed.KeyDigests;
-import com.sonmar.log.entry.RowChanges;
 import com.sonmar.archive.ArchiveFile;
 import com.sonmar.archive.DataFileWriter;
 import com.sonmar.archive.LogCoverage;
 import com.sonmar.archive.ObjectLocations;
 import com.sonmar.archive.SnapshotChange;
-import com.sonmar.archive.StoredColumns;
 import com.sonmar.archive.WrittenFile;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.concurrent.TaskGroup;
 import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.keyed.KeyDigests;
+import com.sonmar.log.TableLogReader;
 import com.sonmar.log.entry.BucketRouter;
+import com.sonmar.log.entry.RowChanges;
 import com.sonmar.metadata.TableEntry;
 import com.sonmar.union.LogRange;
-import com.sonmar.union.tail.ShardTail;
-import com.sonmar.union.tail.TailView;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +25,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Future;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -66,8 +62,6 @@ final class TieringRound {
     /** All deleted rows of each file from which the round deletes a row that is still live. */
     private final Map<ArchiveFile, RoaringBitmap> deletedRows = new ConcurrentHashMap<>();
 
-    
-
     TieringRound(TieringContext context, ObjectLocations locations, TableEntry base) {
         this.context = context;
         this.locations = locations;
@@ -88,14 +82,15 @@ final class TieringRound {
                 .filter(range -> !range.isEmpty())
                 .toList();
         int writerCount = context.writerPool().getThreadCount();
-        int lookupsPerShard = KEY_LOOKUPS_PER_WRITER * writerCount / Math.clamp(ranges.size(), 1, SHARDS_PER_WRITER * writerCount);
-try (TaskGroup shards = new TaskGroup(SHARDS_PER_WRITER * writerCount)) {
+        int lookupsPerShard =
+                KEY_LOOKUPS_PER_WRITER * writerCount / Math.clamp(ranges.size(), 1, SHARDS_PER_WRITER * writerCount);
+        try (TaskGroup shards = new TaskGroup(SHARDS_PER_WRITER * writerCount)) {
             for (LogRange range : ranges) {
                 shards.submit(() -> positions.set(
-                        range.shard(), table.isKeyed() ? copyKeyedShard(range, lookupsPerShard) : copyAppendOnlyShard(range)));
+                        range.shard(),
+                        table.isKeyed() ? copyKeyedShard(range, lookupsPerShard) : copyAppendOnlyShard(range)));
             }
             shards.awaitCompletion();
-            
         }
         context.writerPool().runJobs(groupSmallSlices(), this::writeSlice, files::addAll);
         return new SnapshotChange.Tiering(start, new LogCoverage(positions, offsets), List.copyOf(files), deletedRows);
@@ -106,10 +101,10 @@ try (TaskGroup shards = new TaskGroup(SHARDS_PER_WRITER * writerCount)) {
         List<ChangeBlock> blocks = new ArrayList<>();
         long end = readBlocks(range, Math.ceilDiv(getMaxShardRowCount(), KEYED_ROW_WEIGHT), blocks::addAll);
         if (blocks.isEmpty()) {
-return end;
-}
-try (TaskGroup lookups = new TaskGroup(maxLookupCount)) {
-files.addAll(context.writerPool().runJob(() -> {
+            return end;
+        }
+        try (TaskGroup lookups = new TaskGroup(maxLookupCount)) {
+            files.addAll(context.writerPool().runJob(() -> {
                 LatestChanges changes = new LatestChanges(table, blocks, context.memory());
                 KeyDigests keys = changes.getKeys();
                 ScanBounds keyBounds = changes.getKeyBounds();
@@ -119,8 +114,8 @@ files.addAll(context.writerPool().runJob(() -> {
                 DataFileWriter writer = context.createWriter(locations, table, range.shard());
                 changes.forEachLiveBatch(writer::appendEncodedRows);
                 return writer.finishFiles();
-}));
-lookups.awaitCompletion();
+            }));
+            lookups.awaitCompletion();
         }
         return end;
     }
@@ -153,11 +148,18 @@ lookups.awaitCompletion();
     /** Passes on the changes of {@code range} until they exceed {@code maxRowCount}, and returns the position reached. */
     private long readBlocks(LogRange range, long maxRowCount, Consumer<List<ChangeBlock>> consumer) {
         ChangeBlockWriter writer = new ChangeBlockWriter(table, start.offsets(), context.memory());
-        long end = new TableLogReader(context.log(), table.id(), range.shard()).readRange(range.start(), range.end(), maxRowCount,
-                result -> consumer.accept(writer.writeBlocks(result.entries().stream()
-                        .filter(entry -> entry.position() < range.end()  && !RowChanges.isTruncated(table, entry))
-                        .toList())));
-        for (int bucket = range.shard(); bucket < offsets.length; bucket += context.log().getShardCount()) {
+        long end = new TableLogReader(context.log(), table.id(), range.shard())
+                .readRange(
+                        range.start(),
+                        range.end(),
+                        maxRowCount,
+                        result -> consumer.accept(writer.writeBlocks(result.entries().stream()
+                                .filter(entry ->
+                                        entry.position() < range.end() && !RowChanges.isTruncated(table, entry))
+                                .toList())));
+        for (int bucket = range.shard();
+                bucket < offsets.length;
+                bucket += context.log().getShardCount()) {
             offsets[bucket] = writer.getNextOffset(bucket);
         }
         return Math.min(range.end(), end);

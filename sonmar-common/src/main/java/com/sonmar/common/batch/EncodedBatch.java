@@ -41,5 +41,5 @@ public record EncodedBatch(List<EncodedColumn> columns, int @Nullable [] rows, i
     public Batch decodeRows() {
         ArrayPool pool = ArrayPool.createAllocating();
         return new Batch(Transforms.mapList(columns, column -> column.decodeRows(rows, rowCount, pool)), rowCount);
-}
+    }
 }

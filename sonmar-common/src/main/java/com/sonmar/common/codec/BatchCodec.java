@@ -1,9 +1,8 @@
 package com.sonmar.common.codec;
 
-import com.sonmar.common.batch.EncodedColumn;
-import com.sonmar.common.batch.EncodedBatch;
-import com.sonmar.common.batch.ArrayPool;
 import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.EncodedBatch;
+import com.sonmar.common.batch.EncodedColumn;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.error.SqlState;
 import java.nio.ByteBuffer;

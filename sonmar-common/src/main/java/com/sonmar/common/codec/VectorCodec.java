@@ -1,8 +1,7 @@
 package com.sonmar.common.codec;
 
-import java.util.function.Supplier;
-import com.google.common.base.Suppliers;
 import com.github.luben.zstd.Zstd;
+import com.google.common.base.Suppliers;
 import com.sonmar.common.batch.ArrayPool;
 import com.sonmar.common.batch.BinaryVector;
 import com.sonmar.common.batch.BytesVector;
@@ -18,6 +17,7 @@ import com.sonmar.common.error.SqlState;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes one column: bit-packed integers, dictionaries, and Zstandard for the remaining text. */

@@ -1,12 +1,13 @@
 package com.sonmar.log.entry;
 
-import com.sonmar.common.codec.BatchCodec;
-import com.sonmar.common.batch.LongVector;
-import java.nio.ByteBuffer;
-import com.sonmar.common.schema.TableDefinition;
-import com.sonmar.common.batch.EncodedBatch;
 import com.sonmar.common.batch.ArrayPool;
+import com.sonmar.common.batch.EncodedBatch;
+import com.sonmar.common.batch.LongVector;
+import com.sonmar.common.codec.BatchCodec;
+import com.sonmar.common.schema.TableDefinition;
+import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
+
 /** Like {@link RowChanges}, with columns that are decoded on demand. */
 public record EncodedChanges(EncodedBatch rows, int[] buckets, boolean @Nullable [] deletes) {
     /** Reads the result of {@link RowChanges#encode} from the little-endian {@code payload}, and moves its position past that. */
@@ -23,7 +24,8 @@ public record EncodedChanges(EncodedBatch rows, int[] buckets, boolean @Nullable
             }
         }
         return new EncodedChanges(
-                batch.withColumns(EntryColumns.toTableColumns(table, batch.columns().subList(1, batch.columns().size()))),
+                batch.withColumns(EntryColumns.toTableColumns(
+                        table, batch.columns().subList(1, batch.columns().size()))),
                 buckets,
                 deletes);
     }

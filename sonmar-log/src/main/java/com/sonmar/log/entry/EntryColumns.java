@@ -1,22 +1,21 @@
 package com.sonmar.log.entry;
 
-import com.sonmar.common.collect.Transforms;
-import com.sonmar.common.batch.EncodedColumn;
-import org.jspecify.annotations.Nullable;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BinaryVector;
 import com.sonmar.common.batch.DoubleVector;
+import com.sonmar.common.batch.EncodedColumn;
 import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.batch.ObjectVector;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.batch.VectorBuilder;
-import com.sonmar.common.schema.Column;
+import com.sonmar.common.collect.Transforms;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Representation;
 import com.sonmar.common.type.Value;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Maps a table's columns to those of a log entry, whose column {@code n - 1} is the table's column with ID {@code n}.
@@ -42,10 +41,14 @@ final class EntryColumns {
     }
 
     static List<EncodedColumn> toTableColumns(TableDefinition table, List<EncodedColumn> entryColumns) {
-        return Transforms.mapList(table.columns(), column -> (rows, count, pool) -> toTableVector(
-                column.type(),
-                column.id() <= entryColumns.size() ? entryColumns.get(column.id() - 1).decodeRows(rows, count, pool) : null,
-                count));
+        return Transforms.mapList(
+                table.columns(),
+                column -> (rows, count, pool) -> toTableVector(
+                        column.type(),
+                        column.id() <= entryColumns.size()
+                                ? entryColumns.get(column.id() - 1).decodeRows(rows, count, pool)
+                                : null,
+                        count));
     }
 
     private static Vector toTableVector(DataType type, @Nullable Vector stored, int rowCount) {

@@ -1,10 +1,10 @@
 package com.sonmar.log.entry;
 
-import com.sonmar.common.codec.ByteSink;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.codec.BatchCodec;
+import com.sonmar.common.codec.ByteSink;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.DataType;
 import com.sonmar.log.DataEntry;
@@ -56,7 +56,6 @@ public record RowChanges(Batch rows, int[] buckets, boolean @Nullable [] deletes
     public static boolean isTruncated(TableDefinition table, DataEntry entry) {
         return entry.catalogVersion() < table.truncateVersion();
     }
-
 
     /** Returns a batch whose first column is twice the bucket, plus one for a delete, followed by the {@link EntryColumns}. */
     public byte[] encode(TableDefinition table) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.metadata.Catalog;
 import com.sonmar.metadata.Subscription;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.NavigableMap;
 import java.util.Set;
@@ -108,19 +109,20 @@ final class CatalogCache {
             CatalogHistory known = history;
             long latestVersion = VersionCounter.readLatestVersion(zooKeeper, watcher);
             long horizon = Horizon.read(zooKeeper, watcher, null).version();
-            NavigableMap<Long, CatalogChange> changes = new TreeMap<>();
-            Set<Long> versions;
+            CatalogHistory refreshed;
             if (known != null && known.getHorizon() == horizon && scope == Scope.NEW_CHANGES) {
                 long knownVersion = known.getLatest().getVersion();
                 if (knownVersion >= latestVersion) {
                     return known;
                 }
-                changes.putAll(known.getChanges());
-                versions = LongStream.rangeClosed(knownVersion + 1, latestVersion)
-                        .boxed()
-                        .collect(Collectors.toSet());
+                refreshed = known.withChanges(readChanges(
+                        zooKeeper,
+                        LongStream.rangeClosed(knownVersion + 1, latestVersion)
+                                .boxed()
+                                .toList()));
             } else {
-                versions = zooKeeper.getChildren(Znodes.CATALOG, false).stream()
+                NavigableMap<Long, CatalogChange> changes = new TreeMap<>();
+                Set<Long> versions = zooKeeper.getChildren(Znodes.CATALOG, false).stream()
                         .map(Long::valueOf)
                         .collect(Collectors.toCollection(HashSet::new));
                 // Read after the listing, it covers every removal that the listing reflects.
@@ -135,14 +137,19 @@ final class CatalogCache {
                     changes.keySet().retainAll(versions);
                     versions.removeAll(changes.keySet());
                 }
+                changes.putAll(readChanges(zooKeeper, versions));
+                refreshed = new CatalogHistory(changes, horizon);
             }
-            changes.putAll(ZooKeeperSession.readChildren(zooKeeper, Znodes.CATALOG, versions, CatalogChange.class));
-            CatalogHistory refreshed = new CatalogHistory(changes, horizon);
             publish(refreshed);
             return refreshed;
         } finally {
             refreshLock.unlock();
         }
+    }
+
+    private static NavigableMap<Long, CatalogChange> readChanges(ZooKeeper zooKeeper, Collection<Long> versions)
+            throws KeeperException, InterruptedException {
+        return new TreeMap<>(ZooKeeperSession.readChildren(zooKeeper, Znodes.CATALOG, versions, CatalogChange.class));
     }
 
     private void publish(CatalogHistory newHistory) {

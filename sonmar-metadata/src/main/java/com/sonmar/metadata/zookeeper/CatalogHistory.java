@@ -47,9 +47,13 @@ final class CatalogHistory {
             CacheBuilder.newBuilder().maximumSize(MAX_CACHED_VERSIONS).build();
 
     CatalogHistory(NavigableMap<Long, CatalogChange> changes, long horizon) {
+        this(changes, horizon, applyChanges(Catalog.EMPTY, changes));
+    }
+
+    private CatalogHistory(NavigableMap<Long, CatalogChange> changes, long horizon, Catalog latest) {
         this.changes = Collections.unmodifiableNavigableMap(changes);
         this.horizon = horizon;
-        this.latest = buildCatalog(changes);
+        this.latest = latest;
         changes.forEach((version, change) -> {
             if (change.edit().object() instanceof SavedCut cut) {
                 retainedCuts.put(cut.id(), cut);
@@ -75,9 +79,14 @@ final class CatalogHistory {
 
     /** Returns this history with one more version. */
     CatalogHistory withChange(CatalogChange change) {
+        return withChanges(new TreeMap<>(Map.of(latest.getVersion() + 1, change)));
+    }
+
+    /** Returns this history with the versions that follow it. */
+    CatalogHistory withChanges(NavigableMap<Long, CatalogChange> newChanges) {
         NavigableMap<Long, CatalogChange> extended = new TreeMap<>(changes);
-        extended.put(latest.getVersion() + 1, change);
-        return new CatalogHistory(extended, horizon);
+        extended.putAll(newChanges);
+        return new CatalogHistory(extended, horizon, applyChanges(latest, newChanges));
     }
 
     Catalog getCatalog(long version) {
@@ -90,7 +99,8 @@ final class CatalogHistory {
         }
         return version == latest.getVersion()
                 ? latest
-                : catalogs.asMap().computeIfAbsent(version, _ -> buildCatalog(changes.headMap(version, true)));
+                : catalogs.asMap()
+                        .computeIfAbsent(version, _ -> applyChanges(Catalog.EMPTY, changes.headMap(version, true)));
     }
 
     List<TableHistory> listTableHistories() {
@@ -251,12 +261,12 @@ final class CatalogHistory {
         return entries;
     }
 
-    private static Catalog buildCatalog(NavigableMap<Long, CatalogChange> changes) {
+    private static Catalog applyChanges(Catalog base, NavigableMap<Long, CatalogChange> changes) {
         Map.Entry<Long, CatalogChange> last = changes.lastEntry();
         if (last == null) {
-            return Catalog.EMPTY;
+            return base;
         }
-        return Catalog.EMPTY.withEdits(
+        return base.withEdits(
                 last.getKey(),
                 last.getValue().contentVersion(),
                 changes.values().stream().map(CatalogChange::edit).toList());

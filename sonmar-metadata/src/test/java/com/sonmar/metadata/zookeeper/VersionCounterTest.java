@@ -18,6 +18,8 @@ import org.junit.jupiter.api.io.TempDir;
 class VersionCounterTest {
     @Test
     void versionsStayDenseWhenTheDataVersionWrapsAround(@TempDir File directory) throws Exception {
+        EmbeddedPeer.setSystemProperties();
+        EmbeddedPeer.markForInitialization(directory.toPath());
         ZooKeeperServer server = new ZooKeeperServer(directory, directory, 2000);
         ServerCnxnFactory port =
                 ServerCnxnFactory.createFactory(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);

@@ -1,6 +1,5 @@
 package com.sonmar.union.tail;
 
-import com.sonmar.log.TableLogReader;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.concurrent.SingleFlight;
 import com.sonmar.common.error.SqlState;
@@ -8,15 +7,12 @@ import com.sonmar.common.memory.SpillableMemory;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.log.DataEntry;
 import com.sonmar.log.LogReader;
-import com.sonmar.log.ReadRequest;
 import com.sonmar.log.ReadResult;
+import com.sonmar.log.TableLogReader;
 import com.sonmar.log.entry.RowChanges;
 import com.sonmar.union.LogRange;
-import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -24,12 +20,11 @@ import org.jspecify.annotations.Nullable;
 
 /** One table's changes in one shard, from an archive snapshot's position on. It reads the log on demand. Thread-safe. */
 public final class ShardTail {
-    
 
     private final TableDefinition table;
     private final int shard;
     private final LogReader log;
-private final TableLogReader reader;
+    private final TableLogReader reader;
     private final ReentrantLock writerLock = new ReentrantLock();
     private final SingleFlight reads = new SingleFlight();
     /** Null after a failure in the middle of an entry. */
@@ -48,7 +43,7 @@ private final TableLogReader reader;
         this.table = table;
         this.shard = shard;
         this.log = log;
-reader = new TableLogReader(log, table.id(), shard);
+        reader = new TableLogReader(log, table.id(), shard);
         int shardCount = log.getShardCount();
         long[] shardOffsets = IntStream.iterate(
                         shard, bucket -> bucket < table.bucketCount(), bucket -> bucket + shardCount)
@@ -72,9 +67,13 @@ reader = new TableLogReader(log, table.id(), shard);
     /** Reads up to the committed position {@code endPosition}, and possibly further. */
     public void readUpTo(long endPosition) {
         while (published.getEndPosition() < endPosition) {
-            reads.runOrAwait(() -> runLocked(lockedWriter -> reader.readRange(published.getEndPosition(), endPosition, Long.MAX_VALUE, result -> applyEntries(lockedWriter, result))));
-}
-}
+            reads.runOrAwait(() -> runLocked(lockedWriter -> reader.readRange(
+                    published.getEndPosition(),
+                    endPosition,
+                    Long.MAX_VALUE,
+                    result -> applyEntries(lockedWriter, result))));
+        }
+    }
 
     /** Reads what is committed now, up to one reply's size, and returns whether the table has new changes. */
     public boolean readCommitted() {
@@ -101,8 +100,6 @@ reader = new TableLogReader(log, table.id(), shard);
             }
         });
     }
-
-    
 
     private void applyEntries(TailWriter lockedWriter, ReadResult result) {
         boolean isApplied = false;

@@ -13,7 +13,6 @@ import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.keyed.KeyChangeLog;
 import com.sonmar.keyed.KeyChanges;
 import com.sonmar.keyed.KeyDigests;
-import com.sonmar.keyed.KeyRanges;
 import com.sonmar.union.LogRange;
 import com.sonmar.union.RowRun;
 import java.util.AbstractList;
@@ -113,8 +112,6 @@ public final class TailView implements KeyChangeLog {
         }
         return offsets;
     }
-
-    
 
     /** Returns the changes from {@code startPosition} on. The view must start at a snapshot's coverage. */
     public TailChanges readChanges(long startPosition, List<Integer> columns) {

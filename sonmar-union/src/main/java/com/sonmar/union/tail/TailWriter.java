@@ -140,7 +140,7 @@ final class TailWriter {
     private void markSupersededRows(long position, RowChanges changes, KeyDigests keys, int start, int end) {
 
         long[] previousRows = rowsByKey.putKeys(keys, start, end, rowCount);
-for (int index = start; index < end; index++) {
+        for (int index = start; index < end; index++) {
             long row = rowCount + index - start;
             long previousRow = previousRows[index - start];
             markRow(previousRow, position);

@@ -82,7 +82,6 @@ class ShardTailTest {
             assertThat(counts).isEqualTo(expectedCounts);
             checkKeyLookup(
                     table, view, changes.get(random.nextInt(changes.size())).key(), keyCount);
-            
         }
         assertThat(memory.getNativeBytes()).isLessThanOrEqualTo(budgetBytes);
         assertThat(memory.getSpilledBytes() > 0).isEqualTo(budgetBytes < 1_000_000);
