@@ -1,5 +1,7 @@
 package com.sonmar.archive;
 
+import java.util.Objects;
+import java.util.stream.IntStream;
 import com.sonmar.common.batch.ArrayPool;
 import com.sonmar.common.batch.ColumnConcatenator;
 import com.sonmar.common.batch.DictionaryVector;
@@ -16,7 +18,12 @@ import java.util.List;
  * read: decoding all of them first would make the garbage collector copy each row several times.
  */
 final class RowBuffer {
-    private final List<DataType> types;
+    /** These rows give the size of a column with a small dictionary. */
+private static final int[] SAMPLE_ROWS = IntStream.range(0, 16).toArray();
+
+private static final int MAX_SAMPLED_DICTIONARY_BYTES = 1024;
+
+private final List<DataType> types;
     private final List<EncodedBatch> batches = new ArrayList<>();
 
     private final ColumnConcatenator concatenator = new ColumnConcatenator();
@@ -43,12 +50,17 @@ final class RowBuffer {
             if (isLongColumn(column)) {
                 flatBytes += (long) Long.BYTES * rows.rowCount();
             } else {
-                Vector vector = columns.get(column).decodeRows(rows.rows(), rows.rowCount(), allocator);
-                if (!(vector instanceof DictionaryVector)) {
-                    // The encoded column may hold a decompressed copy, with the rows that are not selected.
-                    columns.set(column, (_, _, _) -> vector);
-                }
-                flatBytes += vector.getFlatSizeInBytes();
+                Vector sample = columns.get(column).decodeRows(Objects.requireNonNullElse(rows.rows(), SAMPLE_ROWS), Math.min(SAMPLE_ROWS.length, rows.rowCount()), allocator);
+if (sample instanceof DictionaryVector encoded && encoded.dictionary().getSizeInBytes() <= MAX_SAMPLED_DICTIONARY_BYTES) {
+flatBytes += sample.getFlatSizeInBytes() * rows.rowCount() / Math.max(1, sample.size());
+continue;
+}
+Vector vector = rows.decodeColumn(column, allocator);
+if (!(vector instanceof DictionaryVector)) {
+// The encoded column may hold a decompressed copy, with the rows that are not selected.
+columns.set(column, (_, _, _) -> vector);
+}
+flatBytes += vector.getFlatSizeInBytes();
             }
         }
         batches.add(new EncodedBatch(columns, rows.rows(), rows.rowCount()));

@@ -38,7 +38,10 @@ final class ColumnChunkWriter {
     private static final double MAX_COMPRESSED_FRACTION = 0.8;
 
     private static final int MAX_STRING_DICTIONARY_SIZE = 1 << 16;
-    private static final int MAX_BOUND_BYTES = 128;
+    private static final int SAMPLE_BYTES = 16 << 10;
+/** A whole page can shrink more than its sample. */
+private static final double MAX_COMPRESSED_SAMPLE_FRACTION = 0.9;
+private static final int MAX_BOUND_BYTES = 128;
     private static final int INITIAL_PAGE_BYTES = 4096;
 
     private final Column column;
@@ -69,9 +72,10 @@ final class ColumnChunkWriter {
         byte[] dictionary = dictionaryPage.toBytes();
         byte[] data = dataPage.toBytes();
         byte[] storedDictionary = dictionarySize == 0 ? dictionary : Zstd.compress(dictionary, ZSTD_LEVEL);
-        byte[] storedData = Zstd.compress(data, ZSTD_LEVEL);
+        boolean mayShrink = encoding == Encoding.PLAIN || data.length < 4 * (SAMPLE_BYTES + dictionary.length) || isSampleCompressible(data);
+byte[] storedData = mayShrink ? Zstd.compress(data, ZSTD_LEVEL) : data;
         long savedBytes = (long) dictionary.length + data.length - storedDictionary.length - storedData.length;
-        boolean isCompressed = savedBytes > (1 - MAX_COMPRESSED_FRACTION) * (dictionary.length + data.length);
+        boolean isCompressed = mayShrink && savedBytes > (1 - MAX_COMPRESSED_FRACTION) * (dictionary.length + data.length);
         if (!isCompressed) {
             storedDictionary = dictionary;
             storedData = data;
@@ -109,6 +113,11 @@ final class ColumnChunkWriter {
                 .setStatistics(storedStatistics);
         return new EncodedChunk(List.of(prefix.toByteArray(), storedData), metadata, statistics);
     }
+
+    private static boolean isSampleCompressible(byte[] data) {
+byte[] sample = Arrays.copyOfRange(data, data.length / 2, data.length / 2 + SAMPLE_BYTES);
+return Zstd.compress(sample, ZSTD_LEVEL).length < MAX_COMPRESSED_SAMPLE_FRACTION * SAMPLE_BYTES;
+}
 
     private Vector removeNulls(Vector vector) {
         boolean[] nulls = vector.nulls();
@@ -157,12 +166,11 @@ final class ColumnChunkWriter {
 
     private Vector writeIntegers(LongVector values) {
         int valueBytes = physicalType == Type.INT32 ? Integer.BYTES : Long.BYTES;
-        ByteSink deltas = new ByteSink(values.size() * Short.BYTES);
-        IntegerEncodings.writeDeltas(values.values(), values.size(), valueBytes * Byte.SIZE, deltas);
+        long deltaBytes = IntegerEncodings.estimateDeltaBytes(values.values(), values.size(), valueBytes * Byte.SIZE);
         // The largest power of two of entries with which a dictionary is smaller than the deltas.
         int bitWidth = 0;
         while ((long) values.size() * (bitWidth + 1) / Byte.SIZE + ((long) valueBytes << (bitWidth + 1))
-                < deltas.size()) {
+                < deltaBytes) {
             bitWidth++;
         }
         LongDictionary dictionary = bitWidth == 0 ? null : LongDictionary.encode(values, 1 << bitWidth, pool);
@@ -170,7 +178,8 @@ final class ColumnChunkWriter {
             return writeDictionary(dictionary.entries(), dictionary.indexes(), values.size());
         }
         encoding = Encoding.DELTA_BINARY_PACKED;
-        dataPage.reserve(deltas.size()).put(deltas.reserve(0).flip());
+        dataPage.reserve(Math.toIntExact(deltaBytes + deltaBytes / 8));
+IntegerEncodings.writeDeltas(values.values(), values.size(), valueBytes * Byte.SIZE, dataPage);
         return values;
     }
 

@@ -1,5 +1,8 @@
 package com.sonmar.archive.parquet;
 
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.lang.invoke.MethodHandles;
 import com.sonmar.common.codec.ByteSink;
 import com.sonmar.common.codec.Varints;
 import java.nio.ByteBuffer;
@@ -10,8 +13,11 @@ final class IntegerEncodings {
     static final int MINIBLOCK_SIZE = 256;
     static final int MINIBLOCK_COUNT = 8;
     static final int BLOCK_SIZE = MINIBLOCK_SIZE * MINIBLOCK_COUNT;
+    private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
-    private IntegerEncodings() {}
+    private static final int BLOCKS_PER_SAMPLE = 16;
+
+private IntegerEncodings() {}
 
     static int getBitWidth(long maxValue) {
         return Long.SIZE - Long.numberOfLeadingZeros(maxValue);
@@ -37,23 +43,41 @@ final class IntegerEncodings {
     static void writePacked(long[] values, int start, int end, int bitWidth, ByteSink sink) {
         int byteCount = Math.ceilDiv(end - start, Byte.SIZE) * bitWidth;
         ByteBuffer buffer = sink.reserve(byteCount + Long.BYTES);
-        int endPosition = buffer.position() + byteCount;
-        long word = 0;
-        int bitCount = 0;
-        for (int i = start; i < end; i++) {
-            word |= values[i] << bitCount;
-            bitCount += bitWidth;
-            if (bitCount >= Long.SIZE) {
-                buffer.putLong(word);
-                bitCount -= Long.SIZE;
-                word = bitCount == 0 ? 0 : values[i] >>> (bitWidth - bitCount);
+        byte[] bytes = buffer.array();
+        int index = buffer.position();
+        int endIndex = index + byteCount;
+        int next = start;
+        if (bitWidth <= Byte.SIZE) {
+            for (; next + Byte.SIZE <= end; next += Byte.SIZE, index += bitWidth) {
+                LONG.set(bytes, index, packFour(values, next, bitWidth) | packFour(values, next + 4, bitWidth) << (4 * bitWidth));
+            }
+        } else if (bitWidth < Short.SIZE) {
+            for (; next + Byte.SIZE <= end; next += Byte.SIZE, index += bitWidth) {
+                long high = packFour(values, next + 4, bitWidth);
+                LONG.set(bytes, index, packFour(values, next, bitWidth) | high << (4 * bitWidth));
+                LONG.set(bytes, index + Long.BYTES, high >>> (Long.SIZE - 4 * bitWidth));
             }
         }
-        while (buffer.position() < endPosition) {
-            buffer.putLong(word);
+        long word = 0;
+        for (int bitCount = 0; next < end; next++) {
+            word |= values[next] << bitCount;
+            bitCount += bitWidth;
+            if (bitCount >= Long.SIZE) {
+                LONG.set(bytes, index, word);
+                index += Long.BYTES;
+                bitCount -= Long.SIZE;
+                word = bitCount == 0 ? 0 : values[next] >>> (bitWidth - bitCount);
+            }
+        }
+        for (; index < endIndex; index += Long.BYTES) {
+            LONG.set(bytes, index, word);
             word = 0;
         }
-        buffer.position(endPosition);
+        buffer.position(endIndex);
+    }
+
+    private static long packFour(long[] values, int start, int bitWidth) {
+        return values[start] | values[start + 1] << bitWidth | (values[start + 2] | values[start + 3] << bitWidth) << (2 * bitWidth);
     }
 
     /**
@@ -91,6 +115,18 @@ final class IntegerEncodings {
                 writePacked(deltas, first, first + MINIBLOCK_SIZE, bitWidths[first / MINIBLOCK_SIZE], sink);
             }
         }
+    }
+
+    /** Returns about the size of {@link #writeDeltas}, from a few blocks spread over the values. */
+    static long estimateDeltaBytes(long[] values, int count, int valueBits) {
+        ByteSink sink = new ByteSink(Math.min(count, BLOCK_SIZE) * Long.BYTES);
+        int sampleCount = 0;
+        for (int start = 0; start < count; start += BLOCK_SIZE * BLOCKS_PER_SAMPLE) {
+            long[] sample = Arrays.copyOfRange(values, start, Math.min(count, start + BLOCK_SIZE));
+            writeDeltas(sample, sample.length, valueBits, sink);
+            sampleCount += sample.length;
+        }
+        return (long) sink.size() * count / sampleCount;
     }
 
     private static void writeZigZag(long value, ByteSink sink) {

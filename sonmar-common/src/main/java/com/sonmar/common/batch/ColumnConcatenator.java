@@ -11,14 +11,17 @@ public final class ColumnConcatenator {
 
     /** Returns {@code column} of all {@code batches}. The vector is valid until the next call. */
     public Vector readColumn(List<EncodedBatch> batches, int column, DataType type) {
-        if (type.getRepresentation() != Representation.LONG) {
+        int rowCount = Math.toIntExact(EncodedBatch.countRows(batches));
+if (type.getRepresentation() == Representation.BYTES && batches.size() > 1) {
+return readBinaryColumn(batches, column, type, rowCount);
+}
+if (type.getRepresentation() != Representation.LONG) {
             ArrayPool allocator = ArrayPool.createAllocating();
             List<Batch> parts = batches.stream()
                     .map(batch -> Batch.of(batch.decodeColumn(column, allocator)))
                     .toList();
             return Batch.concatenate(List.of(type), parts).getColumn(0);
         }
-        int rowCount = Math.toIntExact(EncodedBatch.countRows(batches));
         values = values.length < rowCount ? new long[rowCount] : values;
         boolean[] nulls = null;
         int start = 0;
@@ -33,5 +36,15 @@ public final class ColumnConcatenator {
             pool.releaseArrays();
         }
         return new LongVector(values, nulls, rowCount);
-    }
+}
+
+private Vector readBinaryColumn(List<EncodedBatch> batches, int column, DataType type, int rowCount) {
+Vector first = batches.getFirst().decodeColumn(column, pool);
+VectorBuilder builder = first instanceof DictionaryVector ? VectorBuilder.createWithDictionary(type, rowCount) : new VectorBuilder(type, rowCount);
+for (int index = 0; index < batches.size(); index++) {
+builder.appendAll(index == 0 ? first : batches.get(index).decodeColumn(column, pool));
+pool.releaseArrays();
+}
+return builder.build();
+}
 }

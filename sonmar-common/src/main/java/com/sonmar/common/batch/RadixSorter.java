@@ -10,7 +10,7 @@ public final class RadixSorter {
     /** Returns the row indexes in ascending order of {@code column}, with nulls last. Only the nulls lose their input order. */
     public static int[] sortRows(LongVector column) {
         int[] order = new int[column.size()];
-        long[] keys = new long[column.size()];
+        
         int count = 0;
         int nullStart = order.length;
         long min = Long.MAX_VALUE;
@@ -24,38 +24,52 @@ public final class RadixSorter {
                 isSorted &= key >= max;
                 min = Math.min(min, key);
                 max = Math.max(max, key);
-                keys[count] = key;
+                
                 order[count++] = row;
             }
         }
-        return isSorted ? order : sortByKey(order, keys, count, min, Long.SIZE - Long.numberOfLeadingZeros(max - min));
-    }
+        if (isSorted) {
+return order;
+}
+int keyBits = Long.SIZE - Long.numberOfLeadingZeros(max - min);
+int rowBits = Integer.SIZE - Integer.numberOfLeadingZeros(order.length);
+long[] scratch = new long[count];
+// An element has a row in its low bits, and above it as many bits of the row's key as fit.
+for (int keyShift = 0; keyShift < keyBits; keyShift += Long.SIZE - rowBits) {
+for (int i = 0; i < count; i++) {
+scratch[i] = (column.values()[order[i]] - min) >>> keyShift << rowBits | order[i];
+}
+scratch = sortElements(scratch, rowBits, Math.min(Long.SIZE, rowBits + keyBits - keyShift));
+for (int i = 0; i < count; i++) {
+order[i] = (int) (scratch[i] & ~(-1L << rowBits));
+}
+}
+return order;
+}
 
-    private static int[] sortByKey(int[] initialOrder, long[] initialKeys, int count, long min, int keyBits) {
-        int[] order = initialOrder;
-        long[] keys = initialKeys;
-        int[] nextOrder = order.clone();
-        long[] nextKeys = new long[count];
-        for (int shift = 0; shift < keyBits; shift += DIGIT_BITS) {
-            int[] starts = new int[DIGIT_MASK + 2];
-            for (int i = 0; i < count; i++) {
-                starts[((int) ((keys[i] - min) >>> shift) & DIGIT_MASK) + 1]++;
-            }
-            for (int digit = 1; digit < starts.length; digit++) {
-                starts[digit] += starts[digit - 1];
-            }
-            for (int i = 0; i < count; i++) {
-                int target = starts[(int) ((keys[i] - min) >>> shift) & DIGIT_MASK]++;
-                nextKeys[target] = keys[i];
-                nextOrder[target] = order[i];
-            }
-            int[] previousOrder = order;
-            order = nextOrder;
-            nextOrder = previousOrder;
-            long[] previousKeys = keys;
-            keys = nextKeys;
-            nextKeys = previousKeys;
-        }
-        return order;
-    }
+    /** Sorts by the bits from {@code startBit} to {@code endBit}, above which all are zero. It overwrites {@code input}. */
+private static long[] sortElements(long[] input, int startBit, int endBit) {
+long[] elements = input;
+long[] nextElements = new long[input.length];
+for (int shift = startBit; shift < endBit; shift += DIGIT_BITS) {
+sortByDigit(elements, shift, nextElements);
+long[] previousElements = elements;
+elements = nextElements;
+nextElements = previousElements;
+}
+return elements;
+}
+
+private static void sortByDigit(long[] elements, int shift, long[] output) {
+int[] starts = new int[DIGIT_MASK + 2];
+for (long element : elements) {
+starts[((int) (element >>> shift) & DIGIT_MASK) + 1]++;
+}
+for (int digit = 1; digit < starts.length; digit++) {
+starts[digit] += starts[digit - 1];
+}
+for (long element : elements) {
+output[starts[(int) (element >>> shift) & DIGIT_MASK]++] = element;
+}
+}
 }

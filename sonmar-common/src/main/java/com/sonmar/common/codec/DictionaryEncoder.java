@@ -48,8 +48,9 @@ public final class DictionaryEncoder {
         boolean[] nulls = source.nulls();
         int[] entriesBySourceIndex = new int[source.dictionary().size()];
         Arrays.fill(entriesBySourceIndex, ABSENT);
-        for (int row = 0; row < source.size(); row++) {
-            if (nulls != null && nulls[row]) {
+        int row = 0;
+for (int unusedCount = entriesBySourceIndex.length; row < source.size() && (unusedCount > 0 || nulls != null); row++) {
+if (nulls != null && nulls[row]) {
                 continue;
             }
             int entry = entriesBySourceIndex[sourceIndexes[row]];
@@ -59,9 +60,13 @@ public final class DictionaryEncoder {
                     return false;
                 }
                 entriesBySourceIndex[sourceIndexes[row]] = entry;
-            }
-            indexes[row] = entry;
-        }
+unusedCount--;
+}
+indexes[row] = entry;
+}
+for (; row < source.size(); row++) {
+indexes[row] = entriesBySourceIndex[sourceIndexes[row]];
+}
         return true;
     }
 }
