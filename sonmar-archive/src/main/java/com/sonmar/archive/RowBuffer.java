@@ -1,7 +1,5 @@
 package com.sonmar.archive;
 
-import java.util.Objects;
-import java.util.stream.IntStream;
 import com.sonmar.common.batch.ArrayPool;
 import com.sonmar.common.batch.ColumnConcatenator;
 import com.sonmar.common.batch.DictionaryVector;
@@ -12,6 +10,8 @@ import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Representation;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
 
 /**
  * The rows of a {@link DataFileWriter}. Longs and dictionary indexes stay encoded until their column is
@@ -19,11 +19,11 @@ import java.util.List;
  */
 final class RowBuffer {
     /** These rows give the size of a column with a small dictionary. */
-private static final int[] SAMPLE_ROWS = IntStream.range(0, 16).toArray();
+    private static final int[] SAMPLE_ROWS = IntStream.range(0, 16).toArray();
 
-private static final int MAX_SAMPLED_DICTIONARY_BYTES = 1024;
+    private static final int MAX_SAMPLED_DICTIONARY_BYTES = 1024;
 
-private final List<DataType> types;
+    private final List<DataType> types;
     private final List<EncodedBatch> batches = new ArrayList<>();
 
     private final ColumnConcatenator concatenator = new ColumnConcatenator();
@@ -50,17 +50,22 @@ private final List<DataType> types;
             if (isLongColumn(column)) {
                 flatBytes += (long) Long.BYTES * rows.rowCount();
             } else {
-                Vector sample = columns.get(column).decodeRows(Objects.requireNonNullElse(rows.rows(), SAMPLE_ROWS), Math.min(SAMPLE_ROWS.length, rows.rowCount()), allocator);
-if (sample instanceof DictionaryVector encoded && encoded.dictionary().getSizeInBytes() <= MAX_SAMPLED_DICTIONARY_BYTES) {
-flatBytes += sample.getFlatSizeInBytes() * rows.rowCount() / Math.max(1, sample.size());
-continue;
-}
-Vector vector = rows.decodeColumn(column, allocator);
-if (!(vector instanceof DictionaryVector)) {
-// The encoded column may hold a decompressed copy, with the rows that are not selected.
-columns.set(column, (_, _, _) -> vector);
-}
-flatBytes += vector.getFlatSizeInBytes();
+                Vector sample = columns.get(column)
+                        .decodeRows(
+                                Objects.requireNonNullElse(rows.rows(), SAMPLE_ROWS),
+                                Math.min(SAMPLE_ROWS.length, rows.rowCount()),
+                                allocator);
+                if (sample instanceof DictionaryVector encoded
+                        && encoded.dictionary().getSizeInBytes() <= MAX_SAMPLED_DICTIONARY_BYTES) {
+                    flatBytes += sample.getFlatSizeInBytes() * rows.rowCount() / Math.max(1, sample.size());
+                    continue;
+                }
+                Vector vector = rows.decodeColumn(column, allocator);
+                if (!(vector instanceof DictionaryVector)) {
+                    // The encoded column may hold a decompressed copy, with the rows that are not selected.
+                    columns.set(column, (_, _, _) -> vector);
+                }
+                flatBytes += vector.getFlatSizeInBytes();
             }
         }
         batches.add(new EncodedBatch(columns, rows.rows(), rows.rowCount()));

@@ -60,6 +60,20 @@ public record KeyDigests(long[] first, long @Nullable [] second, int size) {
         return computeHash(first[row], getSecond(row));
     }
 
+    public KeyDigests selectKey(int index) {
+        return new KeyDigests(new long[] {first[index]}, second == null ? null : new long[] {second[index]}, 1);
+    }
+
+    /** Returns whether these digests include the one at {@code index} of {@code keys}. */
+    public boolean containsKey(KeyDigests keys, int index) {
+        for (int row = 0; row < size; row++) {
+            if (first[row] == keys.first[index] && getSecond(row) == keys.getSecond(index)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Returns the digests as one or two columns, which {@link #of} accepts. */
     public List<Vector> toColumns() {
         Vector firstColumn = new LongVector(first, null, size);

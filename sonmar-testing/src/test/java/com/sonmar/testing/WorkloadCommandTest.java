@@ -53,6 +53,12 @@ class WorkloadCommandTest {
                 .containsPattern("commit p99: \\d+ ms\\R$");
     }
 
+    @Test
+    void tablesBenchmarkVerifiesItsRowCounts() {
+        assertThat(runCommand("bench tables --tables 10 --rate 200 --duration 500ms --heap 3GiB"))
+                .contains("10 tables created in ");
+    }
+
     private String runCommand(String command) {
         StringWriter output = new StringWriter();
         int exitStatus = Sonmar.createCommandLine()

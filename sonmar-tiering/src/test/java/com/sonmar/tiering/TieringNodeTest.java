@@ -8,6 +8,7 @@ import com.sonmar.archive.ArchiveFile;
 import com.sonmar.archive.ArchiveReader;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.LongVector;
+import com.sonmar.common.batch.VectorBuilder;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.Column;
@@ -15,8 +16,10 @@ import com.sonmar.common.schema.HiddenColumn;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Interval;
+import com.sonmar.common.type.Value;
 import com.sonmar.log.ReadRequest;
 import com.sonmar.log.ReadResult;
+import com.sonmar.log.entry.BucketRouter;
 import com.sonmar.metadata.ArchivePointer;
 import com.sonmar.metadata.LatestPins;
 import com.sonmar.metadata.Pin;
@@ -307,6 +310,38 @@ class TieringNodeTest {
                         .equals(fixture.getEndPositions().getFirst()));
         fixture.tierTable(idleTable);
         assertThat(fixture.readRows(fixture.readHead(idleTable), TABLE_COLUMNS)).hasSize(200);
+    }
+
+    @Test
+    void smallAndLargeEntriesKeepTheirOrderAndOffsets() {
+        fixture = new TieringFixture(directory, Map.of());
+        TableDefinition table = fixture.createTable(COLUMNS, List.of(0), 1);
+        Random random = new Random(1);
+        long[] offsets = new long[table.bucketCount()];
+        Map<Long, List<Object>> expectedRows = new HashMap<>();
+        for (long version = 0; version < 60; version++) {
+            LongVector ids = LongVector.of(
+                    random.longs(random.nextInt(3) == 0 ? 1000 : 10, 0, 1500).toArray());
+            int[] buckets = BucketRouter.getBucketsOfKeys(table, Batch.of(ids));
+            boolean[] deletes = new boolean[ids.size()];
+            for (int row = 0; row < ids.size(); row++) {
+                deletes[row] = random.nextInt(5) == 0;
+                expectedRows.put(ids.values()[row], List.of(ids.values()[row], version, offsets[buckets[row]]++));
+                if (deletes[row]) {
+                    expectedRows.remove(ids.values()[row]);
+                }
+            }
+            fixture.appendChanges(
+                    table, Batch.of(ids, VectorBuilder.repeat(Value.ofBigint(version), ids.size())), deletes);
+            if (version % 20 == 19) {
+                fixture.tierTable(table);
+            }
+        }
+
+        TableEntry head = fixture.readHead(table);
+        assertThat(fixture.readRows(head, List.of(0, 1, HiddenColumn.OFFSET.getIndex())))
+                .containsExactlyInAnyOrderElementsOf(expectedRows.values());
+        assertThat(fixture.archive.loadCoverage(head).offsets()).isEqualTo(offsets);
     }
 
     private void appendEvents(TableDefinition table, long firstId, int count) {

@@ -22,7 +22,7 @@ import org.roaringbitmap.RoaringBitmap;
  * A row group at a cut.
  *
  * @param bounds a block of rows that is outside one of them is skipped
- * @param keyRows if not null, the only rows that the scan needs; none of them is deleted
+ * @param keyRows if not null, the only rows that the scan needs; none of them is deleted or superseded
  * @param deletedRows the snapshot's deletion vector
  * @param marks the changes beyond the snapshot; those before {@code endPosition} apply
  */
@@ -94,7 +94,7 @@ record FileRun(
                     .map(row -> row - firstRow)
                     .filter(row -> row >= 0 && row < rowCount)
                     .toArray();
-            return new EncodedBatch(columns, rows, retainUnmarked(firstRow, rows, rows.length));
+            return new EncodedBatch(columns, rows, rows.length);
         }
         if (marks == null && !deletedRows.intersects(firstRow, (long) firstRow + rowCount)) {
             return new EncodedBatch(columns, null, rowCount);
@@ -105,9 +105,5 @@ record FileRun(
             hiddenRows.addSupersededRows(marks, endPosition);
         }
         return hiddenRows.selectVisibleRows(columns);
-    }
-
-    private int retainUnmarked(int firstRow, int[] rows, int count) {
-        return marks == null ? count : marks.retainVisible(firstRow, rows, count, endPosition);
     }
 }

@@ -50,14 +50,13 @@ public final class SplitReader {
         TableDefinition definition = table.definition();
         List<RowGroup> rowGroups = reader.listRowGroups(definition, file, bounds);
         RoaringBitmap deletedRows = reader.loadDeletedRows(file);
-        SupersessionMarks marks = changes == null || rowGroups.isEmpty() || changes.isEmpty()
+        KeyDigests keys = rowGroups.isEmpty() ? null : KeyDigests.listPoints(definition, bounds);
+        SupersessionMarks marks = changes == null || keys != null || rowGroups.isEmpty() || changes.isEmpty()
                 ? null
                 : locator.getMarks(definition, file, changes);
         long endPosition = changes == null ? 0 : changes.getEndPosition();
         List<LongBounds> blockBounds = LongBounds.listColumns(definition, bounds);
-        KeyDigests keys = rowGroups.isEmpty() ? null : KeyDigests.listPoints(definition, bounds);
-        RoaringBitmap keyRows =
-                keys == null ? null : RoaringBitmap.andNot(locator.findRows(definition, file, keys), deletedRows);
+        RoaringBitmap keyRows = keys == null ? null : findLiveRows(definition, file, keys, deletedRows, changes);
         List<RowRun> runs = rowGroups.stream()
                 .filter(rowGroup -> keyRows == null
                         || keyRows.intersects(rowGroup.firstRow(), (long) rowGroup.firstRow() + rowGroup.rowCount()))
@@ -68,5 +67,21 @@ public final class SplitReader {
                 runs,
                 new SplitReceipt.File(
                         file.path(), deletedRows.getLongCardinality(), changes == null ? null : changes.getRange()));
+    }
+
+    /** Searches the tail for each key that the file has, because the file's marks would first need all of the tail's keys. */
+    private RoaringBitmap findLiveRows(
+            TableDefinition table,
+            ArchiveFile file,
+            KeyDigests keys,
+            RoaringBitmap deletedRows,
+            @Nullable TailView changes) {
+        RoaringBitmap rows = new RoaringBitmap();
+        locator.matchKeys(table, file, keys, (index, row) -> {
+            if (!deletedRows.contains(row) && (changes == null || !changes.hasChange(keys.selectKey(index)))) {
+                rows.add(row);
+            }
+        });
+        return rows;
     }
 }

@@ -39,9 +39,10 @@ final class ColumnChunkWriter {
 
     private static final int MAX_STRING_DICTIONARY_SIZE = 1 << 16;
     private static final int SAMPLE_BYTES = 16 << 10;
-/** A whole page can shrink more than its sample. */
-private static final double MAX_COMPRESSED_SAMPLE_FRACTION = 0.9;
-private static final int MAX_BOUND_BYTES = 128;
+    /** A whole page can shrink more than its sample. */
+    private static final double MAX_COMPRESSED_SAMPLE_FRACTION = 0.9;
+
+    private static final int MAX_BOUND_BYTES = 128;
     private static final int INITIAL_PAGE_BYTES = 4096;
 
     private final Column column;
@@ -72,10 +73,13 @@ private static final int MAX_BOUND_BYTES = 128;
         byte[] dictionary = dictionaryPage.toBytes();
         byte[] data = dataPage.toBytes();
         byte[] storedDictionary = dictionarySize == 0 ? dictionary : Zstd.compress(dictionary, ZSTD_LEVEL);
-        boolean mayShrink = encoding == Encoding.PLAIN || data.length < 4 * (SAMPLE_BYTES + dictionary.length) || isSampleCompressible(data);
-byte[] storedData = mayShrink ? Zstd.compress(data, ZSTD_LEVEL) : data;
+        boolean mayShrink = encoding == Encoding.PLAIN
+                || data.length < 4 * (SAMPLE_BYTES + dictionary.length)
+                || isSampleCompressible(data);
+        byte[] storedData = mayShrink ? Zstd.compress(data, ZSTD_LEVEL) : data;
         long savedBytes = (long) dictionary.length + data.length - storedDictionary.length - storedData.length;
-        boolean isCompressed = mayShrink && savedBytes > (1 - MAX_COMPRESSED_FRACTION) * (dictionary.length + data.length);
+        boolean isCompressed =
+                mayShrink && savedBytes > (1 - MAX_COMPRESSED_FRACTION) * (dictionary.length + data.length);
         if (!isCompressed) {
             storedDictionary = dictionary;
             storedData = data;
@@ -115,9 +119,9 @@ byte[] storedData = mayShrink ? Zstd.compress(data, ZSTD_LEVEL) : data;
     }
 
     private static boolean isSampleCompressible(byte[] data) {
-byte[] sample = Arrays.copyOfRange(data, data.length / 2, data.length / 2 + SAMPLE_BYTES);
-return Zstd.compress(sample, ZSTD_LEVEL).length < MAX_COMPRESSED_SAMPLE_FRACTION * SAMPLE_BYTES;
-}
+        byte[] sample = Arrays.copyOfRange(data, data.length / 2, data.length / 2 + SAMPLE_BYTES);
+        return Zstd.compress(sample, ZSTD_LEVEL).length < MAX_COMPRESSED_SAMPLE_FRACTION * SAMPLE_BYTES;
+    }
 
     private Vector removeNulls(Vector vector) {
         boolean[] nulls = vector.nulls();
@@ -169,8 +173,7 @@ return Zstd.compress(sample, ZSTD_LEVEL).length < MAX_COMPRESSED_SAMPLE_FRACTION
         long deltaBytes = IntegerEncodings.estimateDeltaBytes(values.values(), values.size(), valueBytes * Byte.SIZE);
         // The largest power of two of entries with which a dictionary is smaller than the deltas.
         int bitWidth = 0;
-        while ((long) values.size() * (bitWidth + 1) / Byte.SIZE + ((long) valueBytes << (bitWidth + 1))
-                < deltaBytes) {
+        while ((long) values.size() * (bitWidth + 1) / Byte.SIZE + ((long) valueBytes << (bitWidth + 1)) < deltaBytes) {
             bitWidth++;
         }
         LongDictionary dictionary = bitWidth == 0 ? null : LongDictionary.encode(values, 1 << bitWidth, pool);
@@ -179,7 +182,7 @@ return Zstd.compress(sample, ZSTD_LEVEL).length < MAX_COMPRESSED_SAMPLE_FRACTION
         }
         encoding = Encoding.DELTA_BINARY_PACKED;
         dataPage.reserve(Math.toIntExact(deltaBytes + deltaBytes / 8));
-IntegerEncodings.writeDeltas(values.values(), values.size(), valueBytes * Byte.SIZE, dataPage);
+        IntegerEncodings.writeDeltas(values.values(), values.size(), valueBytes * Byte.SIZE, dataPage);
         return values;
     }
 

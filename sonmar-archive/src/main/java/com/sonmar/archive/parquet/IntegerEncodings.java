@@ -1,11 +1,11 @@
 package com.sonmar.archive.parquet;
 
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
-import java.lang.invoke.MethodHandles;
 import com.sonmar.common.codec.ByteSink;
 import com.sonmar.common.codec.Varints;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /** Parquet's encodings of integer sequences: bit packing, the RLE hybrid and DELTA_BINARY_PACKED. */
@@ -17,7 +17,7 @@ final class IntegerEncodings {
 
     private static final int BLOCKS_PER_SAMPLE = 16;
 
-private IntegerEncodings() {}
+    private IntegerEncodings() {}
 
     static int getBitWidth(long maxValue) {
         return Long.SIZE - Long.numberOfLeadingZeros(maxValue);
@@ -49,7 +49,10 @@ private IntegerEncodings() {}
         int next = start;
         if (bitWidth <= Byte.SIZE) {
             for (; next + Byte.SIZE <= end; next += Byte.SIZE, index += bitWidth) {
-                LONG.set(bytes, index, packFour(values, next, bitWidth) | packFour(values, next + 4, bitWidth) << (4 * bitWidth));
+                LONG.set(
+                        bytes,
+                        index,
+                        packFour(values, next, bitWidth) | packFour(values, next + 4, bitWidth) << (4 * bitWidth));
             }
         } else if (bitWidth < Short.SIZE) {
             for (; next + Byte.SIZE <= end; next += Byte.SIZE, index += bitWidth) {
@@ -77,7 +80,9 @@ private IntegerEncodings() {}
     }
 
     private static long packFour(long[] values, int start, int bitWidth) {
-        return values[start] | values[start + 1] << bitWidth | (values[start + 2] | values[start + 3] << bitWidth) << (2 * bitWidth);
+        return values[start]
+                | values[start + 1] << bitWidth
+                | (values[start + 2] | values[start + 3] << bitWidth) << (2 * bitWidth);
     }
 
     /**

@@ -1,8 +1,8 @@
 package com.sonmar.archive.parquet;
 
 import com.google.common.math.IntMath;
-import com.sonmar.common.batch.LongSummary;
 import com.sonmar.common.batch.ArrayPool;
+import com.sonmar.common.batch.LongSummary;
 import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.batch.VectorHashes;
 import java.util.Arrays;
@@ -18,12 +18,13 @@ record LongDictionary(LongVector entries, long[] indexes) {
         long[] values = vector.values();
         long[] entries = new long[Math.min(maxEntryCount, SAMPLE_SIZE)];
         long[] indexes = pool.getScratchLongs(vector.size());
-        // Open addressing; a slot holds an entry index plus one. Values of a narrow range never collide in their low bits.
+        // Open addressing; a slot holds an entry index plus one. Values of a narrow range never collide in their low
+        // bits.
         int hashedSlotCount = Integer.highestOneBit(maxEntryCount + 1) * 4;
-LongSummary summary = LongSummary.of(vector);
-long range = summary.max() - summary.min();
-boolean isDense = range >= 0 && range < Math.max(hashedSlotCount, vector.size());
-int slotCount = isDense ? IntMath.ceilingPowerOfTwo((int) range + 1) : hashedSlotCount;
+        LongSummary summary = LongSummary.of(vector);
+        long range = summary.max() - summary.min();
+        boolean isDense = range >= 0 && range < Math.max(hashedSlotCount, vector.size());
+        int slotCount = isDense ? IntMath.ceilingPowerOfTwo((int) range + 1) : hashedSlotCount;
         int[] slots = pool.getScratchInts(slotCount);
         Arrays.fill(slots, 0, slotCount, 0);
         int mask = slotCount - 1;

@@ -13,11 +13,14 @@ import com.sonmar.benchmark.load.MeasuredInterval;
 import com.sonmar.benchmark.target.ClusterMonitor;
 import com.sonmar.benchmark.target.SonmarTarget;
 import com.sonmar.benchmark.target.TemporaryCluster;
+import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.concurrent.TaskGroup;
 import com.sonmar.union.Cut;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
@@ -55,13 +58,17 @@ public final class TablesBenchmark {
         double diskBytes = BASE_DISK_BYTES
                 + DISK_BYTES_PER_ROW
                         * options.rowsPerSecond
-                        * options.duration.multipliedBy(4).toSeconds();
+                        * options.duration.multipliedBy(5).toSeconds();
         try (TemporaryCluster cluster =
                         TemporaryCluster.startCluster(clusterOptions, diskBytes, MEMORY_BYTES, console);
                 SonmarTarget target = new SonmarTarget(cluster, console)) {
             target.createTable(Table.EVENTS);
             double singleP99 = measurePhase(cluster, target, 0);
-            double creationSeconds = createTables(target);
+            console.printLine("%nWhile the other tables are created");
+            Future<Double> creation =
+                    CompletableFuture.supplyAsync(() -> createTables(target), Thread::startVirtualThread);
+            measureInterval(cluster, target, 0);
+            double creationSeconds = Futures.getResult(creation);
             double p99 = measurePhase(cluster, target, options.tableCount);
             checkRowCounts(target);
             if (wrongAnswerCount.get() > 0) {

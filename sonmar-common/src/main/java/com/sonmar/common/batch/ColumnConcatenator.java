@@ -12,10 +12,10 @@ public final class ColumnConcatenator {
     /** Returns {@code column} of all {@code batches}. The vector is valid until the next call. */
     public Vector readColumn(List<EncodedBatch> batches, int column, DataType type) {
         int rowCount = Math.toIntExact(EncodedBatch.countRows(batches));
-if (type.getRepresentation() == Representation.BYTES && batches.size() > 1) {
-return readBinaryColumn(batches, column, type, rowCount);
-}
-if (type.getRepresentation() != Representation.LONG) {
+        if (type.getRepresentation() == Representation.BYTES && batches.size() > 1) {
+            return readBinaryColumn(batches, column, type, rowCount);
+        }
+        if (type.getRepresentation() != Representation.LONG) {
             ArrayPool allocator = ArrayPool.createAllocating();
             List<Batch> parts = batches.stream()
                     .map(batch -> Batch.of(batch.decodeColumn(column, allocator)))
@@ -36,15 +36,17 @@ if (type.getRepresentation() != Representation.LONG) {
             pool.releaseArrays();
         }
         return new LongVector(values, nulls, rowCount);
-}
+    }
 
-private Vector readBinaryColumn(List<EncodedBatch> batches, int column, DataType type, int rowCount) {
-Vector first = batches.getFirst().decodeColumn(column, pool);
-VectorBuilder builder = first instanceof DictionaryVector ? VectorBuilder.createWithDictionary(type, rowCount) : new VectorBuilder(type, rowCount);
-for (int index = 0; index < batches.size(); index++) {
-builder.appendAll(index == 0 ? first : batches.get(index).decodeColumn(column, pool));
-pool.releaseArrays();
-}
-return builder.build();
-}
+    private Vector readBinaryColumn(List<EncodedBatch> batches, int column, DataType type, int rowCount) {
+        Vector first = batches.getFirst().decodeColumn(column, pool);
+        VectorBuilder builder = first instanceof DictionaryVector
+                ? VectorBuilder.createWithDictionary(type, rowCount)
+                : new VectorBuilder(type, rowCount);
+        for (int index = 0; index < batches.size(); index++) {
+            builder.appendAll(index == 0 ? first : batches.get(index).decodeColumn(column, pool));
+            pool.releaseArrays();
+        }
+        return builder.build();
+    }
 }

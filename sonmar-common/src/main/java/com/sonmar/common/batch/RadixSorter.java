@@ -10,7 +10,7 @@ public final class RadixSorter {
     /** Returns the row indexes in ascending order of {@code column}, with nulls last. Only the nulls lose their input order. */
     public static int[] sortRows(LongVector column) {
         int[] order = new int[column.size()];
-        
+
         int count = 0;
         int nullStart = order.length;
         long min = Long.MAX_VALUE;
@@ -24,52 +24,52 @@ public final class RadixSorter {
                 isSorted &= key >= max;
                 min = Math.min(min, key);
                 max = Math.max(max, key);
-                
+
                 order[count++] = row;
             }
         }
         if (isSorted) {
-return order;
-}
-int keyBits = Long.SIZE - Long.numberOfLeadingZeros(max - min);
-int rowBits = Integer.SIZE - Integer.numberOfLeadingZeros(order.length);
-long[] scratch = new long[count];
-// An element has a row in its low bits, and above it as many bits of the row's key as fit.
-for (int keyShift = 0; keyShift < keyBits; keyShift += Long.SIZE - rowBits) {
-for (int i = 0; i < count; i++) {
-scratch[i] = (column.values()[order[i]] - min) >>> keyShift << rowBits | order[i];
-}
-scratch = sortElements(scratch, rowBits, Math.min(Long.SIZE, rowBits + keyBits - keyShift));
-for (int i = 0; i < count; i++) {
-order[i] = (int) (scratch[i] & ~(-1L << rowBits));
-}
-}
-return order;
-}
+            return order;
+        }
+        int keyBits = Long.SIZE - Long.numberOfLeadingZeros(max - min);
+        int rowBits = Integer.SIZE - Integer.numberOfLeadingZeros(order.length);
+        long[] scratch = new long[count];
+        // An element has a row in its low bits, and above it as many bits of the row's key as fit.
+        for (int keyShift = 0; keyShift < keyBits; keyShift += Long.SIZE - rowBits) {
+            for (int i = 0; i < count; i++) {
+                scratch[i] = (column.values()[order[i]] - min) >>> keyShift << rowBits | order[i];
+            }
+            scratch = sortElements(scratch, rowBits, Math.min(Long.SIZE, rowBits + keyBits - keyShift));
+            for (int i = 0; i < count; i++) {
+                order[i] = (int) (scratch[i] & ~(-1L << rowBits));
+            }
+        }
+        return order;
+    }
 
     /** Sorts by the bits from {@code startBit} to {@code endBit}, above which all are zero. It overwrites {@code input}. */
-private static long[] sortElements(long[] input, int startBit, int endBit) {
-long[] elements = input;
-long[] nextElements = new long[input.length];
-for (int shift = startBit; shift < endBit; shift += DIGIT_BITS) {
-sortByDigit(elements, shift, nextElements);
-long[] previousElements = elements;
-elements = nextElements;
-nextElements = previousElements;
-}
-return elements;
-}
+    private static long[] sortElements(long[] input, int startBit, int endBit) {
+        long[] elements = input;
+        long[] nextElements = new long[input.length];
+        for (int shift = startBit; shift < endBit; shift += DIGIT_BITS) {
+            sortByDigit(elements, shift, nextElements);
+            long[] previousElements = elements;
+            elements = nextElements;
+            nextElements = previousElements;
+        }
+        return elements;
+    }
 
-private static void sortByDigit(long[] elements, int shift, long[] output) {
-int[] starts = new int[DIGIT_MASK + 2];
-for (long element : elements) {
-starts[((int) (element >>> shift) & DIGIT_MASK) + 1]++;
-}
-for (int digit = 1; digit < starts.length; digit++) {
-starts[digit] += starts[digit - 1];
-}
-for (long element : elements) {
-output[starts[(int) (element >>> shift) & DIGIT_MASK]++] = element;
-}
-}
+    private static void sortByDigit(long[] elements, int shift, long[] output) {
+        int[] starts = new int[DIGIT_MASK + 2];
+        for (long element : elements) {
+            starts[((int) (element >>> shift) & DIGIT_MASK) + 1]++;
+        }
+        for (int digit = 1; digit < starts.length; digit++) {
+            starts[digit] += starts[digit - 1];
+        }
+        for (long element : elements) {
+            output[starts[(int) (element >>> shift) & DIGIT_MASK]++] = element;
+        }
+    }
 }

@@ -49,8 +49,10 @@ public final class DictionaryEncoder {
         int[] entriesBySourceIndex = new int[source.dictionary().size()];
         Arrays.fill(entriesBySourceIndex, ABSENT);
         int row = 0;
-for (int unusedCount = entriesBySourceIndex.length; row < source.size() && (unusedCount > 0 || nulls != null); row++) {
-if (nulls != null && nulls[row]) {
+        for (int unusedCount = entriesBySourceIndex.length;
+                row < source.size() && (unusedCount > 0 || nulls != null);
+                row++) {
+            if (nulls != null && nulls[row]) {
                 continue;
             }
             int entry = entriesBySourceIndex[sourceIndexes[row]];
@@ -60,13 +62,13 @@ if (nulls != null && nulls[row]) {
                     return false;
                 }
                 entriesBySourceIndex[sourceIndexes[row]] = entry;
-unusedCount--;
-}
-indexes[row] = entry;
-}
-for (; row < source.size(); row++) {
-indexes[row] = entriesBySourceIndex[sourceIndexes[row]];
-}
+                unusedCount--;
+            }
+            indexes[row] = entry;
+        }
+        for (; row < source.size(); row++) {
+            indexes[row] = entriesBySourceIndex[sourceIndexes[row]];
+        }
         return true;
     }
 }

@@ -1,6 +1,7 @@
 package com.sonmar.union.tail;
 
 import com.sonmar.common.batch.ArrayPool;
+import com.sonmar.common.batch.DictionaryVector;
 import com.sonmar.common.batch.EncodedColumn;
 import com.sonmar.common.batch.LongSummary;
 import com.sonmar.common.batch.LongVector;
@@ -53,7 +54,13 @@ final class SealedChunk implements TailChunk {
         VectorCodec.write(chunk.startOffsets(), VectorCodec.Layout.CANONICAL, sink);
         for (int column = 0; column < columns.size(); column++) {
             columnOffsets[column] = sink.size();
-            VectorCodec.write(columns.get(column), VectorCodec.Layout.CANONICAL, sink);
+            // A change reads its key's previous version from any earlier chunk, which must not decompress a whole
+            // column.
+            boolean compressesText = !table.isKeyed() && !(columns.get(column) instanceof DictionaryVector);
+            VectorCodec.write(
+                    columns.get(column),
+                    compressesText ? VectorCodec.Layout.CANONICAL : VectorCodec.Layout.TRANSIENT,
+                    sink);
         }
         data = memory.allocateImmutable(sink.reserve(0).array(), sink.size()).asByteBuffer();
     }

@@ -7,6 +7,7 @@ import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BinarySearch;
 import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.batch.Vector;
+import com.sonmar.common.collect.Transforms;
 import com.sonmar.common.schema.LongBounds;
 import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.common.schema.TableDefinition;
@@ -68,7 +69,11 @@ public final class TailView implements KeyChangeLog {
 
     /** Returns, in log order, the runs that may have rows within {@code bounds}. */
     public List<? extends RowRun> getRuns(ScanBounds bounds) {
-        return getPieces(range.start(), range.end(), bounds);
+        return getPieces(
+                range.start(),
+                range.end(),
+                LongBounds.listColumns(table, bounds),
+                KeyDigests.listPoints(table, bounds));
     }
 
     /** Returns true only if the range has no change of this table. */
@@ -131,19 +136,25 @@ public final class TailView implements KeyChangeLog {
 
     @Override
     public void forEachKeyChange(long startPosition, long endPosition, Consumer<KeyChanges> consumer) {
-        for (TailPiece piece : getPieces(startPosition, endPosition, ScanBounds.ALL)) {
+        for (TailPiece piece : getPieces(startPosition, endPosition, List.of(), null)) {
             LongVector positions = (LongVector) piece.readChanges(TailChunk.POSITION_COLUMN);
-            List<Vector> keys = TailChunk.getDigestColumns(table).stream()
-                    .map(piece::readChanges)
-                    .toList();
-            consumer.accept(new KeyChanges(KeyDigests.of(new Batch(keys, positions.size())), positions.values()));
+            consumer.accept(new KeyChanges(readKeys(piece), positions.values()));
         }
     }
 
-    private List<TailPiece> getPieces(long start, long end, ScanBounds bounds) {
+    /** Returns whether the range changes the one key in {@code key}. It reads only the chunks that may have it. */
+    public boolean hasChange(KeyDigests key) {
+        return getPieces(range.start(), range.end(), List.of(), key).stream()
+                .anyMatch(piece -> readKeys(piece).containsKey(key, 0));
+    }
+
+    private KeyDigests readKeys(TailPiece piece) {
+        List<Vector> columns = Transforms.mapList(TailChunk.getDigestColumns(table), piece::readChanges);
+        return KeyDigests.of(new Batch(columns, columns.getFirst().size()));
+    }
+
+    private List<TailPiece> getPieces(long start, long end, List<LongBounds> columnBounds, @Nullable KeyDigests keys) {
         List<TailPiece> pieces = new ArrayList<>();
-        List<LongBounds> columnBounds = LongBounds.listColumns(table, bounds);
-        KeyDigests keys = KeyDigests.listPoints(table, bounds);
         for (int index = findFirstChunk(start); index <= sealedChunks.size(); index++) {
             TailChunk chunk = index < sealedChunks.size() ? sealedChunks.get(index) : openChunk;
             if (chunk == null || chunk.getFirstPosition() >= end) {

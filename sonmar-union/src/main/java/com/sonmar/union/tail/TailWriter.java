@@ -15,6 +15,7 @@ import com.sonmar.keyed.PartitionedKeyIndex;
 import com.sonmar.keyed.SupersessionMarks;
 import com.sonmar.log.entry.RowChanges;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -121,15 +122,17 @@ final class TailWriter {
     }
 
     private void appendColumns(long position, Batch rows, int[] entryBuckets, int firstEntryRow) {
-        VectorBuilder positions = openColumns.get(TailChunk.POSITION_COLUMN);
-        VectorBuilder buckets = openColumns.get(TailChunk.BUCKET_COLUMN);
-        VectorBuilder offsets = openColumns.get(TailChunk.OFFSET_COLUMN);
-        for (int row = 0; row < rows.rowCount(); row++) {
-            int bucket = entryBuckets[firstEntryRow + row];
-            positions.appendLong(position);
-            buckets.appendLong(bucket);
-            offsets.appendLong(nextOffsets[bucket / shardCount]++);
+        long[] values = new long[rows.rowCount()];
+        Arrays.fill(values, position);
+        openColumns.get(TailChunk.POSITION_COLUMN).appendAll(LongVector.of(values));
+        for (int row = 0; row < values.length; row++) {
+            values[row] = entryBuckets[firstEntryRow + row];
         }
+        openColumns.get(TailChunk.BUCKET_COLUMN).appendAll(LongVector.of(values));
+        for (int row = 0; row < values.length; row++) {
+            values[row] = nextOffsets[entryBuckets[firstEntryRow + row] / shardCount]++;
+        }
+        openColumns.get(TailChunk.OFFSET_COLUMN).appendAll(LongVector.of(values));
 
         for (int column = 0; column < rows.columns().size(); column++) {
             openColumns.get(TailChunk.FIRST_TABLE_COLUMN + column).appendAll(rows.getColumn(column));

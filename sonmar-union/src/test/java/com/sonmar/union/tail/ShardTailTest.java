@@ -15,6 +15,7 @@ import com.sonmar.common.type.ByteString;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.TypeKind;
 import com.sonmar.common.type.Value;
+import com.sonmar.keyed.KeyDigests;
 import com.sonmar.log.AppendRequest;
 import com.sonmar.log.InMemoryLogClient;
 import com.sonmar.log.entry.RowChanges;
@@ -147,6 +148,8 @@ class ShardTailTest {
                         versions.isEmpty() || versions.getLast().isDelete()
                                 ? List.of()
                                 : List.of(versions.getLast().value()));
+        assertThat(view.hasChange(KeyDigests.of(Batch.of(VectorBuilder.repeat(point, 1)))))
+                .isEqualTo(!versions.isEmpty());
         assertThat(runs.size()).as("chunks read for one of %d keys", keyCount).isLessThanOrEqualTo(versions.size() + 3);
     }
 
