@@ -18,6 +18,7 @@ import com.sonmar.keyed.KeyChanges;
 import com.sonmar.keyed.KeyLocator;
 import com.sonmar.keyed.KeyRanges;
 import com.sonmar.metadata.TableEntry;
+import com.sonmar.union.tail.RemovedRows;
 import com.sonmar.union.tail.TailChanges;
 import com.sonmar.union.tail.TailStore;
 import com.sonmar.union.tail.TailView;
@@ -131,8 +132,12 @@ public final class ChangeReader {
         try (TaskGroup tasks = new TaskGroup(MAX_CONCURRENT_FILE_COUNT)) {
             for (TailChanges changes : shards) {
                 if (filesByShard.get(changes.getShard()) instanceof List<ArchiveFile> files) {
-                    tasks.submit(() -> files.forEach(file ->
-                            readRows(definition, file, findLiveRows(definition, file, changes), columns, versions)));
+                    tasks.submit(() -> {
+                        RemovedRows removedRows = new RemovedRows(definition, columns, changes.getShard());
+                        files.forEach(file -> readRows(
+                                definition, file, findLiveRows(definition, file, changes), columns, removedRows));
+                        versions.addAll(removedRows.finishBatches());
+                    });
                 }
             }
             tasks.awaitCompletion();
@@ -158,7 +163,7 @@ public final class ChangeReader {
             ArchiveFile file,
             NavigableMap<Integer, Long> positionsByRow,
             List<Integer> columns,
-            Collection<EncodedBatch> output) {
+            RemovedRows output) {
         if (positionsByRow.isEmpty()) {
             return;
         }
@@ -177,15 +182,14 @@ public final class ChangeReader {
                 int[] rows = matches.keySet().stream()
                         .mapToInt(row -> row - firstRow)
                         .toArray();
-                output.add(TailChanges.createRemovals(
+                output.addVersions(
                         new EncodedBatch(
                                 blocks.stream()
                                         .map(column -> column.getBlock(block, rowCount))
                                         .toList(),
                                 rows,
                                 rows.length),
-                        file.shard(),
-                        Longs.toArray(matches.values())));
+                        Longs.toArray(matches.values()));
                 matches.clear();
             }
         }

@@ -34,6 +34,10 @@ final class SealedChunk implements TailChunk {
     private final int timeColumn;
     private final @Nullable TimeSummary times;
 
+    /** Keeps the compiler from removing the loads of {@link #prefetchRow}. */
+    @SuppressWarnings("unused")
+    private int prefetchedSum;
+
     SealedChunk(OpenChunk chunk, TableDefinition table, SpillableMemory memory) {
         Integer timeColumn = table.timeColumn();
         List<Vector> columns = chunk.storedColumns().columns();
@@ -116,6 +120,19 @@ final class SealedChunk implements TailChunk {
             }
         }
         return rows;
+    }
+
+    /** Loads each column's header, and the byte at which evenly packed values would have {@code row}. */
+    @Override
+    public void prefetchRow(int row) {
+        int sum = 0;
+        int end = data.limit();
+        for (int column = columnOffsets.length - 1; column >= 0; column--) {
+            int start = columnOffsets[column];
+            sum += data.get(start) + data.get(start + (int) ((long) (end - start) * row / CAPACITY));
+            end = start;
+        }
+        prefetchedSum = sum;
     }
 
     @Override

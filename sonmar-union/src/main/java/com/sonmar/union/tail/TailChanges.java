@@ -60,14 +60,6 @@ public final class TailChanges {
         removePreviousRows(chunks);
     }
 
-    /** Returns {@code versions} with the shard and the position of the change that removes each. */
-    public static EncodedBatch createRemovals(EncodedBatch versions, int shard, long[] positions) {
-        List<Vector> vectors = new ArrayList<>(versions.decodeRows().columns());
-        vectors.add(repeatShard(shard, positions.length));
-        vectors.add(LongVector.of(positions));
-        return EncodedBatch.of(new Batch(vectors, positions.length));
-    }
-
     public int getShard() {
         return tail.shard();
     }
@@ -127,37 +119,42 @@ public final class TailChanges {
 
     private void removePreviousRows(List<TailChunk> chunks) {
         long[] sortedRows = previousRows.build().sorted().toArray();
+        RemovedRows removedRows = new RemovedRows(table, columns, tail.shard());
         for (int start = 0; start < sortedRows.length; ) {
             int index = (int) (sortedRows[start] / TailChunk.CAPACITY);
             int end = BinarySearch.findPartitionPoint(
                     start, sortedRows.length, next -> sortedRows[next] / TailChunk.CAPACITY == index);
             TailChunk chunk = chunks.get(index);
-            int[] versions = selectVersions(
-                    chunk,
-                    Arrays.stream(sortedRows, start, end)
-                            .mapToInt(row -> (int) (row % TailChunk.CAPACITY))
-                            .toArray());
+            int[] candidates = new int[end - start];
+            for (int candidate = 0; candidate < candidates.length; candidate++) {
+                candidates[candidate] = (int) (sortedRows[start + candidate] % TailChunk.CAPACITY);
+            }
+            chunk.prefetchRow(candidates[0]);
+            int[] versions = selectVersions(chunk, candidates);
             if (versions.length > 0) {
-                rows.removed()
-                        .add(createRemovals(
-                                new EncodedBatch(chunk.getScanColumns(columns), versions, versions.length),
-                                tail.shard(),
-                                Arrays.stream(versions)
-                                        .mapToLong(requireNonNull(chunk.marks())::getPosition)
-                                        .toArray()));
+                SupersessionMarks marks = requireNonNull(chunk.marks());
+                long[] positions = new long[versions.length];
+                Arrays.setAll(positions, version -> marks.getPosition(versions[version]));
+                removedRows.addVersions(
+                        new EncodedBatch(chunk.getScanColumns(columns), versions, versions.length), positions);
             }
             start = end;
         }
+        rows.removed().addAll(removedRows.finishBatches());
     }
 
     /** Returns those of {@code candidates} that are visible at some cut. */
     private static int[] selectVersions(TailChunk chunk, int[] candidates) {
         SupersessionMarks marks = requireNonNull(chunk.marks());
         long[] positions = readLongs(chunk, TailChunk.POSITION_COLUMN, candidates);
-        return IntStream.range(0, candidates.length)
-                .filter(index -> marks.getPosition(candidates[index]) != positions[index])
-                .map(index -> candidates[index])
-                .toArray();
+        int[] versions = new int[candidates.length];
+        int count = 0;
+        for (int index = 0; index < candidates.length; index++) {
+            if (marks.getPosition(candidates[index]) != positions[index]) {
+                versions[count++] = candidates[index];
+            }
+        }
+        return Arrays.copyOf(versions, count);
     }
 
     private static long[] readLongs(TailChunk chunk, int storedColumn, int[] selected) {
@@ -168,7 +165,7 @@ public final class TailChanges {
         return chunk.getColumn(storedColumn).decodeRows(selected, selected.length, ArrayPool.createAllocating());
     }
 
-    private static Vector repeatShard(int shard, int count) {
+    static Vector repeatShard(int shard, int count) {
         long[] shards = new long[count];
         Arrays.fill(shards, shard);
         return LongVector.of(shards);

@@ -47,6 +47,9 @@ sealed interface TailChunk permits OpenChunk, SealedChunk {
     /** Returns a new array of the ascending rows that may be within all {@code bounds}, or null if any row may be. */
     int @Nullable [] findCandidateRows(List<LongBounds> bounds);
 
+    /** Prepares for reading all columns of {@code row}, so that their cache misses overlap. */
+    default void prefetchRow(int row) {}
+
     /** Returns false only if no change has one of {@code keys}. */
     boolean mayContainAny(KeyDigests keys);
 
