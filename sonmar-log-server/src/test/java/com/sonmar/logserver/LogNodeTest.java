@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -99,12 +100,17 @@ class LogNodeTest {
     void listsTheTablesOfOpenAndSealedEpochs() {
         Futures.getResult(client.append(AppendRequest.of(0, 5, 0, new byte[1], 1)));
         Futures.getResult(client.append(AppendRequest.of(0, 6, 0, new byte[1], 1)));
-        cluster.stopNode("log-0");
+        for (long tableId = 10; tableId < 30; tableId++) {
+            Futures.getResult(client.append(AppendRequest.of(2, tableId, 0, new byte[500_000], 1)));
+        }
+        NODE_NAMES.forEach(cluster::stopNode);
+        startNodes(NODE_NAMES);
         Futures.getResult(client.append(AppendRequest.of(0, 7, 0, new byte[1], 1)));
         Futures.getResult(client.trim(0, 1));
 
         TableActivity activity = TableActivity.createEmpty(SHARD_COUNT).readNewEntries(client);
 
+        assertThat(LongStream.range(10, 30)).allMatch(tableId -> activity.mayHaveEntries(tableId, 2, 0));
         assertThat(activity.mayHaveEntries(5, 0, 0)).isTrue();
         assertThat(activity.mayHaveEntries(5, 0, 1)).isFalse();
         assertThat(activity.mayHaveEntries(6, 0, 1)).isTrue();

@@ -138,7 +138,8 @@ public final class VectorCodec {
         var _ = new PackedLongs(buffer, size);
         int length = buffer.getInt();
         buffer.position(buffer.position() + length);
-        Supplier<EncodedColumn> decompressed = Suppliers.memoize(() -> EncodedColumn.of(readPlainBytes(column, readNulls(nullBits, null, size, ArrayPool.createAllocating()), size)));
+        Supplier<EncodedColumn> decompressed = Suppliers.memoize(() -> EncodedColumn.of(
+                readPlainBytes(column, readNulls(nullBits, null, size, ArrayPool.createAllocating()), size)));
         return (rows, count, pool) -> decompressed.get().decodeRows(rows, count, pool);
     }
 

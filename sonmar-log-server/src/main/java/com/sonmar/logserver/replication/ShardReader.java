@@ -14,6 +14,7 @@ import com.sonmar.logserver.wal.EntryKey;
 import com.sonmar.logserver.wal.LogKind;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -68,11 +69,19 @@ public final class ShardReader {
                 past.map(SealedEpoch::number).orElse(record.epoch().number()),
                 fromPosition);
         EpochLog log = store.findLog(firstKey);
-        if (log == null || fromPosition >= endPosition || !log.hasEntry(fromPosition)) {
-            throw SqlState.CANNOT_CONNECT_NOW.toException("this node has no committed copy of %s", firstKey);
+        CompletableFuture<TableListing> result = new CompletableFuture<>();
+        if (log == null) {
+            result.complete(new TableListing(Map.of(), fromPosition));
+        } else {
+            log.listTables(
+                    fromPosition, Math.min(endPosition, fromPosition + MAX_LISTED_ENTRY_COUNT), result::complete);
         }
-        return CompletableFuture.completedFuture(
-                log.listTables(fromPosition, Math.min(endPosition, fromPosition + MAX_LISTED_ENTRY_COUNT)));
+        return result.thenApply(listing -> {
+            if (listing.nextPosition() == fromPosition) {
+                throw SqlState.CANNOT_CONNECT_NOW.toException("this node has no committed copy of %s", firstKey);
+            }
+            return listing;
+        });
     }
 
     private static void checkNotTrimmed(ShardRecord record, long position) {

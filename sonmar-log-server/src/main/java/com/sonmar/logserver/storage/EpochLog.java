@@ -219,11 +219,15 @@ public final class EpochLog {
                 });
     }
 
-    /** Lists the tables of the entries from {@code fromPosition} to {@code endPosition} or the first missing one. */
-    public TableListing listTables(long fromPosition, long endPosition) {
+    /** Like {@link #readEntries}, for only the tables of the entries. */
+    public void listTables(long fromPosition, long endPosition, Consumer<TableListing> callback) {
+        if (!isTableKnown(fromPosition) && index.findUnverifiedSegment(fromPosition) instanceof Integer segmentId) {
+            wal.runAfterVerification(segmentId, () -> listTables(fromPosition, endPosition, callback));
+            return;
+        }
         Map<Integer, Long> endsByTableHash = new HashMap<>();
         long position = fromPosition;
-        for (; position < endPosition && hasEntry(position); position++) {
+        for (; position < endPosition && isTableKnown(position); position++) {
             byte[] entry = unsyncedEntries.get(position);
             endsByTableHash.put(
                     entry == null
@@ -231,7 +235,11 @@ public final class EpochLog {
                             : Long.hashCode(EntryCodec.decodeHeader(entry).tableId()),
                     position + 1);
         }
-        return new TableListing(endsByTableHash, position);
+        callback.accept(new TableListing(endsByTableHash, position));
+    }
+
+    private boolean isTableKnown(long position) {
+        return unsyncedEntries.containsKey(position) || index.findLocation(position) != null;
     }
 
     /** The gap makes the node copy the entry again. A segment that was reclaimed during the read is not corrupt. */

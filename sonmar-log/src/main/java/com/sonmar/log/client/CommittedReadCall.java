@@ -1,12 +1,12 @@
 package com.sonmar.log.client;
 
-import java.time.Duration;
-import com.sonmar.rpc.RpcMethod;
-import java.util.concurrent.CompletableFuture;
 import com.google.common.collect.Comparators;
 import com.sonmar.log.protocol.Replica;
 import com.sonmar.log.protocol.ShardRecord;
+import com.sonmar.rpc.RpcMethod;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** Reads from the leader. Any holder can serve a sealed epoch, so retries of such a read rotate through them. */
 abstract class CommittedReadCall<T> extends ShardCall<T, T> {
@@ -21,7 +21,8 @@ abstract class CommittedReadCall<T> extends ShardCall<T, T> {
     }
 
     /** Sends one attempt, which takes at most {@code maxTimeout}, to a node that may have {@code fromPosition}. */
-    final <Q, R> CompletableFuture<R> callHolder(ShardRecord record, long fromPosition, RpcMethod<Q, R> method, Q request, Duration maxTimeout) {
+    final <Q, R> CompletableFuture<R> callHolder(
+            ShardRecord record, long fromPosition, RpcMethod<Q, R> method, Q request, Duration maxTimeout) {
         Replica target = record.epoch().getLeader();
         Duration timeout = maxTimeout;
         if (fromPosition < record.epoch().startPosition()) {

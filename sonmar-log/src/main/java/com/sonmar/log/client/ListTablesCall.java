@@ -16,9 +16,6 @@ final class ListTablesCall extends CommittedReadCall<TableListing> {
 
     @Override
     CompletableFuture<TableListing> sendAttempt(ShardRecord record) {
-        return callHolder(record, request.fromPosition(),
-                        ClientProtocol.LIST_TABLES,
-                        request,
-                        ATTEMPT_TIMEOUT);
+        return callHolder(record, request.fromPosition(), ClientProtocol.LIST_TABLES, request, ATTEMPT_TIMEOUT);
     }
 }

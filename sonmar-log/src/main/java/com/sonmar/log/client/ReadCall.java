@@ -7,7 +7,6 @@ import com.sonmar.log.ReadResult;
 import com.sonmar.log.protocol.ClientProtocol;
 import com.sonmar.log.protocol.EntryCodec;
 import com.sonmar.log.protocol.EntryHeader;
-import com.sonmar.log.protocol.Replica;
 import com.sonmar.log.protocol.ShardRecord;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -30,7 +29,7 @@ final class ReadCall extends CommittedReadCall<ReadResult> {
 
     @Override
     CompletableFuture<ReadResult> sendAttempt(ShardRecord record) {
-        
+
         long elapsedNanos = context.loop().getNanos() - startNanos;
         Duration maxWait = Duration.ofNanos(Math.max(0, request.maxWait().toNanos() - elapsedNanos));
         var attempt = new ReadRequest(shard, request.fromPosition(), request.tableId(), request.maxBytes(), maxWait);
