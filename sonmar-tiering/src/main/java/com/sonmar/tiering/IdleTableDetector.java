@@ -13,7 +13,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 
-/** Finds the tables that have no entries beyond their archive, with no remote call for each. Thread-safe. */
+/** Finds the unpaused tables that have no entries beyond their archive, with no remote call for each. Thread-safe. */
 final class IdleTableDetector {
     private final Archive archive;
     private final RecentValue<Observation> observations;
@@ -49,6 +49,9 @@ final class IdleTableDetector {
 
     /** A damaged offsets file must not stop the other tables from advancing. */
     private boolean isIdle(TableEntry table, TableActivity activity) {
+        if (table.tieringPaused()) {
+            return false;
+        }
         long tableId = table.definition().id();
         try {
             return !activity.mayHaveEntries(tableId, table.startPositions())
