@@ -45,6 +45,27 @@ of three alternating runs:
 | 15% | 1% | 6.1 ns | 2.6 ns |
 | 0 | 45% | 7.5 ns | 2.3 ns |
 
+## With views
+
+A view needs the version that each change removes. In a long tail each of those is in another chunk, so it became a batch of its own, waited for one cache miss after another,
+and decompressed 8,192 values of each text column without a dictionary. At 3.6M changes, reading them was 7% of the workers' CPU time, and the item that had grown most.
+
+Thread CPU time a change on a busy machine, with 3M changes in one shard, half of which replace a random earlier key. Three alternating runs, and one with the text column:
+
+| µs a change | Applying it | Reading it for a view | Reading, with a text column |
+| --- | --- | --- | --- |
+| Before | 1.07, 0.85, 0.68 | 4.3, 3.5, 2.6 | 59 |
+| Batched index probes; chunks keep their dictionaries, and keyed ones do not compress text | 0.62, 0.52, 0.48 | 3.2, 2.9, 2.2 | |
+| Also a prefetch of the row, and 1 batch in place of 101 | 0.75, 0.43, 0.47 | 3.0, 1.7, 1.8 | 7.4 |
+
+With the text column, a change takes 61 bytes in place of 49.
+
+A key lookup applied the whole tail to each file that it was the first to use. It now searches only the chunks whose Bloom filters admit its key. That was not timed.
+
+One run of `bench long-tail --scale 0.002 --order-factor 100 --fill import --query-rate 48 --analysts 0 --pause 150s --restart-worker --heap 7GiB` on the same machine, with only the batched probes,
+reached 4.3M changes. The p99 was 216 ms, and 291 ms with no failure after the restart, where 56% of panels timed out before views. Tiering caught up at 5.6 times the ingest rate, and
+40 checked answers were right. The cluster was not warm when the short tail was measured, so the run gives no ratio.
+
 ## Left
 
 The heap for replies follows the number of tails that catch up at once, so hundreds of lagging tables on one worker are not bounded.

@@ -33,8 +33,27 @@ We expected compaction's rewriting to matter. It does not, since a busy table's 
 
 A fifth of a first catch-up's CPU time is JIT compilation, and 8% is first accesses to native memory.
 
+## Entries straight to the writer, and batched probes
+
+These figures are from a busy machine, where runs differ by a fifth. One JVM had a tiering node with 2 writers, an in-memory log of 4 shards and the object store,
+whose digests take about 0.1 µs a row. The figure is its CPU time without compilation, in the second half of 8 rounds of 5M events, or of 12 rounds of 2M upserts among 12.5M random keys.
+
+| µs a row, each step on top of the previous one | Appends | Upserts |
+| --- | --- | --- |
+| Before | 0.85 | 2.85 |
+| Probes in batches of 256, whose slots are first loaded by a loop without branches | 0.77, although it does not apply | 1.93 |
+| No tail: entries move off heap as they are, and each key is decoded once for all files | 0.62 | 1.65 |
+
+We expected the repeated decoding of the tail for each file to dominate the lookups. It was 0.75 s of their 14.6 s; the rest were cache misses, each waited for alone.
+A first profile put the marks' misses in the index, since the profiler was attached without `-XX:+DebugNonSafepoints`.
+
+The price is a second implementation of offsets, in one line, which `TieringNodeTest` and the simulation check against their models.
+
+The roofline for an upsert is the 0.2 µs of a row, about ten overlapped misses of 10 ns, and 5 ns for each file of the shard: about 0.4 µs. Neither kind of table has reached its roofline.
+
 ## Not done
 
-- Append-only rows could go from log entries straight to the writer, which would save about 0.09 µs, but give offsets a second implementation.
+- A random key is still tested against the Bloom filter of every file of its shard.
+- Native memory has 4 KiB pages, so most misses in a key index also miss the TLB.
 - Rounds still wait for their slowest part and for their commit. Two nodes behind a tunneled network reached 4.7M rows/s, no more than
   one on loopback: neither was always busy, and the three hosts of the log and the object store spent 45% of their CPU time in the kernel.
