@@ -44,6 +44,8 @@ whose digests take about 0.1 µs a row. The figure is its CPU time without compi
 | Probes in batches of 256, whose slots are first loaded by a loop without branches | 0.77, although it does not apply | 1.93 |
 | No tail: entries move off heap as they are, and each key is decoded once for all files | 0.62 | 1.65 |
 
+Each figure is one run. The writer then got samples that choose its encodings, wider bit packing and a sort of one array; those were not timed.
+
 We expected the repeated decoding of the tail for each file to dominate the lookups. It was 0.75 s of their 14.6 s; the rest were cache misses, each waited for alone.
 A first profile put the marks' misses in the index, since the profiler was attached without `-XX:+DebugNonSafepoints`.
 
