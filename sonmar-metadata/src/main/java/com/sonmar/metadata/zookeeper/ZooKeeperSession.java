@@ -127,13 +127,15 @@ final class ZooKeeperSession implements AutoCloseable {
     /** Runs {@code operation}, and again after a conflict or a lost connection, until the request timeout. */
     <T extends @Nullable Object> T run(String description, Operation<T> operation) {
         long startNanos = System.nanoTime();
-        while (true) {
+        for (boolean isFirstAttempt = true; ; isFirstAttempt = false) {
             try {
                 return operation.apply(getCheckedClient());
             } catch (InterruptedException e) {
                 throw Futures.toCancellation(e);
             } catch (KeeperException e) {
-                if (closed || System.nanoTime() - startNanos > requestTimeout.toNanos()) {
+                // The loser of a race to create a node may have been slow only to load its classes.
+                boolean isFirstConflict = isFirstAttempt && e.code() == KeeperException.Code.NODEEXISTS;
+                if (closed || (!isFirstConflict && System.nanoTime() - startNanos > requestTimeout.toNanos())) {
                     throw toFailure(description, e);
                 }
                 switch (e.code()) {
