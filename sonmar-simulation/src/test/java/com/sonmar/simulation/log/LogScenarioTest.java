@@ -382,6 +382,7 @@ class LogScenarioTest {
         leader.setMaxDiskDelay(Duration.ZERO);
         scheduler.getResult(client.trim(0, 2));
         appendEntries(1);
+        assertThat(requests).as("retransmissions before the trim").isEmpty();
         scheduler.runFor(Duration.ofSeconds(30));
 
         PeerProtocol.Replicate request = requests.getFirst();
