@@ -30,6 +30,7 @@ final class ClassRewriter implements ClassFileTransformer {
     // In these a thread may wait for one of another simulation, with which it shares a library's static cache.
     private static final String GUAVA_FUTURE = "com/google/common/util/concurrent/AbstractFuture";
     private static final String TREE_BIN = "java/util/concurrent/ConcurrentHashMap$TreeBin";
+    private static final String SIGNING_KEY_CACHE = "software/amazon/awssdk/utils/cache/FifoCache";
 
     /** The classes whose threads may block while they hold a monitor. */
     private static final List<String> MONITOR_USERS = List.of(
@@ -117,10 +118,15 @@ final class ClassRewriter implements ClassFileTransformer {
             new MethodRule("org/apache/curator/utils/ZookeeperFactory", "newZooKeeper", 5, "createZooKeeperClient"),
             new MethodRule("org/apache/zookeeper/ClientCnxn", "start", 0, "rejectRealConnection"),
             new MethodRule(
-                    "software/amazon/awssdk/core/client/builder/SdkDefaultClientBuilder",
-                    "build",
-                    0,
-                    "createS3Client"));
+                    "software/amazon/awssdk/core/client/builder/SdkDefaultClientBuilder", "build", 0, "createS3Client"),
+            new MethodRule(
+                    "software/amazon/awssdk/http/apache5/Apache5HttpClient$DefaultBuilder",
+                    "buildWithDefaults",
+                    1,
+                    "createHttpClient"),
+            new MethodRule(SIGNING_KEY_CACHE, "get", 1, "bypassCache"),
+            new MethodRule(SIGNING_KEY_CACHE, "add", 2, "bypassCache"),
+            new MethodRule("java/net/InetAddress", "getAllByName0", 2, "rejectHostLookup"));
 
     private static final List<String> REWRITTEN_PREFIXES = Stream.of(
                     MONITOR_USERS.stream(),

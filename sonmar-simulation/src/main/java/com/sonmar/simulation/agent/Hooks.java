@@ -126,6 +126,19 @@ public final class Hooks {
         return getProcess().createS3Client();
     }
 
+    public static Object createHttpClient() {
+        return getProcess().createHttpClient();
+    }
+
+    /** Disables a static cache whose read-write lock would park a thread until another simulation releases it. */
+    public static @Nullable Object bypassCache() {
+        return null;
+    }
+
+    public static Object rejectHostLookup(String host) {
+        throw new IllegalStateException("a simulated process resolved host " + host + " with a real network client");
+    }
+
     /** Never replaces the method; it runs before it. */
     public static boolean observeYield(Thread thread) {
         if (isSimulated() && JdkInternals.isBlockingOnMonitor(thread)) {

@@ -30,4 +30,7 @@ public interface ProcessEnvironment {
 
     /** Returns a {@code software.amazon.awssdk.services.s3.S3Client}. */
     Object createS3Client();
+
+    /** Returns a {@code software.amazon.awssdk.http.SdkHttpClient}. */
+    Object createHttpClient();
 }

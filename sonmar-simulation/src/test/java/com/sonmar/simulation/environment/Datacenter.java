@@ -18,6 +18,8 @@ public final class Datacenter implements AutoCloseable {
     static {
         // Its initializer creates the thread of a shutdown hook, which must not belong to a simulated process.
         org.apache.iceberg.util.ThreadPools.getWorkerPool();
+        // Its initializer calls InetAddress.getLocalHost, and a simulated process must not resolve host names.
+        org.apache.curator.framework.CuratorFrameworkFactory.builder();
     }
 
     public Datacenter(Scheduler scheduler, SimulatedNetwork network) {

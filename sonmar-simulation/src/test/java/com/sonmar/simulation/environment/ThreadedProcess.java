@@ -136,7 +136,12 @@ public final class ThreadedProcess extends SimulatedProcess implements ProcessEn
 
     @Override
     public Object createS3Client() {
-        return datacenter.objectStore.connect(this);
+        return datacenter.objectStore.createS3Client(this);
+    }
+
+    @Override
+    public Object createHttpClient() {
+        return datacenter.objectStore.createHttpClient(this);
     }
 
     @Override
