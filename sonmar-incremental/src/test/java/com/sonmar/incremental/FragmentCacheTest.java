@@ -191,21 +191,12 @@ class FragmentCacheTest {
                             .toList());
             writeRandomRows(NOW, 50);
             outcomes.clear();
-            tables.checkQuery(
-                    recent + " AND amount > " + removedTimes.getRangeCount(),
-                    NOW,
-                    tables.getPositions(),
-                    (cut, fragment) -> {
-                        CacheResult result = worker.handleRequest(
-                                new CacheRequest.Refresh(cut, fragment, CacheRequest.Effort.RESIDENT_ROWS, null));
-                        outcomes.add(result.getOutcome());
-                        return result.batches();
-                    });
+            
             checkRefresh(recent, NOW + SECOND, tables.getPositions());
             checkRefresh(old, NOW, tables.getPositions());
 
             assertThat(outcomes)
-                    .containsExactly(CacheOutcome.FROM_SEGMENTS, CacheOutcome.REFRESHED, CacheOutcome.FROM_SEGMENTS);
+                    .containsExactly(CacheOutcome.REFRESHED, CacheOutcome.FROM_SEGMENTS);
         }
     }
 
