@@ -64,7 +64,7 @@ final class JvmOptions {
                     cluster.nodes().stream().filter(node -> node.role() == role).count();
             options.add("-XX:ActiveProcessorCount=" + Math.max(2, coreCount / Math.max(1, roleNodeCount)));
             // After a restart, the other JVMs' compilers would starve scans and tiering of a much lower priority.
-            options.add("-XX:JavaPriority1_To_OSPriority=2");
+            options.addAll(List.of("-XX:JavaPriority1_To_OSPriority=2", "-XX:JavaPriority2_To_OSPriority=2", "-XX:JavaPriority5_To_OSPriority=0"));
             if (role == Role.TIERING) {
                 options.addAll(List.of("-XX:JavaPriority5_To_OSPriority=2", "-XX:CompilerThreadPriority=2"));
             }
@@ -135,8 +135,9 @@ final class JvmOptions {
                                 "-XX:G1NewSizePercent=12",
                                 "-XX:MaxHeapFreeRatio=100",
                                 "-XX:ThreadPriorityPolicy=1",
-                                "-XX:JavaPriority1_To_OSPriority=9",
-                                "-XX:JavaPriority2_To_OSPriority=4"));
+                                "-XX:JavaPriority1_To_OSPriority=13", "-XX:JavaPriority2_To_OSPriority=7",
+// Its many threads would otherwise delay its own compiler, and the appends of its host.
+"-XX:JavaPriority5_To_OSPriority=4"));
             // A heap that has shrunk while idle would be collected many times a second under load.
             case GATEWAY ->
                 new Profile(
@@ -155,7 +156,7 @@ final class JvmOptions {
                         List.of(
                                 "-XX:+UseG1GC",
                                 "-XX:ThreadPriorityPolicy=1",
-                                "-XX:JavaPriority5_To_OSPriority=10",
+                                "-XX:JavaPriority5_To_OSPriority=13",
                                 "-XX:CompilerThreadPriority=5"));
             case OBJECT_STORE -> new Profile(2, 2048, shortPauses);
         };
