@@ -191,28 +191,34 @@ class FragmentCacheTest {
                             .toList());
             writeRandomRows(NOW, 50);
             outcomes.clear();
-            
+
             checkRefresh(recent, NOW + SECOND, tables.getPositions());
             checkRefresh(old, NOW, tables.getPositions());
 
-            assertThat(outcomes)
-                    .containsExactly(CacheOutcome.REFRESHED, CacheOutcome.FROM_SEGMENTS);
+            assertThat(outcomes).containsExactly(CacheOutcome.REFRESHED, CacheOutcome.FROM_SEGMENTS);
         }
     }
 
     @Test
-void delayedRefreshLeavesTheViewAtItsNewestWindow() {
-String panel = "SELECT channel, count(*), max(amount) FROM events WHERE t > now() - interval '3 minutes' GROUP BY 1";
-for (long nowMicros : List.of(NOW, NOW, NOW - 20 * SECOND)) { checkRefresh(panel, nowMicros, tables.getPositions()); }
+    void delayedRefreshLeavesTheViewAtItsNewestWindow() {
+        String panel =
+                "SELECT channel, count(*), max(amount) FROM events WHERE t > now() - interval '3 minutes' GROUP BY 1";
+        for (long nowMicros : List.of(NOW, NOW, NOW - 20 * SECOND)) {
+            checkRefresh(panel, nowMicros, tables.getPositions());
+        }
 
-CacheResult result = worker.handleRequest(new CacheRequest.Refresh(tables.getCut("events"), tables.planView(panel, NOW).getFragment(), CacheRequest.Effort.EXISTING_VIEW, null));
+        CacheResult result = worker.handleRequest(new CacheRequest.Refresh(
+                tables.getCut("events"),
+                tables.planView(panel, NOW).getFragment(),
+                CacheRequest.Effort.EXISTING_VIEW,
+                null));
 
-assertThat(outcomes.getLast()).isEqualTo(CacheOutcome.REFRESHED);
-assertThat(result.getOutcome()).isEqualTo(CacheOutcome.REFRESHED);
-assertThat(result.summary().readRowCount()).isZero();
-}
+        assertThat(outcomes.getLast()).isEqualTo(CacheOutcome.REFRESHED);
+        assertThat(result.getOutcome()).isEqualTo(CacheOutcome.REFRESHED);
+        assertThat(result.summary().readRowCount()).isZero();
+    }
 
-@Test
+    @Test
     void standbyRefreshesAViewFromItsCheckpoint() {
         String panel = "SELECT channel, count(store), sum(amount) FROM orders GROUP BY 1";
         ViewPlan plan = tables.planView(panel, NOW);

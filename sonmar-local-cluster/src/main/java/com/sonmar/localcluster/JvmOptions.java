@@ -64,7 +64,10 @@ final class JvmOptions {
                     cluster.nodes().stream().filter(node -> node.role() == role).count();
             options.add("-XX:ActiveProcessorCount=" + Math.max(2, coreCount / Math.max(1, roleNodeCount)));
             // After a restart, the other JVMs' compilers would starve scans and tiering of a much lower priority.
-            options.addAll(List.of("-XX:JavaPriority1_To_OSPriority=2", "-XX:JavaPriority2_To_OSPriority=2", "-XX:JavaPriority5_To_OSPriority=0"));
+            options.addAll(List.of(
+                    "-XX:JavaPriority1_To_OSPriority=2",
+                    "-XX:JavaPriority2_To_OSPriority=2",
+                    "-XX:JavaPriority5_To_OSPriority=0"));
             if (role == Role.TIERING) {
                 options.addAll(List.of("-XX:JavaPriority5_To_OSPriority=2", "-XX:CompilerThreadPriority=2"));
             }
@@ -135,9 +138,10 @@ final class JvmOptions {
                                 "-XX:G1NewSizePercent=12",
                                 "-XX:MaxHeapFreeRatio=100",
                                 "-XX:ThreadPriorityPolicy=1",
-                                "-XX:JavaPriority1_To_OSPriority=13", "-XX:JavaPriority2_To_OSPriority=7",
-// Its many threads would otherwise delay its own compiler, and the appends of its host.
-"-XX:JavaPriority5_To_OSPriority=4"));
+                                "-XX:JavaPriority1_To_OSPriority=13",
+                                "-XX:JavaPriority2_To_OSPriority=7",
+                                // Its many threads would otherwise delay its own compiler, and the appends of its host.
+                                "-XX:JavaPriority5_To_OSPriority=4"));
             // A heap that has shrunk while idle would be collected many times a second under load.
             case GATEWAY ->
                 new Profile(
@@ -145,7 +149,9 @@ final class JvmOptions {
                         16_384,
                         List.of(
                                 "-XX:+UseG1GC",
-                                "-XX:MaxGCPauseMillis=20",
+                                // Its pauses do not depend on the young generation's size, which a lower goal would
+                                // shrink.
+                                "-XX:MaxGCPauseMillis=60",
                                 "-XX:MaxTenuringThreshold=1",
                                 "-XX:MaxHeapFreeRatio=100"));
             // Only tiering may lag, so it yields the cores to the other roles of its host.
@@ -158,7 +164,16 @@ final class JvmOptions {
                                 "-XX:ThreadPriorityPolicy=1",
                                 "-XX:JavaPriority5_To_OSPriority=13",
                                 "-XX:CompilerThreadPriority=5"));
-            case OBJECT_STORE -> new Profile(2, 2048, shortPauses);
+            // It serves mostly scans and tiering.
+            case OBJECT_STORE ->
+                new Profile(
+                        2,
+                        2048,
+                        List.of(
+                                "-XX:+UseG1GC",
+                                "-XX:MaxGCPauseMillis=20",
+                                "-XX:ThreadPriorityPolicy=1",
+                                "-XX:JavaPriority5_To_OSPriority=7"));
         };
     }
 }

@@ -1,5 +1,7 @@
 package com.sonmar.union;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.primitives.Longs;
 import com.sonmar.archive.Archive;
 import com.sonmar.archive.ArchiveFile;
@@ -22,6 +24,7 @@ import com.sonmar.union.tail.RemovedRows;
 import com.sonmar.union.tail.TailChanges;
 import com.sonmar.union.tail.TailStore;
 import com.sonmar.union.tail.TailView;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -31,6 +34,7 @@ import java.util.NavigableMap;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -47,6 +51,16 @@ public final class ChangeReader {
     private final ArchiveReader reader;
     private final ColumnCache cache;
     private final KeyLocator locator;
+
+    /** Nearly every change reads another row group, so its columns are found with one lookup. The collector may free them at any time. */
+    private final Cache<Projection, Cache<RowGroupKey, List<ColumnBlocks>>> recentRowGroups = Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .expireAfterWrite(Duration.ofSeconds(10))
+            .build();
+
+    private record Projection(TableDefinition table, List<Integer> columns) {}
+
+    private record RowGroupKey(String path, int index) {}
 
     public ChangeReader(Archive archive, TailStore tails, ArchiveReader reader, ColumnCache cache, KeyLocator locator) {
         this.archive = archive;
@@ -128,6 +142,19 @@ public final class ChangeReader {
                         .toList());
         Map<Integer, List<ArchiveFile>> filesByShard = archive.loadSnapshot(table).planFiles(bounds).stream()
                 .collect(Collectors.groupingBy(ArchiveFile::shard));
+        Cache<RowGroupKey, List<ColumnBlocks>> rowGroups = recentRowGroups.get(
+                new Projection(definition, columns),
+                _ -> Caffeine.newBuilder().executor(Runnable::run).weakValues().build());
+        BiFunction<ArchiveFile, RowGroup, List<ColumnBlocks>> columnReader = (file, rowGroup) -> {
+            RowGroupKey key = new RowGroupKey(file.path(), rowGroup.index());
+            List<ColumnBlocks> blocks = rowGroups.getIfPresent(key);
+            if (blocks == null) {
+                blocks = cache.fetchColumns(definition, file, rowGroup, columns, ColumnCache.Access.LOOKUP)
+                        .get();
+                rowGroups.put(key, blocks);
+            }
+            return blocks;
+        };
         Queue<EncodedBatch> versions = new ConcurrentLinkedQueue<>();
         try (TaskGroup tasks = new TaskGroup(MAX_CONCURRENT_FILE_COUNT)) {
             for (TailChanges changes : shards) {
@@ -135,7 +162,7 @@ public final class ChangeReader {
                     tasks.submit(() -> {
                         RemovedRows removedRows = new RemovedRows(definition, columns, changes.getShard());
                         files.forEach(file -> readRows(
-                                definition, file, findLiveRows(definition, file, changes), columns, removedRows));
+                                definition, file, findLiveRows(definition, file, changes), columnReader, removedRows));
                         versions.addAll(removedRows.finishBatches());
                     });
                 }
@@ -162,7 +189,7 @@ public final class ChangeReader {
             TableDefinition table,
             ArchiveFile file,
             NavigableMap<Integer, Long> positionsByRow,
-            List<Integer> columns,
+            BiFunction<ArchiveFile, RowGroup, List<ColumnBlocks>> columnReader,
             RemovedRows output) {
         if (positionsByRow.isEmpty()) {
             return;
@@ -171,10 +198,7 @@ public final class ChangeReader {
             int endRow = rowGroup.firstRow() + rowGroup.rowCount();
             List<ColumnBlocks> blocks = null;
             while (!positionsByRow.isEmpty() && positionsByRow.firstKey() < endRow) {
-                blocks = blocks != null
-                        ? blocks
-                        : cache.fetchColumns(table, file, rowGroup, columns, ColumnCache.Access.LOOKUP)
-                                .get();
+                blocks = blocks != null ? blocks : columnReader.apply(file, rowGroup);
                 int block = (positionsByRow.firstKey() - rowGroup.firstRow()) / Batch.TARGET_ROW_COUNT;
                 int firstRow = rowGroup.firstRow() + block * Batch.TARGET_ROW_COUNT;
                 int rowCount = Math.min(Batch.TARGET_ROW_COUNT, endRow - firstRow);

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 public final class ColumnCache implements AutoCloseable {
     /** The typical size of a packed value. */
     private static final int ESTIMATED_BYTES_PER_ROW = 1;
+
+    /** A conversion costs several scans, and each replaced column is garbage in the old generation. */
+    private static final double REPLACEMENT_PROBABILITY = 1.0 / 8;
 
     private final ArchiveReader reader;
     private final DiskCache<LocalChunks.Key> disk;
@@ -98,7 +102,9 @@ public final class ColumnCache implements AutoCloseable {
     private ColumnBlocks offerColumn(Key key, ColumnBlocks chunk, int rowCount, Access access) {
         boolean isAdmitted = switch (access) {
             case LOOKUP -> true;
-            case SCAN -> heapMisses.recordMiss(key, (long) ESTIMATED_BYTES_PER_ROW * rowCount);
+            case SCAN ->
+                heapMisses.recordMiss(key, (long) ESTIMATED_BYTES_PER_ROW * rowCount)
+                        && (!heap.isNearlyFull() || ThreadLocalRandom.current().nextDouble() < REPLACEMENT_PROBABILITY);
             case ONCE -> false;
         };
         if (!isAdmitted) {

@@ -57,6 +57,17 @@ final class HeapColumns<K> {
         return blocks;
     }
 
+    boolean isNearlyFull() {
+        return lookupBytes.get()
+                        + scanColumns
+                                .policy()
+                                .eviction()
+                                .orElseThrow()
+                                .weightedSize()
+                                .orElseThrow()
+                > MAX_LOOKUP_FRACTION * capacityBytes;
+    }
+
     void putColumn(K key, PackedBlocks blocks, ColumnCache.Access access) {
         if (access == ColumnCache.Access.LOOKUP) {
             lookupBytes.addAndGet(getWeight(blocks));

@@ -66,19 +66,24 @@ public final class PackedLongs {
         byte[] bytes = buffer.array();
         int index = buffer.position();
         buffer.position(index + byteCount);
-        if (width > 0) { packWords(nulls == null ? values : replaceNulls(values, nulls, count, min), count, min, width, bytes, index); }
-}
+        if (width > 0) {
+            packWords(
+                    nulls == null ? values : replaceNulls(values, nulls, count, min), count, min, width, bytes, index);
+        }
+    }
 
-private static long[] replaceNulls(long[] values, boolean[] nulls, int count, long replacement) {
-long[] replaced = new long[count];
-for (int i = 0; i < count; i++) { replaced[i] = nulls[i] ? replacement : values[i]; }
-return replaced;
-}
+    private static long[] replaceNulls(long[] values, boolean[] nulls, int count, long replacement) {
+        long[] replaced = new long[count];
+        for (int i = 0; i < count; i++) {
+            replaced[i] = nulls[i] ? replacement : values[i];
+        }
+        return replaced;
+    }
 
-/** It has no rare branch, whose first use would leave the loop in the interpreter until it is compiled again. */
-private static void packWords(long[] values, int count, long min, int width, byte[] bytes, int start) {
-int index = start;
-long word = 0;
+    /** It has no rare branch, whose first use would leave the loop in the interpreter until it is compiled again. */
+    private static void packWords(long[] values, int count, long min, int width, byte[] bytes, int start) {
+        int index = start;
+        long word = 0;
         int bitCount = 0;
         for (int i = 0; i < count; i++) {
             long difference = values[i] - min;

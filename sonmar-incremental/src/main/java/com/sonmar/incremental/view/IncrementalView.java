@@ -1,12 +1,9 @@
 package com.sonmar.incremental.view;
 
-import com.google.common.math.LongMath;
-import com.sonmar.incremental.time.TimeColumn;
-import com.sonmar.incremental.time.TimeRanges;
-
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.math.LongMath;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.codec.BatchCodec;
 import com.sonmar.common.concurrent.Futures;
@@ -18,6 +15,8 @@ import com.sonmar.incremental.plan.ViewPlan;
 import com.sonmar.incremental.request.CacheRequest;
 import com.sonmar.incremental.request.CacheResult;
 import com.sonmar.incremental.request.TableCut;
+import com.sonmar.incremental.time.TimeColumn;
+import com.sonmar.incremental.time.TimeRanges;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -34,10 +33,10 @@ final class IncrementalView {
     private static final Duration ABANDONED_START_TIMEOUT = Duration.ofSeconds(10);
 
     private static final Duration MIN_OVERTAKEN_LAG = Duration.ofSeconds(2);
-private static final Duration ACTIVE_PERIOD = Duration.ofSeconds(15);
-private static final long MAX_COPIED_BYTES = 16 << 20;
+    private static final Duration ACTIVE_PERIOD = Duration.ofSeconds(15);
+    private static final long MAX_COPIED_BYTES = 16 << 20;
 
-private final ViewKey key;
+    private final ViewKey key;
     private final int placementKey;
     private final ReentrantLock stateLock = new ReentrantLock(true);
     private final CheckpointSchedule checkpoints = new CheckpointSchedule();
@@ -174,21 +173,25 @@ private final ViewKey key;
     }
 
     /** Returns whether {@code target} is a delayed request, after which the view would have to read the same rows again to return. */
-boolean isOvertaken(Version target) {
-TimeRanges current = version.plan.conditions().times();
-TimeRanges requested = target.plan.conditions().times();
-return usage == Usage.REFRESHED && sizeInBytes <= MAX_COPIED_BYTES && !current.isEmpty() && !requested.isEmpty()
-&& LongMath.saturatedSubtract(current.getStart(0), requested.getStart(0)) > TimeColumn.fromDuration(version.cut.getDefinition(), MIN_OVERTAKEN_LAG)
-&& System.nanoTime() - lastStepNanos < ACTIVE_PERIOD.toNanos();
-}
+    boolean isOvertaken(Version target) {
+        TimeRanges current = version.plan.conditions().times();
+        TimeRanges requested = target.plan.conditions().times();
+        return usage == Usage.REFRESHED
+                && sizeInBytes <= MAX_COPIED_BYTES
+                && !current.isEmpty()
+                && !requested.isEmpty()
+                && LongMath.saturatedSubtract(current.getStart(0), requested.getStart(0))
+                        > TimeColumn.fromDuration(version.cut.getDefinition(), MIN_OVERTAKEN_LAG)
+                && System.nanoTime() - lastStepNanos < ACTIVE_PERIOD.toNanos();
+    }
 
-IncrementalView copyView() {
-IncrementalView copy = new IncrementalView(key, version);
-copy.setTable(version, createTable(version.plan, List.of(getTable().getStates())));
-return copy;
-}
+    IncrementalView copyView() {
+        IncrementalView copy = new IncrementalView(key, version);
+        copy.setTable(version, createTable(version.plan, List.of(getTable().getStates())));
+        return copy;
+    }
 
-RetractableTable getTable() {
+    RetractableTable getTable() {
         if (table == null) {
             table = createTable(version.plan, List.of(BatchCodec.decode(requireNonNull(encodedStates))));
             encodedStates = null;

@@ -174,8 +174,10 @@ public final class Views {
 
     private CacheResult readView(
             IncrementalView view, IncrementalView.Version target, boolean waitsForRows, Optional<CacheResult> start) {
-        if (view.isOvertaken(target)) { return readView(view.copyView(), target, waitsForRows, start); }
-CacheResult step = stepper.stepView(view, target, waitsForRows);
+        if (view.isOvertaken(target)) {
+            return readView(view.copyView(), target, waitsForRows, start);
+        }
+        CacheResult step = stepper.stepView(view, target, waitsForRows);
         if (!step.hasOutput()) {
             return step;
         }

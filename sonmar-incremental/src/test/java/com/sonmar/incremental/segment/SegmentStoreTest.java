@@ -218,22 +218,35 @@ class SegmentStoreTest {
     }
 
     @Test
-void contentChangeKeepsThePartitionsOfOtherTimes() {
-tables.appendRows("events", List.of(TableFixture.drawRow(random, 1, NOW)), _ -> false);
-String panel = "SELECT count(*), sum(id) FROM events WHERE t > now() - interval '1 minute'";
-try (SegmentStores stores = new SegmentStores(tables.getContext(), tables::getPositions)) {
-Function<CacheRequest.Delta, CacheResult> evaluator = delta -> stores.computeDelta(delta, new MemoryBudget(1 << 26));
-checkQuery(panel, tables.getPositions(), evaluator);
+    void contentChangeKeepsThePartitionsOfOtherTimes() {
+        tables.appendRows("events", List.of(TableFixture.drawRow(random, 1, NOW)), _ -> false);
+        String panel = "SELECT count(*), sum(id) FROM events WHERE t > now() - interval '1 minute'";
+        try (SegmentStores stores = new SegmentStores(tables.getContext(), tables::getPositions)) {
+            Function<CacheRequest.Delta, CacheResult> evaluator =
+                    delta -> stores.computeDelta(delta, new MemoryBudget(1 << 26));
+            checkQuery(panel, tables.getPositions(), evaluator);
 
-tables.replaceEvents(TimeRanges.NONE, List.of(TableFixture.drawRow(random, 2, NOW - 100 * HOUR)));
-tables.appendRows("events", List.of(TableFixture.drawRow(random, 3, NOW)), _ -> false);
+            tables.replaceEvents(TimeRanges.NONE, List.of(TableFixture.drawRow(random, 2, NOW - 100 * HOUR)));
+            tables.appendRows("events", List.of(TableFixture.drawRow(random, 3, NOW)), _ -> false);
 
-checkQuery(panel, tables.getPositions(), delta -> evaluator.apply(new CacheRequest.Delta(delta.cut(), delta.shards(), delta.fragment(), List.of(), delta.addedTimes(), null, TimeRanges.NONE, false, Medium.MEMORY)));
-checkQuery("SELECT count(*), sum(id) FROM events", tables.getPositions(), evaluator);
-}
-}
+            checkQuery(
+                    panel,
+                    tables.getPositions(),
+                    delta -> evaluator.apply(new CacheRequest.Delta(
+                            delta.cut(),
+                            delta.shards(),
+                            delta.fragment(),
+                            List.of(),
+                            delta.addedTimes(),
+                            null,
+                            TimeRanges.NONE,
+                            false,
+                            Medium.MEMORY)));
+            checkQuery("SELECT count(*), sum(id) FROM events", tables.getPositions(), evaluator);
+        }
+    }
 
-@Test
+    @Test
     void keepsItsRowsThroughOutagesOfTheObjectStoreAndTheLog() {
         upsertRecentRows(0, 100);
         List<SqlState> failures = List.of(SqlState.IO_ERROR, SqlState.CANNOT_CONNECT_NOW);
