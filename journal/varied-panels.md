@@ -60,6 +60,9 @@ independent check. The price is one more call on a first execution, and `EXPLAIN
 - Chosen: a scan from a minimum time, which is twice the age of the last row at the previous execution. If too few rows are that new, it
   is repeated from the last row that it did find, or over a longer span, and then without a bound. It reads all rows of that span, not only
   the selected store's.
+- Added later: if the rows span more than a second, the repeat is a view with a group for each row (`RowListView`). A rare filter's scan read minutes of
+  events at each refresh. The view omits the row identity, and gives way to the scan if two of the first rows share a time. It still adds the selected
+  columns to the segments. Its gain was not timed alone.
 - `DESC` puts NULL first, which used to turn pruning off. Now a chunk with a NULL time has no maximum, as a row group already had, and the
   files without a day are opened too.
 

@@ -40,3 +40,26 @@ was wrong: in the first cold start at 1M changes/s, a worker on Temurin 25.0.3 c
 ZGC with a committed heap is the next candidate: it has one run, on the quietest host, and none with a nearly full heap.
 
 The remaining slow queries cluster at the first run of each new shape.
+
+## With views at 1M events/s
+
+Figures are from single runs. The first four changes were tried on 14 cores of a busy machine, at 350,000 changes/s and 900 queries/s; the others at the full load.
+
+| Change | Before | After |
+| --- | --- | --- |
+| One vector species for each element type. A 256-bit `IntVector` beside 512-bit ones made C2 box them. | 3.1 GB/s of garbage a worker | 1.5 |
+| A minimum young generation and early tenuring, measured together with the row above | Pauses of 17 to 38 ms, about six a second; p99 200 to 1,000 ms in 5 s intervals | 1.4 a second; 77 to 320 |
+| A benchmark's or demo's nodes share a session, measured together with the faster kernels. With autogroups, a scan of low priority had competed with other nodes at full weight. | p99 77 to 320 | 48 to 180 |
+| A young generation of at least 30%; tenuring at the first collection | | Rejected: evacuation failures, and a full collection of 440 ms |
+| Workers run at nice 4, below the log and their own compilers. In one session, their threads had raised the acknowledgements' p99 to 450 ms or more. | | Not measured alone |
+| A keyed change's removed versions are gathered before they are sorted | 73 ms for a read of the keyed changes, at the median | 13 |
+| 10 collector threads instead of 23 | Pauses of 2.0 s a minute | Rejected: 3.5 s |
+
+Not measured alone: one lookup for a row group's columns (4% of a worker's CPU before), slower replacement in a full column cache (27% of its garbage before),
+a pause goal of 60 ms on gateways, and answering a delayed refresh from a copy of its view.
+
+A scan thread of low priority delays safepoints when all cores are busy: up to 7 s a minute at nice 12, in a cold start. A separate scanner process avoids that, but
+would take its heap from the workers.
+
+In one cold start, `PackedLongs.write` ran in the interpreter for 30 s and took a third of a worker's CPU. We infer that it had been deoptimized, and was waiting for the
+starved C2 threads. Its loop is now a method without rare branches.
