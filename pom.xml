@@ -18,8 +18,6 @@
     <module>sonmar-node-fixture</module>
     <module>sonmar-log</module>
     <module>sonmar-archive</module>
-    <module>sonmar-log-offload</module>
-    <module>sonmar-keyed</module>
     <module>sonmar-union</module>
     <module>sonmar-functions</module>
     <module>sonmar-execution</module>

@@ -49,7 +49,7 @@ Figures are from single runs. The first four changes were tried on 14 cores of a
 | --- | --- | --- |
 | One vector species for each element type. A 256-bit `IntVector` beside 512-bit ones made C2 box them. | 3.1 GB/s of garbage a worker | 1.5 |
 | A minimum young generation and early tenuring, measured together with the row above | Pauses of 17 to 38 ms, about six a second; p99 200 to 1,000 ms in 5 s intervals | 1.4 a second; 77 to 320 |
-| A benchmark's or demo's nodes share a session, measured together with the faster kernels. With autogroups, a scan of low priority had competed with other nodes at full weight. | p99 77 to 320 | 48 to 180 |
+| A benchmark's or demo's nodes share a session, measured together with the faster kernels. With autogroups, a scan of low priority had competed with other nodes at full weight. | p99 77 to 320 | 48 to 180; later in that run, 120 to 380 |
 | A young generation of at least 30%; tenuring at the first collection | | Rejected: evacuation failures, and a full collection of 440 ms |
 | Workers run at nice 4, below the log and their own compilers. In one session, their threads had raised the acknowledgements' p99 to 450 ms or more. | | Not measured alone |
 | A keyed change's removed versions are gathered before they are sorted | 73 ms for a read of the keyed changes, at the median | 13 |

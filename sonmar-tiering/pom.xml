@@ -14,11 +14,6 @@
   <dependencies>
     <dependency>
       <groupId>com.sonmar</groupId>
-      <artifactId>sonmar-log-offload</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>com.sonmar</groupId>
       <artifactId>sonmar-node</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -14,7 +14,12 @@
   <dependencies>
     <dependency>
       <groupId>com.sonmar</groupId>
-      <artifactId>sonmar-keyed</artifactId>
+      <artifactId>sonmar-log</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>com.sonmar</groupId>
+      <artifactId>sonmar-archive</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
