@@ -116,11 +116,14 @@ final class LatestRows {
         ReadCounts readCounts = ReadCounts.NONE;
         for (int scanCount = 0; ; scanCount++) {
             long minTime = scanCount < MAX_BOUNDED_SCAN_COUNT && start > times.getStart(0) ? start : Long.MIN_VALUE;
-            if (minTime == Long.MIN_VALUE) {
-                // If this scan times out, the next execution does not repeat it.
-                spansByQueryHash.put(queryHash, new Span(end, end, Long.MIN_VALUE));
-            }
-            TracedOutput output = source.scanFrom(fragment, minTime);
+            TracedOutput output;
+try { output = source.scanFrom(fragment, minTime); } catch (SonmarException e) {
+if (minTime == Long.MIN_VALUE && e.getState() == SqlState.QUERY_CANCELED) {
+// The rows are probably rare, so the next execution asks for a view of them all.
+spansByQueryHash.asMap().putIfAbsent(queryHash, new Span(end, end, Long.MIN_VALUE));
+}
+throw e;
+}
             List<Batch> rows = output.batches().readAll();
             readCounts = readCounts.add(output.readCounts());
             Span found = findSpan(rows, topN, end);

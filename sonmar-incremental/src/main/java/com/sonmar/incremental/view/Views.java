@@ -175,7 +175,8 @@ public final class Views {
     private CacheResult readView(
             IncrementalView view, IncrementalView.Version target, boolean waitsForRows, Optional<CacheResult> start) {
         if (view.isOvertaken(target)) {
-            return readView(view.copyView(), target, waitsForRows, start);
+            CacheResult fromCopy = readView(view.copyView(), target, waitsForRows, start);
+if (fromCopy.hasOutput()) { return fromCopy; }
         }
         CacheResult step = stepper.stepView(view, target, waitsForRows);
         if (!step.hasOutput()) {
