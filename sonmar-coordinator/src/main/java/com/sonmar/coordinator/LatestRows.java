@@ -7,6 +7,8 @@ import com.google.common.math.LongMath;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BatchStream;
 import com.sonmar.common.collect.Transforms;
+import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.schema.ValueRange;
@@ -117,13 +119,15 @@ final class LatestRows {
         for (int scanCount = 0; ; scanCount++) {
             long minTime = scanCount < MAX_BOUNDED_SCAN_COUNT && start > times.getStart(0) ? start : Long.MIN_VALUE;
             TracedOutput output;
-try { output = source.scanFrom(fragment, minTime); } catch (SonmarException e) {
-if (minTime == Long.MIN_VALUE && e.getState() == SqlState.QUERY_CANCELED) {
-// The rows are probably rare, so the next execution asks for a view of them all.
-spansByQueryHash.asMap().putIfAbsent(queryHash, new Span(end, end, Long.MIN_VALUE));
-}
-throw e;
-}
+            try {
+                output = source.scanFrom(fragment, minTime);
+            } catch (SonmarException e) {
+                if (minTime == Long.MIN_VALUE && e.getState() == SqlState.QUERY_CANCELED) {
+                    // The rows are probably rare, so the next execution asks for a view of them all.
+                    spansByQueryHash.asMap().putIfAbsent(queryHash, new Span(end, end, Long.MIN_VALUE));
+                }
+                throw e;
+            }
             List<Batch> rows = output.batches().readAll();
             readCounts = readCounts.add(output.readCounts());
             Span found = findSpan(rows, topN, end);

@@ -9,7 +9,7 @@ final class SegmentBudget {
     /** A load of history must leave this part of the budget to other requests. */
     private static final double MAX_HISTORY_FRACTION = 0.3;
 
-    private static final int MAX_LOAD_COUNT = Math.clamp(Runtime.getRuntime().maxMemory() >> 31, 1, 4);
+    private static final int MAX_LOAD_COUNT = Math.clamp(Runtime.getRuntime().maxMemory() >> 31, 1, 8);
 
     private final long limitBytes;
     private final long diskLimitBytes;

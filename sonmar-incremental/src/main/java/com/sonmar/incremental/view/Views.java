@@ -176,7 +176,9 @@ public final class Views {
             IncrementalView view, IncrementalView.Version target, boolean waitsForRows, Optional<CacheResult> start) {
         if (view.isOvertaken(target)) {
             CacheResult fromCopy = readView(view.copyView(), target, waitsForRows, start);
-if (fromCopy.hasOutput()) { return fromCopy; }
+            if (fromCopy.hasOutput()) {
+                return fromCopy;
+            }
         }
         CacheResult step = stepper.stepView(view, target, waitsForRows);
         if (!step.hasOutput()) {

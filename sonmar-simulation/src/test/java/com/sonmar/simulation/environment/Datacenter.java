@@ -18,8 +18,9 @@ public final class Datacenter implements AutoCloseable {
     static {
         // Its initializer creates the thread of a shutdown hook, which must not belong to a simulated process.
         org.apache.iceberg.util.ThreadPools.getWorkerPool();
-        // Its initializer calls InetAddress.getLocalHost, and a simulated process must not resolve host names.
-        org.apache.curator.framework.CuratorFrameworkFactory.builder();
+        // Their initializers call InetAddress.getLocalHost, and a simulated process must not resolve host names.
+        com.google.common.reflect.Reflection.initialize(
+                org.apache.curator.framework.CuratorFrameworkFactory.class, org.apache.zookeeper.ZooKeeper.class);
     }
 
     public Datacenter(Scheduler scheduler, SimulatedNetwork network) {
