@@ -52,3 +52,5 @@ Latencies mean nothing there, and the earlier code was not run.
 
 Creating the tables took 65 s. The tiering node, which has a lower priority, got 0.7 cores, spent half of them compiling, and had not archived all first rows
 when the run ended. So this run does not show that 2,000 tables tier on time.
+
+[Three later runs on idle hosts](../docs/performance-metadata.md#2000-tables) do.

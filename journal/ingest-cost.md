@@ -85,3 +85,54 @@ We expected the first change to save a third, since wakeups were that prominent 
 
 Parsing one text request on several cores; sending a request's registration together with its parts; a faster parser for
 literal `VALUES`, whose syntax trees make garbage collection 30% of that path.
+
+## Earlier figures
+
+Other work kept the load average between 85 and 240 during every run that is not marked as idle.
+
+On an idle machine,
+`taskset -c 0-7 bin/sonmar bench ingest --warm-up 10s --duration 10s` appended 4.11M, 3.31M and 4.16M rows/s. The median is 1.7 times
+that of the baseline, with which the runs alternated. With `--mode upsert` it reached 4.11M, 3.23M and 4.14M rows/s, or 1.65 times
+the baseline.
+
+Idle virtual machines with 8 vCPUs were slower, and varied with their hosts' load. These are millions of rows a second with
+`--warm-up 20s --duration 20s`, in runs that alternated:
+
+| Options | Runs | Gateway CPU a row |
+| --- | --- | --- |
+| None: Arrow appends, tiering paused | 2.17, 1.38, 1.55 | 0.9 µs |
+| `--mode upsert` | 2.11, 1.59, 1.54 | |
+| `--tiering on --set tiering.interval=10s` | 1.51, 1.09, 1.18 | |
+| The same with `--mode upsert` | 0.93, 1.00, 0.99 | |
+| `--format copy` | 1.22, 1.26 | 1.5 µs |
+| `--format json` | 0.77, 0.73 | 3.0 µs |
+
+Tiering has a lower priority, and fell 23 to 30 s behind in those runs.
+
+### Cost of each interface
+
+One run each of `bench ingest --format FORMAT --rate RATE --warm-up 35s --duration 12s`, with 14 columns.
+
+| Format | Rows a request | Rows/s | Gateway CPU a row |
+| --- | --- | --- | --- |
+| `arrow` | 10,000 | 300,000 | 1.4 µs |
+| `copy` | 10,000 | 150,000 | 2.3 µs |
+| `json` | 10,000 | 150,000 | 3.5 µs |
+| `batch` | 1,000 | 19,000 of 25,000 offered | 31 µs |
+| `insert` | 1,000 | 15,000 | 31 µs |
+
+| Single-row statement, closed loop | Options | Statements/s |
+| --- | --- | --- |
+| `INSERT` | `--format batch --request-rows 1 --clients 64` | 1,539 |
+| `DELETE` of archived rows | `--mode delete --tiering on --keys 2000000 --clients 64` | 425 |
+| `UPDATE` among 5M keys | `--mode update` | 154 |
+| `UPDATE` of one key | `--mode update --keys 1` | 141 |
+
+### Tiering
+
+On the idle virtual machines. CPU time includes compaction, expiry, garbage collection and JIT compilation.
+
+| `bin/sonmar bench ingest` | One tiering node |
+| --- | --- |
+| `--tiering on --rate 1000000 --warm-up 60s --duration 60s` | 0.95 cores, with a lag of at most 41 s |
+| `--tiering catch_up --rate 2000000 --warm-up 30s --duration 30s --set object-store.latency=20ms` | Catches up at 4.31, 4.06 and 4.80M rows/s |

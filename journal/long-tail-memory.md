@@ -69,3 +69,23 @@ reached 4.3M changes. The p99 was 216 ms, and 291 ms with no failure after the r
 ## Left
 
 The heap for replies follows the number of tails that catch up at once, so hundreds of lagging tables on one worker are not bounded.
+
+## Figures before views
+
+The command was `bench long-tail --query-rate 80 --analysts 0 --warm-up 40s --pause 300s --restart-worker`.
+One run each at commit 859f47e, before views, on the idle virtual machines, with two workers of 4 GB. Each checked about 270 answers, and none was wrong.
+
+| | Target | `--scale 0.03` | `--scale 0.02 --order-factor 10` |
+| --- | --- | --- | --- |
+| Order changes in the tail at the end | 50M | 1.2M | 7.7M |
+| p99 with the short tail | | 83 ms | 175 ms |
+| p99 with the long tail | 1.5 times that | 264 ms | 96 ms |
+| Peak resident memory of both workers | 12 GiB of heap and native budgets | 9.6 GiB | 11.3 GiB |
+| Catch-up, relative to the ingest rate | 3 | 21 | 22 |
+| Panels of the 30 s after a worker's restart that timed out | None | 87% | 56% |
+
+With `--workers 3 --pause 120s` added to the second run, the cache has a second copy. Then 3 of those 2,400 panels timed out, and their p99
+was 24 s.
+
+**The restart misses its target, and 50M changes were not reached:** with the full `orders` table, the aggregate cache had not warmed
+up after five minutes on such a machine.

@@ -74,3 +74,7 @@ At 300,000 appends/s the profile is 34% reading, sorting and encoding, 28% JIT c
 | The parallel collector | Collection fell from 18% to 13.5%, with full pauses of up to 0.8 s on a 3 GB heap | No: on 16 GB such pauses would endanger the lease |
 
 [tiering-cost.md](tiering-cost.md) continues this.
+
+## An earlier run with 8M files
+
+On 8 cores, the medians were 6.8 ms for a warm plan, 0.31 s for a cold one and 0.29 s for a commit. A gateway started in 3.5 s, and its first statement took 1.5 s, or 2.7 s on 3 cores.

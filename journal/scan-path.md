@@ -62,3 +62,30 @@ as any entry in them, so their total would have no bound.
 
 With millions of groups, the profile is cache misses in the key index and in each aggregate's own array, and 16% garbage collection.
 One row-wise entry for a key and its states is untried.
+
+## Earlier figures, on a busy machine
+
+A cell is the median of three samples in one run, with the worst in parentheses.
+
+`bin/sonmar bench scan --scale 0.04 --workers 1 --heap 6GiB --jvm-option worker=-Xmx3g`, on 8 cores: millions of rows per CPU second, over 36M
+events. Beside the tail, DuckDB reads its own table. Other work kept the 32-vCPU AMD EPYC at a load average near 140, so rates are low for
+both engines.
+
+| Query | Tail | DuckDB | Ratio | Archive | DuckDB | Ratio |
+| --- | --- | --- | --- | --- | --- | --- |
+| Filtered total | 337 (255) | 235 (224) | 1.44 | 150 (123) | 132 (125) | 1.14 |
+| Refunds per channel | 347 (331) | 34 (34) | 10.19 | 195 (187) | 71 (62) | 2.73 |
+| Sum per store | 148 (135) | 146 (138) | 1.01 | 128 (114) | 67 (64) | 1.89 |
+| One store | 642 (585) | 252 (249) | 2.55 | 472 (446) | 105 (104) | 4.47 |
+| Store and device | 59 (53) | 16 (16) | 3.66 | 61 (56) | 15 (13) | 4.12 |
+| Top products | 21 (19) | 17 (14) | 1.23 | 21 (19) | 10 (10) | 1.98 |
+| Top customers | 5 (5) | 10 (10) | 0.49 | 6 (5) | 8 (8) | 0.74 |
+| District join | 69 (63) | 24 (23) | 2.89 | 66 (64) | 17 (16) | 3.96 |
+| Amount times quantity | 182 (161) | 24 (22) | 7.55 | 148 (136) | 43 (40) | 3.45 |
+| Grafana bucket | 54 (39) | 21 (17) | 2.56 | 74 (55) | 17 (15) | 4.37 |
+| Holiday time range | 50 (45) | 14 (14) | 3.60 | 67 (66) | 19 (17) | 3.59 |
+| Holiday local date | 41 (35) | 2 (2) | 21.83 | 71 (62) | 3 (3) | 27.36 |
+| Eight columns | 82 (77) | 14 (14) | 5.73 | 85 (82) | 21 (20) | 4.10 |
+| **Geometric mean** | | | **3.07** | | | **3.21** |
+
+An earlier TPC-H run at scale factor 10, on an idle 8-core host, took 0.86 times DuckDB's wall time and 0.56 times its CPU time.
