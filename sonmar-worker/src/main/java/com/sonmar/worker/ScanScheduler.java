@@ -154,9 +154,9 @@ final class ScanScheduler implements AutoCloseable {
 
         private void runStep(Runnable step, boolean mayRunInline) {
             Runnable timedStep = () -> {
-                long startNanos = System.nanoTime();
+                long startNanos = RunningStep.readCpuNanos();
                 step.run();
-                usedNanos.addAndGet(System.nanoTime() - startNanos);
+                usedNanos.addAndGet(RunningStep.readCpuNanos() - startNanos);
             };
             if (mayRunInline && usedNanos.get() < INLINE_NANOS && isInlineRunning.compareAndSet(false, true)) {
                 new RunningStep(isForCache).run(timedStep);
