@@ -231,7 +231,7 @@ A third run, with two replicas, had not reported when the hosts were released. A
 
 ## Third attempt: views
 
-Views served 3M changes/s at the first try. The docs have the final runs; these came before them.
+Views served 3M changes/s at the first try. The final runs are [below](#the-final-runs-of-that-attempt); these came before them.
 
 **500,000 changes/s on groups of two (775efbe)** was the rehearsal: p50 34 ms, p99 316 ms, and 274 right answers.
 
@@ -268,3 +268,74 @@ offset 73301, but 4066 changes had been sent". The earlier run had sent about 73
 
 **All 13 failed panels of those faults were a `ConcurrentModificationException`** in `TaskGroup.close`, called by `CacheClient.callWithHedge`, on one of the two gateways.
 Every access to that set is synchronized, and the cause was not found. A lock that the JIT compiler removed is an untested guess. The set is now a concurrent one, which cannot throw that exception.
+
+### The final runs of that attempt
+
+```sh
+bin/sonmar bench prepare $cluster --seed 832 --history-scale 0.2 --change-rate 3000000
+bin/sonmar bench load $cluster --run c2 --parts 8 --part 1      # and --part 2 to 8
+```
+
+This is commit c79a338, with 188M rows of history and 120 s measured after ten minutes of warm-up. No panel failed in that interval, and all 304 checked answers were right.
+Tiering lag was 22 s at the end.
+
+| Latency in ms | p50 | p99 | p99.9 |
+| --- | --- | --- | --- |
+| All panels | 62 | 420 | 862 |
+| Dimension join, the slowest class | 62 | 481 | 904 |
+| Key lookup, the fastest | 31 | 301 | 741 |
+| Whole dashboard | 90 | 696 | 1,052 |
+| First run of new literals | 74 | 552 | 1,651 |
+| First run of a new shape (12) | 100 | 519 | 519 |
+| Acknowledgement | 94 | 523 | 903 |
+| Ad hoc query (2,735) | 255 | 22,053 | 34,898 |
+
+The full load began on newly started nodes, with an empty ten-minute window. In the first minute, 35,305 of 144,000 panels failed, and writes fell up to 31 s behind.
+From 95 s on, the p99 of every 5 s was within 1 s.
+
+| Role | Hosts | Cores a host | CPU cores used | Resident GB | MB/s in | MB/s out |
+| --- | --- | --- | --- | --- | --- | --- |
+| `metadata` | 3 | 2 | 0.02 to 0.05 | 0.2 | | |
+| `log` | 6 | 4 | 0.8 to 1.1 | 0.9 to 1.8 | 30 to 38 | 28 to 83 |
+| `gateway` | 6 | 6 | 1.0 to 1.5 | 8 to 10 | 66 | 16 |
+| `worker` | 16 | 8 | 2.4 to 4.4 | 13 to 27 | 39 to 46 | 27 to 32 |
+| `tiering` | 3 | 6 | 1.0 to 1.1 | 4 to 6 | 44 | 30 |
+| `scanner` | 5 | 8 | 4.3 to 6.2 | 6 to 9 | 13 | 8 |
+
+Each worker held 5.2 GB of segments. Ten object-store hosts of 2 cores and eight load generators of 5 are not counted.
+
+These faults hit the groups of four at commit e6d6f6e, 200 s and 380 s into the warm-up, so the ten-minute window was not full. Each worker returned after 45 s.
+The latencies are the p99 of the panels that were due in each 5 s after the event. The target of 500 ms without errors is missed after a loss.
+
+| Event | 0 s | 5 s | 10 s | 15 s | 20 s | 25 s | Failed, of 72,000 | Slowest acknowledgement |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| SIGKILL | 304 | 6,103 | 2,437 | 546 | 233 | 95 | 4 | 1,669 |
+| Restart | 223 | 189 | 149 | 167 | 56 | 177 | 0 | 614 |
+| SIGSTOP | 394 | 16,343 | 12,812 | 9,626 | 4,907 | 660 | 9 | 339 |
+| SIGCONT | 325 | 631 | 78 | 88 | 74 | 117 | 0 | 1,035 |
+
+All times are in ms. Over the next 80 s, while a returned worker took its views back, no such p99 exceeded 234 ms.
+
+## Fourth attempt: faults at 3M changes a second
+
+The docs have the runs, of commit 70f2044. No change was made during them, and no cause below was confirmed by one.
+
+**The rehearsal (99df4d6)** had a tenth of the load on five 8-core hosts, with two workers: p99 138 ms, and 270 right answers. A worker's SIGKILL and return failed no panel, and the
+p99 of each 5 s stayed under 460 ms. After both workers and the gateway were killed, 1,882 panels failed, the p99 was under 500 ms from 40 s on, and 252 answers were right.
+It predicted none of the failures at full size.
+
+**The p99 of 395 ms follows the log nodes' output.** Together they sent 270 MB/s in quiet periods, and 500 to 890 MB/s in bursts about every 30 s, presumably for tiering and the offload. One host reached
+183 MB/s over 5 s, which is near the tunnel's limit. Most quiet periods had a p99 of 113 to 136 ms, and most bursts 300 to 540 ms. Each log node also spent about 2% of its time in collector pauses, of up to 179 ms.
+Pacing those reads is the first option to try.
+
+**Panels stalled 155 s after the cold start, without a fault,** while no role was short of CPU. The cause was not found. From about 175 s on, gateways refused panels as overloaded for 25 s, while workers used 2 to 3 of their 8 cores.
+
+**A worker's loss overloads the other group.** In the 40 s after the SIGKILL, its workers used 4.5 to 4.9 cores, and one used 6.6, on a host at 7.4 of 8. Every refresh waits for that one. Five of the seven
+survivors of the first group each received 170 to 250 MB/s in that time.
+
+**A restart on a full window is limited by the object store's network.** In 130 s, the 16 workers received 260 GB, at 2 to 3 cores each. Three sampled workers then held 3.3 to 3.5 GB of segments, against 6.2 GB
+before. So a worker downloads about five times what it keeps.
+
+**While a log node was paused,** the other one of its zone logged `DISK_SLOW` three times. Its free disk fell from 19.5 to 8.9 GB, and was back after four minutes.
+
+**`bench load` loses its merged report if one query for a part's report times out.** Part 1 fetched them during the second run's first fault. The other parts' histograms were merged from `bench_values`.
