@@ -339,3 +339,5 @@ before. So a worker downloads about five times what it keeps.
 **While a log node was paused,** the other one of its zone logged `DISK_SLOW` three times. Its free disk fell from 19.5 to 8.9 GB, and was back after four minutes.
 
 **`bench load` loses its merged report if one query for a part's report times out.** Part 1 fetched them during the second run's first fault. The other parts' histograms were merged from `bench_values`.
+
+**Some panels never recovered.** From 120 s after the SIGKILL, outside the periods of refusals, the failures of each 5 s grew by about 3, and after the log node's pause by about 20. The suspect is that panels with new literals got no answer.
