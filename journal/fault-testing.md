@@ -79,3 +79,8 @@ afterwards at the same rate with more CPU per cluster and C1 only, so the fix's 
 A round's time is mostly JVM start-up and compilation: compiler threads took a third of a cold cluster's CPU. Long
 campaigns therefore set `JAVA_TOOL_OPTIONS` to `-XX:TieredStopAtLevel=1` and a class-data archive. On 10 cores, two clusters
 at 30 operations a second reach about 15 faults a minute each; at 80 a second, about 8.
+
+## Campaigns on 8 cores
+
+With C2, seeds 109 and 120 to 128 had 503 faults in 342,575 operations and no safety violation, but four failed the progress check. With C1 alone, at commit 99df4d6,
+seeds 921 to 940 had 1,024 faults and no violation of either kind. That eases the environment, and leaves out races that only C2 exposes.

@@ -89,3 +89,22 @@ was 24 s.
 
 **The restart misses its target, and 50M changes were not reached:** with the full `orders` table, the aggregate cache had not warmed
 up after five minutes on such a machine.
+
+## Shorter tails with views
+
+```sh
+bin/sonmar bench long-tail --query-rate 80 --analysts 0 --warm-up 40s --pause 300s --restart-worker
+```
+
+One run each, with two workers. They checked 235 and 240 answers, and none was wrong.
+
+| | Target | `--scale 0.03` | `--scale 0.02 --order-factor 10` |
+| --- | --- | --- | --- |
+| Order changes in the tail at the end | 50M | 1.1M | 7.4M |
+| p99 with the short tail | | 86 ms | 114 ms |
+| p99 with the long tail | 1.5 times that | 37 ms | 45 ms |
+| p99 of the 30 s after a worker's restart | 500 ms, with no failure | 140 ms, with none | 209 ms, with none |
+| Peak resident memory of both workers | | 10.8 GiB | 13.2 GiB |
+| Catch-up, relative to the ingest rate | 3 | 39 | 18 |
+
+The short tail is measured 40 s after a cold start, in which 343 panels of the first run failed, so it overstates the warm latency.

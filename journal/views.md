@@ -34,7 +34,8 @@ replacement were not measured one by one. Figures below are single runs on a mac
 
 ## Beside the aggregate cache
 
-Alternating runs on an idle machine, at 200,000 changes/s with the command of [the performance page](../docs/performance.md#dashboards-on-one-machine):
+Alternating runs on an idle machine, at 200,000 changes/s with
+`bench dashboards --fill import --scale 0.1 --change-rate 200000 --warm-up 110s --duration 40s --timeout 10s`:
 
 | Seed | b255cc8: p99 | Failed, of 360,000 | Ad hoc queries | f329220: p99 | Failed | Ad hoc queries |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -72,9 +73,9 @@ Two more causes of stalls were then removed together:
 - Each tiering round took 5 to 6 cores for 5 s, and raised the p50 from about 60 to 200 ms or more. Its low thread priority had no effect, because Linux
   autogroups gave each node's session an equal share.
 
-## What limits it
+## What limited it at commit 66cf695
 
-The machine is saturated: about 19.5 cores for two workers, 3.7 for the gateway, 2 for the log, 1.7 for the load generator and 1.3 for tiering. A
+Three runs gave p99s of 485 ms, 5,599 ms and timeouts. The machine is saturated: about 19.5 cores for two workers, 3.7 for the gateway, 2 for the log, 1.7 for the load generator and 1.3 for tiering. A
 worker's CPU in the steady state:
 
 | Work | Share |
@@ -90,13 +91,34 @@ Most waiting refreshes wait for the shared read of the changes, which passes thr
 A cold start spends about 65 s loading segments, on both workers, while the JIT compiler takes a fifth of their CPU. Then each view without a store or region
 reads the whole window: about 180 passes over 540M rows.
 
-The varied workload has run correctly only at a small size ([varied panels](varied-panels.md)). At 2,400 queries/s it did not finish its cold start within 90 s, and it has
-not been profiled there. The suspects are views with a state for each product, exact distinct counts, and the scans for the latest rows.
+## The second pass
+
+[Garbage and priorities](worker-latency.md), [the kernels](aggregation-kernels.md) and [history on disk](history-on-disk.md) have the changes. Together, in alternating runs
+on an idle machine, with p99s in ms:
+
+| Workload | Seed | 66cf695 | After |
+| --- | --- | --- | --- |
+| Standard at 1M changes/s, after 120 s; commit 7b88107 | 501, 502, 503 | Infinite, infinite, 17,482 | 356, 246, 2,322 |
+| Varied at 200,000 changes/s, after 150 s; commit 3004c61 | 511, 512, 513 | 98% of the panels failed | 824, 17,629, 812; up to 0.5% failed |
+
+Most of those failures were dimension joins. A scan is charged its elapsed time, so we guessed that a short scan of the products counted as long, and queued behind the
+analysts'. Commit c17c726 charges CPU time instead, and was reverted. In alternating runs with seeds 521 to 523, it raised the p99 from 197, 168 and 137 to 325, 225 and 184,
+and 194 dimension joins failed in one run, although 12 to 21% fewer panels failed in the cold start. The cause of the failures is unknown; those runs also have ad hoc queries of 15 to 80 s.
+
+At 1M changes/s, a worker's steady state is then about 28% scans for analysts and cubes, 24% refreshes, 10 to 13% reading changes, 8% scheduling virtual threads, and 4% garbage
+collection. The read of a keyed table's changes runs nearly all the time, and a refresh waits for up to two of them. A tiering round raises the p99 of its 5 s from about 100 ms to 200 or
+more despite its low priority; we did not separate memory bandwidth, page reclaim and the shared disk.
+
+A cold start loads for about 35 s, in which the compilers take a quarter of the workers' CPU and the loads themselves about a fifth. First executions and the backlog take another 25 to 60 s.
+Up to eight loads now run at once instead of four, which was not measured alone.
+
+A paused worker halved the answers for 10 s. Only refreshes of existing views are hedged, so we suspect that lookups, size estimates and first executions filled the clients' connections.
+A restarted worker delayed panels by up to 26 s. We suspect its loads and compilers on the shared cores, and its cubes. Neither case was profiled.
 
 ## Not tried
 
 - One view for all values of a column with few values, such as the channel. By the profile it would save about 8% of the steady state, and more of a
   cold start.
 - One shared pass for the first executions that wait for the same load.
-- Loading only one group's segments until the panels are served.
+- Loading only one group's segments until the panels are served. It would help only where the groups share a machine.
 - Sending a view's ID instead of its fragment.
