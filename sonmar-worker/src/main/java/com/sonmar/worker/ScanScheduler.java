@@ -154,9 +154,9 @@ final class ScanScheduler implements AutoCloseable {
 
         private void runStep(Runnable step, boolean mayRunInline) {
             Runnable timedStep = () -> {
-                long startNanos = RunningStep.readCpuNanos();
+                long startNanos = System.nanoTime();
                 step.run();
-                usedNanos.addAndGet(RunningStep.readCpuNanos() - startNanos);
+                usedNanos.addAndGet(System.nanoTime() - startNanos);
             };
             if (mayRunInline && usedNanos.get() < INLINE_NANOS && isInlineRunning.compareAndSet(false, true)) {
                 new RunningStep(isForCache).run(timedStep);

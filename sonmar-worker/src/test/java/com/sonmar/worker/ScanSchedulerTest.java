@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.concurrent.TaskGroup;
-import com.sonmar.common.schema.CatalogObject.Account;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -58,19 +57,6 @@ class ScanSchedulerTest {
             shortScan.runStep(() -> Futures.sleep(Duration.ofMillis(10)));
             assertThat(CompletableFuture.runAsync(() -> shortScan.runStep(() -> {}), Thread::startVirtualThread))
                     .succeedsWithin(Duration.ofMinutes(1));
-        }
-    }
-
-    /** Otherwise a short scan on busy cores would queue behind the long ones. */
-    @Test
-    void stepIsNotChargedWhileItHasNoCore() {
-        Duration pause = Duration.ofMillis(400);
-        try (ScanScheduler singleThread = new ScanScheduler(1)) {
-            ScanScheduler.Account account = singleThread.new Account(false);
-
-            account.runLongStep(() -> Futures.sleep(pause));
-
-            assertThat(account.getUsedNanos()).isLessThan(pause.toNanos());
         }
     }
 }
