@@ -34,4 +34,5 @@ in 5 s intervals.
   `new_view_calls` column showed it: 220 of 223 calls. `PrecomputedBounds` turns the condition's times into build columns. In 20 s, views from the disk
   fell from 664 to 99, at 900 and 720 queries/s.
 - Deltas evaluated `now() - t < x` and `AT TIME ZONE` on rows that were already selected by their time. They now omit such conditions. This was not timed alone.
+- The gateway hashed a dimension's text once for each product, which was about 8% of its CPU. A cached join side now gets a dictionary without duplicates. This was not timed alone.
 - A sparse edge was loaded every 10 s. Its loads now cover up to a day. This was not timed alone.
