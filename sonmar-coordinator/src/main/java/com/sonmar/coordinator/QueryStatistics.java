@@ -17,9 +17,9 @@ public final class QueryStatistics {
             .maximumSize(MAX_SHAPE_COUNT)
             .build();
 
-    public record Statement(long shapeHash, String sql) {}
+    public record Statement(long userId, long shapeHash, String sql) {}
 
-    private record Key(String userName, long shapeHash) {}
+    private record Key(long userId, long shapeHash) {}
 
     /**
      * @param sql the shape's first statement
@@ -27,6 +27,7 @@ public final class QueryStatistics {
      * @param lastScanReason null if no call has scanned
      */
     public record Totals(
+            long userId,
             String userName,
             String sql,
             long callCount,
@@ -39,6 +40,7 @@ public final class QueryStatistics {
             @Nullable String lastScanReason) {
         Totals add(Totals later) {
             return new Totals(
+                    userId,
                     userName,
                     sql,
                     callCount + later.callCount,
@@ -86,10 +88,11 @@ public final class QueryStatistics {
 
         @Override
         public synchronized void close() {
-            if (options.statement() instanceof Statement(long shapeHash, String sql)
+            if (options.statement() instanceof Statement(long userId, long shapeHash, String sql)
                     && options.userName() instanceof String userName) {
                 long nanos = System.nanoTime() - startNanos;
                 Totals call = new Totals(
+                        userId,
                         userName,
                         sql.substring(0, Math.min(sql.length(), MAX_SQL_LENGTH)),
                         1,
@@ -100,7 +103,7 @@ public final class QueryStatistics {
                         nanos,
                         readRowCount,
                         scanReason);
-                totalsByShape.asMap().merge(new Key(userName, shapeHash), call, Totals::add);
+                totalsByShape.asMap().merge(new Key(userId, shapeHash), call, Totals::add);
             }
         }
     }

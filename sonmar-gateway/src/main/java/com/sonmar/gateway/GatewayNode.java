@@ -80,7 +80,7 @@ public final class GatewayNode implements RoleService {
         SystemTables systemTables = new SystemTables();
         new ClusterTables(metadata, context.rpcClient()).registerTables(systemTables);
         new StorageTables(metadata, context.rpcClient(), archive, coordinator).registerTables(systemTables);
-        AccountTables.registerTables(systemTables);
+        AccountTables.registerTables(systemTables, metadata.getCatalogStore());
         ClientSecrets secrets = new ClientSecrets(settings);
         RegisterStore registers = new LoggedRegisterStore(
                 metadata.getRegisterStore(), log, metadata.getClusterInfo().logId());

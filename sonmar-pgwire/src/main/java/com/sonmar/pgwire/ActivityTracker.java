@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 /** Records one session's activity. The session's thread writes it, and any thread reads it. */
 final class ActivityTracker {
     private final long sessionStartMillis = System.currentTimeMillis();
+    private long userId = SessionActivity.NO_USER_ID;
     private String userName = "";
     private String applicationName = "";
     private String query = "";
@@ -19,7 +20,8 @@ final class ActivityTracker {
     /** Null while a statement runs. */
     private @Nullable TransactionStatus idleStatus = TransactionStatus.IDLE;
 
-    synchronized void setUserName(String name) {
+    synchronized void setUser(long id, String name) {
+        userId = id;
         userName = name;
     }
 
@@ -58,6 +60,7 @@ final class ActivityTracker {
         };
         return new SessionActivity(
                 processId,
+                userId,
                 userName,
                 applicationName,
                 socket.getInetAddress().getHostAddress(),

@@ -48,6 +48,9 @@ final class Connection implements Client {
     private final PreparedStatements statements = new PreparedStatements();
     private final ActivityTracker activity = new ActivityTracker();
     private Runnable inputExhaustedListener = () -> {};
+    /** Throws if the verifier that the client has matched is no longer its user's. */
+    private Runnable verifierCheck = () -> {};
+
     private Map<String, String> reportedParameters = Map.of();
     private boolean skippingUntilSync;
     private volatile @Nullable SonmarException terminationError;
@@ -106,7 +109,9 @@ final class Connection implements Client {
         try (Session session =
                         sessionFactory.openSession(startup.user(), startup.database(), startup.settings(), this);
                 QueryHandler handler = new QueryHandler(session, statements, writer, cancellation, activity)) {
-            activity.setUserName(startup.user());
+            // The client sets the pace of the exchange, so the password or the user may have been replaced meanwhile.
+            verifierCheck.run();
+            activity.setUser(session.getUserId(), startup.user());
             inputExhaustedListener = session::onInputExhausted;
             writer.writeAuthenticationOk();
             reportParameters(session);
@@ -220,8 +225,13 @@ final class Connection implements Client {
             throw SqlState.INVALID_AUTHORIZATION_SPECIFICATION.toException(
                     "the server requires TLS; connect with sslmode=verify-full");
         }
-        new ScramExchange(reader, writer)
-                .authenticateUser(userName, security.verifierLookup().apply(userName));
+        ScramVerifier verifier = security.verifierLookup().apply(userName);
+        new ScramExchange(reader, writer).authenticateUser(userName, verifier);
+        verifierCheck = () -> {
+            if (!security.verifierLookup().apply(userName).toText().equals(verifier.toText())) {
+                throw ScramVerifier.toAuthenticationError(userName);
+            }
+        };
     }
 
     private StartupMessage negotiateVersion(int majorVersion, int minorVersion, MessageBody body) {

@@ -42,7 +42,7 @@ record ScramExchange(MessageReader reader, MessageWriter writer) {
                         .equals(ScramVerifier.encodeBase64(clientFirst.group(1).getBytes(StandardCharsets.UTF_8)))
                 || !clientFinal.group(3).equals(nonce)
                 || !verifier.matchesProof(Base64.getDecoder().decode(clientFinal.group(4)), authMessage)) {
-            throw SqlState.INVALID_PASSWORD.toException("password authentication failed for user \"%s\"", userName);
+            throw ScramVerifier.toAuthenticationError(userName);
         }
         sendMessage(SASL_FINAL, "v=" + ScramVerifier.encodeBase64(verifier.createServerSignature(authMessage)));
     }

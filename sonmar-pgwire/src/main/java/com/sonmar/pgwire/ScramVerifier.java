@@ -6,11 +6,13 @@ import com.google.common.hash.Hashing;
 import com.ongres.scram.common.ScramFunctions;
 import com.ongres.scram.common.ScramMechanism;
 import com.ongres.scram.common.StringPreparation;
+import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -40,7 +42,13 @@ public final class ScramVerifier {
     }
 
     public static ScramVerifier hashPassword(String password) {
-        return hashPassword(password, createRandomBytes(SALT_BYTES), ITERATION_COUNT);
+        return hashPassword(password, createRandomBytes(SALT_BYTES), ITERATION_COUNT)
+                .orElseThrow(() -> SqlState.INVALID_PARAMETER_VALUE.toException(
+                        "the password has only characters that SASLprep (RFC 4013) removes"));
+    }
+
+    public static SonmarException toAuthenticationError(String userName) {
+        return SqlState.INVALID_PASSWORD.toException("password authentication failed for user \"%s\"", userName);
     }
 
     /** Returns a verifier that no password matches. Its salt is stable, so that a client cannot tell that the user is unknown. */
@@ -77,8 +85,9 @@ public final class ScramVerifier {
     }
 
     public boolean matchesPassword(String password) {
-        return !password.isEmpty()
-                && MessageDigest.isEqual(storedKey, hashPassword(password, salt, iterationCount).storedKey);
+        return hashPassword(password, salt, iterationCount)
+                .filter(other -> MessageDigest.isEqual(storedKey, other.storedKey))
+                .isPresent();
     }
 
     /** Returns the attributes of the server-first-message that follow the nonce. */
@@ -104,13 +113,19 @@ public final class ScramVerifier {
         return Base64.getEncoder().encodeToString(bytes);
     }
 
-    private static ScramVerifier hashPassword(String password, byte[] salt, int iterationCount) {
-        byte[] salted = ScramFunctions.saltedPassword(
-                MECHANISM, StringPreparation.POSTGRESQL_PREPARATION, password.toCharArray(), salt, iterationCount);
-        return new ScramVerifier(
+    /** Returns nothing for a password that is empty after normalization. */
+    private static Optional<ScramVerifier> hashPassword(String password, byte[] salt, int iterationCount) {
+        byte[] salted;
+        try {
+            salted = ScramFunctions.saltedPassword(
+                    MECHANISM, StringPreparation.POSTGRESQL_PREPARATION, password.toCharArray(), salt, iterationCount);
+        } catch (IllegalArgumentException e) {
+            return Optional.empty();
+        }
+        return Optional.of(new ScramVerifier(
                 iterationCount,
                 salt,
                 ScramFunctions.storedKey(MECHANISM, ScramFunctions.clientKey(MECHANISM, salted)),
-                ScramFunctions.serverKey(MECHANISM, salted));
+                ScramFunctions.serverKey(MECHANISM, salted)));
     }
 }

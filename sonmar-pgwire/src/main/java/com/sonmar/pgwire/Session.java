@@ -17,6 +17,9 @@ public interface Session extends AutoCloseable {
     /** Splits {@code sql} into its statements, of which there may be none. */
     List<SessionStatement> parse(String sql);
 
+    /** Returns the ID that tells the session's user from an earlier or later one of the same name. */
+    long getUserId();
+
     boolean hasWriteGroup();
 
     /** Appends the write group and returns, once it is acknowledged, the final tag of each write. */

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record SessionActivity(
         int processId,
+        long userId,
         String userName,
         String applicationName,
         String clientHost,
@@ -22,9 +23,13 @@ public record SessionActivity(
     /** PostgreSQL's default of {@code track_activity_query_size}. */
     public static final int MAX_QUERY_LENGTH = 1024;
 
+    /** The {@code userId} of a session that is still opening. */
+    static final long NO_USER_ID = -1;
+
     public SessionActivity withQuery(String text) {
         return new SessionActivity(
                 processId,
+                userId,
                 userName,
                 applicationName,
                 clientHost,

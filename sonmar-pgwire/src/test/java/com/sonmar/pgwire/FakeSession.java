@@ -128,6 +128,11 @@ final class FakeSession implements Session {
     }
 
     @Override
+    public long getUserId() {
+        return 0;
+    }
+
+    @Override
     public String getTimeZone() {
         return "UTC";
     }

@@ -37,12 +37,13 @@ record QueryEndpoint(SessionServices services, HttpApi.Limits limits) {
         String sql = getText(request, "sql");
         String cut = request.hasNonNull("cut") ? getText(request, "cut") : "";
         ByteArrayOutputStream output = new ByteArrayOutputStream();
-        try (var _ = services.sessions().trackHttpStatement(user.name(), exchange.getRemoteAddress(), sql);
+        try (var _ = services.sessions().trackHttpStatement(user, exchange.getRemoteAddress(), sql);
                 GatewaySession session =
                         new GatewaySession(services, user, Map.of("sonmar.cut", cut), new RequestClient());
                 JsonGenerator json = MAPPER.createGenerator(output)) {
-            Statement statement = RequestStatements.parseStatement(sql, cut);
+            session.startLogEntry(sql);
             try {
+                Statement statement = RequestStatements.parseStatement(sql, cut);
                 json.writeStartObject();
                 switch (executeStatement(session, statement, sql, exchange)) {
                     case StatementResult.Rows rows -> writeRows(rows.columns(), rows.batches(), json, output);

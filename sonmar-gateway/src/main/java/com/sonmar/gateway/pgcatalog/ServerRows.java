@@ -117,15 +117,14 @@ final class ServerRows {
     }
 
     static Stream<CatalogRow> listSessions(CatalogSnapshot snapshot) {
-        Map<String, Long> userOids =
-                snapshot.streamUsers().collect(Collectors.toMap(Account::name, user -> ObjectIds.forUser(user.id())));
+        Map<Long, String> userNames = snapshot.streamUsers().collect(Collectors.toMap(Account::id, Account::name));
         return snapshot.context().listSessions().stream()
                 .map(session -> new CatalogRow()
                         .set("datid", ObjectIds.DATABASE)
                         .set("datname", PostgresCatalog.DATABASE_NAME)
                         .set("pid", session.processId())
-                        .set("usesysid", userOids.get(session.userName()))
-                        .set("usename", session.userName())
+                        .set("usesysid", ObjectIds.forUser(session.userId()))
+                        .set("usename", userNames.get(session.userId()))
                         .set("application_name", session.applicationName())
                         .set("client_addr", session.clientHost())
                         .set("client_port", session.clientPort())

@@ -3,25 +3,30 @@ package com.sonmar.gateway.security;
 import com.google.common.collect.Sets;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.CatalogObject.Account;
+import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.security.Privilege;
+import com.sonmar.gateway.schema.StagingNames;
 import com.sonmar.metadata.Catalog;
 import com.sonmar.metadata.CatalogEdit;
+import com.sonmar.metadata.CatalogStore;
 import com.sonmar.metadata.TableEntry;
 import com.sonmar.pgwire.ScramVerifier;
 import com.sonmar.sql.statement.AccountStatement;
 import com.sonmar.sql.statement.AccountStatement.Scope;
 import com.sonmar.sql.statement.AccountStatement.UserOptions;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BinaryOperator;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Checks an account statement against the latest catalog, and turns it into edits of that catalog. */
-public record AccountEdits(Permissions permissions) {
+public record AccountEdits(Permissions permissions, CatalogStore catalogStore) {
     private static final Pattern MD5_HASH = Pattern.compile("md5[0-9a-f]{32}");
 
     public static String getCommandTag(AccountStatement statement) {
@@ -39,8 +44,8 @@ public record AccountEdits(Permissions permissions) {
             case AccountStatement.CreateUser create -> List.of(createUser(create.name(), create.options()));
             case AccountStatement.AlterUser alter -> List.of(alterUser(alter.name(), alter.options()));
             case AccountStatement.DropUser drop -> dropUsers(drop);
-            case AccountStatement.Grant grant -> changeGrants(grant.scope(), Sets::union);
-            case AccountStatement.Revoke revoke -> changeGrants(revoke.scope(), Sets::difference);
+            case AccountStatement.Grant grant -> grantPrivileges(grant.scope());
+            case AccountStatement.Revoke revoke -> revokePrivileges(revoke.scope());
         };
         return edits.isEmpty() ? List.of(CatalogEdit.NONE) : edits;
     }
@@ -77,21 +82,59 @@ public record AccountEdits(Permissions permissions) {
                 .toList();
     }
 
-    private List<CatalogEdit> changeGrants(Scope scope, BinaryOperator<Set<Privilege>> combine) {
+    private List<CatalogEdit> grantPrivileges(Scope scope) {
+        return changeGrants(scope, getTableIds(scope.tableNames()), Sets::union);
+    }
+
+    /** Also revokes on the dropped tables in {@code scope}, which older cuts still read. */
+    private List<CatalogEdit> revokePrivileges(Scope scope) {
         Catalog catalog = permissions.catalog();
-        List<TableEntry> tables = scope.tableNames() == null
-                ? catalog.getTables()
-                : scope.tableNames().stream().map(this::getTable).toList();
+        List<TableDefinition> droppedTables = DroppedTables.listGrantedTables(catalog, catalogStore);
+        List<String> names = scope.tableNames();
+        Set<Long> tableIds = new HashSet<>(getTableIds(
+                names == null
+                        ? null
+                        : names.stream()
+                                .filter(name -> catalog.findTable(name).isPresent()
+                                        || droppedTables.stream()
+                                                .map(TableDefinition::name)
+                                                .noneMatch(name::equals))
+                                .toList()));
+        for (TableDefinition table : droppedTables) {
+            if (names == null || names.contains(table.name())) {
+                // The ADMIN of a table that has taken the name is checked above.
+                if (catalog.findTable(table.name()).isEmpty()) {
+                    permissions.checkPrivilege(table, Privilege.ADMIN);
+                }
+                tableIds.add(table.id());
+            }
+        }
+        return changeGrants(scope, tableIds, Sets::difference);
+    }
+
+    /** Returns the IDs of the tables {@code names}, or if null of all committed tables, after checking ADMIN on each. */
+    private Set<Long> getTableIds(@Nullable List<String> names) {
+        List<TableEntry> tables = names == null
+                ? permissions.catalog().getTables().stream()
+                        .filter(table ->
+                                !StagingNames.isStagingName(table.definition().name()))
+                        .toList()
+                : names.stream().map(this::getTable).toList();
         tables.forEach(table -> permissions.checkPrivilege(table.definition(), Privilege.ADMIN));
+        return tables.stream().map(table -> table.definition().id()).collect(Collectors.toSet());
+    }
+
+    private List<CatalogEdit> changeGrants(Scope scope, Set<Long> tableIds, BinaryOperator<Set<Privilege>> combine) {
+        Catalog catalog = permissions.catalog();
         return scope.userNames().stream()
                 .map(name -> {
                     Account account = name.equals(Account.PUBLIC_NAME)
                             ? catalog.findAccount(name).orElseGet(() -> createAccount(name))
                             : getAccount(name);
                     Map<Long, Set<Privilege>> grants = new HashMap<>(account.grants());
-                    for (TableEntry table : tables) {
+                    for (long tableId : tableIds) {
                         grants.compute(
-                                table.definition().id(),
+                                tableId,
                                 (_, held) ->
                                         Set.copyOf(combine.apply(held == null ? Set.of() : held, scope.privileges())));
                     }

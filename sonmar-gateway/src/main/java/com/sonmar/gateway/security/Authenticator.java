@@ -14,6 +14,7 @@ import com.sonmar.pgwire.ScramVerifier;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -43,34 +44,30 @@ public final class Authenticator {
 
     /** Returns the user's verifier, or a decoy, as of every account change acknowledged before the call. */
     public ScramVerifier findVerifier(String name) {
-        synchronizeAccounts(name);
-        return toVerifier(name, findVerifierText(name));
+        return toVerifier(name, findLatestAccount(name).map(Account::verifier));
     }
 
     /** Returns a user whose password is already checked or not required, or throws SQLSTATE 28000. */
     public User getUser(String name) {
-        return findUser(name)
-                .or(() -> {
-                    synchronizeAccounts(name);
-                    return findUser(name);
-                })
+        return findLatestAccount(name)
+                .map(Authenticator::toUser)
                 .orElseThrow(() -> SqlState.INVALID_AUTHORIZATION_SPECIFICATION.toException(
                         "role \"%s\" does not exist; the built-in user is \"%s\"", name, User.ADMIN.name()));
     }
 
     /** Returns the user, or throws SQLSTATE 28P01. */
     public User authenticateUser(String name, String password) {
-        if (requiresPassword() && !matchesPassword(name, password)) {
-            synchronizeAccounts(name);
-            if (!matchesPassword(name, password)) {
-                throw SqlState.INVALID_PASSWORD.toException("password authentication failed for user \"%s\"", name);
-            }
+        if (!requiresPassword()) {
+            return getUser(name);
         }
-        return getUser(name);
+        Optional<Account> account = findLatestAccount(name);
+        if (!matchesPassword(name, account.map(Account::verifier), password)) {
+            throw ScramVerifier.toAuthenticationError(name);
+        }
+        return toUser(account.orElseThrow());
     }
 
-    private boolean matchesPassword(String name, String password) {
-        Optional<String> verifier = findVerifierText(name);
+    private boolean matchesPassword(String name, Optional<String> verifier, String password) {
         HashCode digest = Hashing.sha256().hashUnencodedChars(verifier.orElse("") + "\0" + password);
         if (matchedDigests.getIfPresent(digest) == null) {
             if (!toVerifier(name, verifier).matchesPassword(password)) {
@@ -85,27 +82,17 @@ public final class Authenticator {
         return text.map(ScramVerifier::parseText).orElseGet(() -> ScramVerifier.createDecoy(name));
     }
 
-    private Optional<String> findVerifierText(String name) {
-        return name.equals(User.ADMIN.name())
-                ? Optional.ofNullable(adminVerifier)
-                : findAccount(name).map(Account::verifier);
-    }
-
-    private Optional<User> findUser(String name) {
-        return name.equals(User.ADMIN.name())
-                ? Optional.of(User.ADMIN)
-                : findAccount(name).map(account -> new User(account.id(), name));
-    }
-
-    private Optional<Account> findAccount(String name) {
-        return catalogStore.getCached().findAccount(name).filter(_ -> !name.equals(Account.PUBLIC_NAME));
+    private static User toUser(Account account) {
+        return new User(account.id(), account.name());
     }
 
     /** An account change ends with a barrier, so a fresh cut brings it into this gateway's catalog. */
-    private void synchronizeAccounts(String name) {
-        if (!name.equals(User.ADMIN.name())) {
-            cutResolver.resolveFreshCut().close();
+    private Optional<Account> findLatestAccount(String name) {
+        if (name.equals(User.ADMIN.name())) {
+            return Optional.of(new Account(User.ADMIN.id(), name, adminVerifier, true, Map.of()));
         }
+        cutResolver.resolveFreshCut().close();
+        return catalogStore.getCached().findAccount(name).filter(_ -> !name.equals(Account.PUBLIC_NAME));
     }
 
     private static String readAdminPassword(Settings settings) {

@@ -15,6 +15,11 @@ public record Permissions(User user, Catalog catalog) {
         return user.id() == User.ADMIN.id() || getAccount().superuser();
     }
 
+    /** Returns whether the user may see and cancel the statements of the user with {@code userId}. */
+    public boolean canAccessStatementsOf(long userId) {
+        return isSuperuser() || userId == user.id();
+    }
+
     public boolean hasPrivilege(TableDefinition table, Privilege privilege) {
         return isSuperuser()
                 || getAccount().hasPrivilege(table.id(), privilege)

@@ -5,6 +5,7 @@ import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.gateway.security.Permissions;
+import com.sonmar.gateway.security.User;
 import com.sonmar.metadata.Member;
 import com.sonmar.metadata.Membership;
 import com.sonmar.metadata.Role;
@@ -24,7 +25,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Lists and cancels the SQL sessions of all gateways. A process ID is random, so any gateway may have it. */
@@ -37,10 +37,6 @@ public final class ClusterSessions {
     private static final RpcMethod<CancelKey, Boolean> CANCEL =
             new RpcMethod<>("gateway.cancel", CancelKey.class, Boolean.class);
 
-    /** The start of a statement whose options may include a password. */
-    private static final Pattern SECRET_PREFIX =
-            Pattern.compile("(?is)(\\b(?:create|alter)\\b.*?\\b(?:user|role|kafka)\\b).*");
-
     private final Membership membership;
     private final RpcClient rpc;
     private final Multiset<SessionActivity> httpStatements = ConcurrentHashMultiset.create();
@@ -49,10 +45,13 @@ public final class ClusterSessions {
 
         /** Hides passwords from everyone, and other users' statements from all but superusers. */
         GatewayActivity redactFor(Permissions reader) {
-            boolean isVisible = activity.userName().equals(reader.user().name()) || reader.isSuperuser();
+            boolean isVisible = reader.canAccessStatementsOf(activity.userId());
             return new GatewayActivity(
                     gateway,
-                    activity.withQuery(isVisible ? redactSecrets(activity.query()) : "<insufficient privilege>"));
+                    activity.withQuery(
+                            isVisible
+                                    ? StatementRedactor.redactSecrets(activity.query())
+                                    : "<insufficient privilege>"));
         }
     }
 
@@ -63,10 +62,6 @@ public final class ClusterSessions {
     public ClusterSessions(Membership membership, RpcClient rpc) {
         this.membership = membership;
         this.rpc = rpc;
-    }
-
-    static String redactSecrets(String sql) {
-        return SECRET_PREFIX.matcher(sql).replaceFirst("$1 ...");
     }
 
     /** Answers other gateways for the sessions of {@code server}, and forwards the CancelRequests that are for theirs. */
@@ -101,11 +96,12 @@ public final class ClusterSessions {
     }
 
     /** Lists an HTTP request's statement as a session with the process ID 0, until the result is closed. */
-    public Closeable trackHttpStatement(String userName, InetSocketAddress client, String sql) {
+    public Closeable trackHttpStatement(User user, InetSocketAddress client, String sql) {
         long nowMillis = System.currentTimeMillis();
         SessionActivity activity = new SessionActivity(
                 0,
-                userName,
+                user.id(),
+                user.name(),
                 "http",
                 client.getHostString(),
                 client.getPort(),

@@ -29,7 +29,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A statement that needs no plan: settings, transaction control and DDL other than CREATE TABLE. */
-record CommandStatement(GatewaySession session, Command command) implements SessionStatement {
+record CommandStatement(GatewaySession session, Command command, String sql) implements SessionStatement {
     @Override
     public Description describe(List<DataType> declaredTypes) {
         checkTransactionState();
@@ -43,6 +43,10 @@ record CommandStatement(GatewaySession session, Command command) implements Sess
 
     @Override
     public StatementResult execute(List<Value> parameters) {
+        return session.executeLogged(sql, this::executeCommand);
+    }
+
+    private StatementResult executeCommand() {
         checkTransactionState();
         StatementPrivileges.checkCommand(command, session.getPermissions());
         SessionVariables variables = session.getVariables();

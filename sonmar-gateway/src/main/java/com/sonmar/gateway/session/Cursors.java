@@ -26,6 +26,9 @@ final class Cursors {
         private boolean isCommitted;
         private boolean isExhausted;
 
+        /** Whether the last FETCH or MOVE has taken rows and not reached its end. */
+        private boolean isFetching;
+
         /** The rest of the last batch that was read. */
         private @Nullable Batch remainder;
 
@@ -69,7 +72,7 @@ final class Cursors {
         return Optional.ofNullable(cursorsByName.get(name)).map(cursor -> cursor.rows.columns());
     }
 
-    /** Returns the next {@code rowCount} rows as a stream. A cursor whose query fails is closed, so it never skips rows. */
+    /** Returns the next {@code rowCount} rows as a stream. */
     StatementResult.Rows fetchRows(String name, long rowCount) {
         Cursor cursor = getCursor(name);
         BatchStream batches = new BatchStream() {
@@ -77,14 +80,11 @@ final class Cursors {
 
             @Override
             public @Nullable Batch readNext() {
-                try {
-                    Batch batch = remainingCount == 0 ? null : cursor.readRows(remainingCount);
-                    remainingCount -= batch == null ? remainingCount : batch.rowCount();
-                    return batch;
-                } catch (RuntimeException e) {
-                    closeCursors(cursor::equals);
-                    throw e;
-                }
+                cursor.isFetching = true;
+                Batch batch = remainingCount == 0 ? null : cursor.readRows(remainingCount);
+                remainingCount -= batch == null ? remainingCount : batch.rowCount();
+                cursor.isFetching = batch != null;
+                return batch;
             }
 
             @Override
@@ -105,6 +105,11 @@ final class Cursors {
 
     void closeCursor(String name) {
         closeCursors(getCursor(name)::equals);
+    }
+
+    /** Call it after an error: a client discards the rows of a failed FETCH, so that its next one would skip them. */
+    void closeInterrupted() {
+        closeCursors(cursor -> cursor.isFetching);
     }
 
     void closeAll() {

@@ -2,6 +2,7 @@ package com.sonmar.gateway.session;
 
 import static com.google.common.base.Preconditions.checkState;
 import static com.sonmar.gateway.pgcatalog.PostgresCatalog.DATABASE_NAME;
+import static java.util.Objects.requireNonNull;
 
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
@@ -15,6 +16,7 @@ import com.sonmar.pgwire.ResultColumn;
 import com.sonmar.pgwire.Session;
 import com.sonmar.pgwire.SessionFactory;
 import com.sonmar.pgwire.SessionStatement;
+import com.sonmar.pgwire.StatementResult;
 import com.sonmar.pgwire.TransactionStatus;
 import com.sonmar.sql.statement.Command;
 import com.sonmar.sql.statement.DataStatement;
@@ -25,6 +27,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The state of one SQL connection or HTTP query. */
@@ -39,6 +42,7 @@ public final class GatewaySession implements Session {
     private final LoadShedder.Ticket loadTicket;
     private @Nullable PlanNode lastQueryPlan;
     private QueryLog.@Nullable Entry logEntry;
+    private QueryLog.@Nullable Entry lastExecutedEntry;
 
     public GatewaySession(SessionServices services, User user, Map<String, String> settings, Client client) {
         this.user = user;
@@ -84,9 +88,14 @@ public final class GatewaySession implements Session {
                 new DeclareStatement(this, declare, new PlannedStatement(this, declare.query(), sql));
             case Command.Prepare prepare -> new PrepareStatement(this, prepare, sql);
             case Command.Execute execute -> new ExecuteStatement(this, execute);
-            case Command command -> new CommandStatement(this, command);
+            case Command command -> new CommandStatement(this, command, sql);
             case DataStatement data -> new PlannedStatement(this, data, sql);
         };
+    }
+
+    @Override
+    public long getUserId() {
+        return user.id();
     }
 
     @Override
@@ -96,7 +105,15 @@ public final class GatewaySession implements Session {
 
     @Override
     public List<String> commitWriteGroup() {
-        return transaction.commitWriteGroup();
+        // The group's last write is logged with the time and the failure of the commit.
+        QueryLog.Entry entry = requireNonNull(lastExecutedEntry);
+        QueryLog.Entry parsedEntry = logEntry;
+        logEntry = entry;
+        entry.resumeTiming();
+        List<String> tags = transaction.commitWriteGroup();
+        entry.recordSuccess();
+        logEntry = parsedEntry;
+        return tags;
     }
 
     @Override
@@ -114,6 +131,7 @@ public final class GatewaySession implements Session {
         services.metrics().recordError(error.getState());
         logFailure(error);
         loadTicket.endQuery();
+        transaction.getCursors().closeInterrupted();
         transaction.abort();
     }
 
@@ -175,9 +193,19 @@ public final class GatewaySession implements Session {
         }
     }
 
-    QueryLog.Entry startLogEntry(String sql) {
+    /** Makes {@code sql} the statement that {@link #logFailure} logs. */
+    public void startLogEntry(String sql) {
         logEntry = services.queryLog().new Entry(user.name(), sql);
-        return logEntry;
+    }
+
+    /** Runs {@code execution}, and logs {@code sql} if it is slow. */
+    StatementResult executeLogged(String sql, Supplier<StatementResult> execution) {
+        startLogEntry(sql);
+        QueryLog.Entry entry = requireNonNull(logEntry);
+        StatementResult result = execution.get();
+        entry.recordSuccess();
+        lastExecutedEntry = entry;
+        return result;
     }
 
     void setLastQueryPlan(PlanNode plan) {
@@ -213,6 +241,17 @@ public final class GatewaySession implements Session {
         if (user.id() != User.ADMIN.id()) {
             cuts.getSharedCut();
         }
+    }
+
+    /** Returns the cut of {@code token}, or else that of a REPEATABLE READ transaction, or else {@code freshCut}. */
+    SessionCuts.Lease acquireReadCut(@Nullable String token, Supplier<SessionCuts.Lease> freshCut) {
+        if (token == null && !transaction.isRepeatableRead()) {
+            return freshCut.get();
+        }
+        synchronizePermissions();
+        return token == null
+                ? new SessionCuts.Lease(cuts.getTransactionCut(), false)
+                : new SessionCuts.Lease(services.cutResolver().resolveReference(token), true);
     }
 
     Client getClient() {

@@ -98,10 +98,7 @@ final class PlannedStatement implements SessionStatement {
         if (parameters.size() < statement.parameterCount()) {
             throw SqlState.UNDEFINED_PARAMETER.toException("there is no parameter $%d", statement.parameterCount());
         }
-        QueryLog.Entry logEntry = session.startLogEntry(sql);
-        StatementResult result = isRead() ? executeRead(parameters) : executeWrite(parameters);
-        logEntry.recordSuccess();
-        return result;
+        return session.executeLogged(sql, () -> isRead() ? executeRead(parameters) : executeWrite(parameters));
     }
 
     private StatementResult executeWrite(List<Value> parameters) {
@@ -190,24 +187,14 @@ final class PlannedStatement implements SessionStatement {
                 session.getUser().name(),
                 session.getTimeZone(),
                 variables.isOn(SessionVariable.CACHE),
-                new QueryStatistics.Statement(shapeHash, sql));
+                new QueryStatistics.Statement(session.getUserId(), shapeHash, sql));
         return new SessionCalls(session)
                 .runPlan(plan, runnable -> session.getServices().queryRunner().run(runnable, cut, options));
     }
 
     /** Returns, for a read, the cut of the hint, of {@code sonmar.cut} or of the transaction; otherwise a fresh one. */
     private Lease acquireCut(Supplier<Lease> freshCut) {
-        if (!isRead()) {
-            return freshCut.get();
-        }
-        String token = findCutToken();
-        if (token == null && !session.getTransaction().isRepeatableRead()) {
-            return freshCut.get();
-        }
-        session.synchronizePermissions();
-        return token == null
-                ? new Lease(session.getCuts().getTransactionCut(), false)
-                : new Lease(session.getServices().cutResolver().resolveReference(token), true);
+        return isRead() ? session.acquireReadCut(findCutToken(), freshCut) : freshCut.get();
     }
 
     private @Nullable String findCutToken() {

@@ -15,6 +15,7 @@ import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.execution.plan.Plans;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.gateway.schema.PendingSchemaChanges;
+import com.sonmar.gateway.session.SessionCuts.Lease;
 import com.sonmar.metadata.Catalog;
 import com.sonmar.metadata.CatalogStore;
 import com.sonmar.metadata.TableEntry;
@@ -36,12 +37,15 @@ record Procedures(GatewaySession session) {
     void callProcedure(BoundStatement.Call call, List<Value> values) {
         switch (call.procedure()) {
             case "sonmar.save_cut" -> {
-                List<String> arguments = evaluateArguments(call, values, 2);
-                new SavedCuts(session).saveCut(arguments.getFirst(), arguments.getLast());
+                // sonmar.current_cut() must name the cut that the session's queries read.
+                try (Lease lease = session.acquireReadCut(
+                        session.getVariables().getValueIfSet(SessionVariable.CUT),
+                        () -> new Lease(session.getCuts().getSharedCut(), false))) {
+                    List<String> arguments = evaluateArguments(call, values, 2, lease.pinnedCut());
+                    new SavedCuts(session).saveCut(arguments.getFirst(), arguments.getLast());
+                }
             }
-            case "sonmar.drop_cut" ->
-                new SavedCuts(session)
-                        .dropCut(evaluateArguments(call, values, 1).getFirst());
+            case "sonmar.drop_cut" -> new SavedCuts(session).dropCut(evaluateName(call, values));
             case "sonmar.backup" -> {
                 if (!call.arguments().isEmpty()) {
                     throw toUndefinedProcedure(call);
@@ -67,7 +71,7 @@ record Procedures(GatewaySession session) {
             case "sonmar.resume_tiering" -> (tableId, _) -> store.setTieringPaused(tableId, false);
             default -> throw toUndefinedProcedure(call);
         };
-        String name = evaluateArguments(call, values, 1).getFirst();
+        String name = evaluateName(call, values);
         Cut cut;
         long tableId;
         // The pin ends before the procedure starts, or it would keep sonmar.expire from expiring this version.
@@ -104,7 +108,13 @@ record Procedures(GatewaySession session) {
         return catalog.getTable(isQualified ? name.substring(SCHEMA_PREFIX.length()) : name);
     }
 
-    private List<String> evaluateArguments(BoundStatement.Call call, List<Value> values, int expectedCount) {
+    private String evaluateName(BoundStatement.Call call, List<Value> values) {
+        return evaluateArguments(call, values, 1, session.getCuts().getSharedCut())
+                .getFirst();
+    }
+
+    private List<String> evaluateArguments(
+            BoundStatement.Call call, List<Value> values, int expectedCount, PinnedCut cut) {
         List<DataType> types = call.arguments().stream().map(Expression::type).toList();
         if (types.size() != expectedCount
                 || !types.stream().map(DataType::kind).allMatch(Set.of(TypeKind.TEXT, TypeKind.VARCHAR)::contains)) {
@@ -113,10 +123,7 @@ record Procedures(GatewaySession session) {
         PlanNode plan = Plans.bindParameters(new PlanNode.Values(types, List.of(call.arguments())), values);
         List<Batch> batches = session.getServices()
                 .queryRunner()
-                .run(
-                        plan,
-                        session.getCuts().getSharedCut(),
-                        new QueryOptions(session.getUser().name(), session.getTimeZone(), false))
+                .run(plan, cut, new QueryOptions(session.getUser().name(), session.getTimeZone(), false))
                 .readAll();
         return Batch.concatenate(types, batches).columns().stream()
                 .map(column -> {

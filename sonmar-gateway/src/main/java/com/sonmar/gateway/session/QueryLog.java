@@ -13,7 +13,6 @@ import java.util.EnumSet;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,9 +21,6 @@ public final class QueryLog {
     private static final Logger LOGGER = LoggerFactory.getLogger(QueryLog.class);
     private static final double MAX_LINES_PER_SECOND = 10;
     private static final int MAX_TEXT_LENGTH = 2000;
-
-    /** A failed statement may be misspelled, so that its command does not show it to have a secret. */
-    private static final Pattern SECRET_OPTION = Pattern.compile("(?is)(password|jaas).*");
 
     private final long slowNanos;
     private final LineLimit slowLimit = new LineLimit();
@@ -43,7 +39,7 @@ public final class QueryLog {
                         toLine(userName),
                         toLine(outcome),
                         count == 0 ? "" : " (" + count + " similar lines omitted)",
-                        toLine(redactSecrets(sql)));
+                        toLine(StatementRedactor.redactSecrets(sql)));
             } else {
                 omittedCount.incrementAndGet();
             }
@@ -58,28 +54,31 @@ public final class QueryLog {
     final class Entry {
         private final String userName;
         private final String sql;
-        private final long startNanos = System.nanoTime();
+        private long startNanos = System.nanoTime();
+        private long executionNanos;
 
         Entry(String userName, String sql) {
             this.userName = userName;
             this.sql = Ascii.truncate(sql, MAX_TEXT_LENGTH, "...");
         }
 
-        long getStartNanos() {
-            return startNanos;
+        /** Continues a buffered write at its commit. The wait for the client in between does not count. */
+        void resumeTiming() {
+            startNanos = System.nanoTime() - executionNanos;
         }
 
         /** Call it when the result is ready, since a slow client does not make a query slow. */
         void recordSuccess() {
-            long elapsedNanos = System.nanoTime() - startNanos;
-            if (elapsedNanos >= slowNanos) {
-                slowLimit.writeLine(userName, "took " + TimeUnit.NANOSECONDS.toMillis(elapsedNanos) + " ms", sql);
+            boolean isLogged = executionNanos >= slowNanos;
+            executionNanos = System.nanoTime() - startNanos;
+            if (executionNanos >= slowNanos && !isLogged) {
+                slowLimit.writeLine(userName, "took " + TimeUnit.NANOSECONDS.toMillis(executionNanos) + " ms", sql);
             }
         }
 
         void recordFailure(SonmarException error) {
             // A syntax error may quote a password.
-            boolean hidesMessage = !redactSecrets(sql).equals(sql)
+            boolean hidesMessage = !StatementRedactor.redactSecrets(sql).equals(sql)
                     || (error.getState() == SqlState.SYNTAX_ERROR && sql.length() == MAX_TEXT_LENGTH);
             String message = hidesMessage ? "" : ": " + error.getMessage();
             long elapsedNanos = System.nanoTime() - startNanos;
@@ -90,10 +89,6 @@ public final class QueryLog {
                                     + error.getState().getCode() + message,
                             sql);
         }
-    }
-
-    private static String redactSecrets(String sql) {
-        return SECRET_OPTION.matcher(ClusterSessions.redactSecrets(sql)).replaceFirst("$1 ...");
     }
 
     private static String toLine(String text) {

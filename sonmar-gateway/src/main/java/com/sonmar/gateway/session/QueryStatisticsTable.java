@@ -2,7 +2,7 @@ package com.sonmar.gateway.session;
 
 import com.sonmar.common.type.DataType;
 import com.sonmar.coordinator.QueryStatistics;
-import com.sonmar.gateway.security.User;
+import com.sonmar.gateway.security.Permissions;
 import com.sonmar.gateway.system.SystemTable;
 
 /** {@code sonmar.query_statistics}: this gateway's totals for each statement shape. Only a superuser sees those of other users. */
@@ -14,14 +14,13 @@ public final class QueryStatisticsTable {
     public static SystemTable<QueryStatistics.Totals> createTable(
             QueryStatistics statistics, SessionServices services) {
         return new SystemTable<>("sonmar.query_statistics", context -> {
-                    User user = services.authenticator().getUser(context.getUserName());
-                    boolean isSuperuser = services.getPermissions(user).isSuperuser();
+                    Permissions reader = services.getPermissions(context.getUser());
                     return statistics.listTotals().stream()
-                            .filter(totals -> isSuperuser || totals.userName().equals(user.name()))
+                            .filter(totals -> reader.canAccessStatementsOf(totals.userId()))
                             .toList();
                 })
                 .addColumn("user_name", DataType.TEXT, QueryStatistics.Totals::userName)
-                .addColumn("query", DataType.TEXT, QueryStatistics.Totals::sql)
+                .addColumn("query", DataType.TEXT, totals -> StatementRedactor.redactSecrets(totals.sql()))
                 .addColumn("calls", DataType.BIGINT, QueryStatistics.Totals::callCount)
                 .addColumn("failed_calls", DataType.BIGINT, QueryStatistics.Totals::failureCount)
                 .addColumn("scanning_calls", DataType.BIGINT, QueryStatistics.Totals::scanCount)

@@ -12,15 +12,14 @@ public final class QueryTable {
     public static SystemTable<GatewayActivity> createTable(SessionServices services) {
         return new SystemTable<>(
                         "sonmar.queries",
-                        context -> services
-                                .sessions()
-                                .listSessions(
-                                        services.getPermissions(
-                                                services.authenticator().getUser(context.getUserName())),
-                                        _ -> {})
-                                .stream()
-                                .filter(session -> session.activity().state().equals("active"))
-                                .toList())
+                        context ->
+                                services
+                                        .sessions()
+                                        .listSessions(services.getPermissions(context.getUser()), _ -> {})
+                                        .stream()
+                                        .filter(session ->
+                                                session.activity().state().equals("active"))
+                                        .toList())
                 .addColumn(
                         "pid", DataType.INTEGER, session -> session.activity().processId())
                 .addColumn(

@@ -76,8 +76,10 @@ record SchemaStatements(GatewaySession session) {
                 AccountEdits.getCommandTag(statement),
                 () -> session.getServices()
                         .catalogStore()
-                        .editCatalog(latest ->
-                                new AccountEdits(new Permissions(session.getUser(), latest)).createEdits(statement)));
+                        .editCatalog(latest -> new AccountEdits(
+                                        new Permissions(session.getUser(), latest),
+                                        session.getServices().catalogStore())
+                                .createEdits(statement)));
     }
 
     void changeSource(SourceCommand command) {

@@ -118,7 +118,7 @@ final class SessionCalls {
                     "PID %d belongs to %d sessions".formatted(processId, matches.size()));
             return false;
         }
-        if (!matches.getFirst().activity().userName().equals(session.getUser().name())) {
+        if (matches.getFirst().activity().userId() != session.getUser().id()) {
             session.getPermissions().checkSuperuser();
         }
         return session.getServices().sessions().signalSession(matches.getFirst(), terminates);

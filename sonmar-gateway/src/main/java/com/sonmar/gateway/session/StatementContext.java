@@ -7,6 +7,7 @@ import com.sonmar.common.type.Value;
 import com.sonmar.coordinator.PinnedCut;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.execution.plan.Plans;
+import com.sonmar.gateway.security.User;
 import com.sonmar.gateway.system.SystemContext;
 import com.sonmar.metadata.Catalog;
 import com.sonmar.pgwire.SessionActivity;
@@ -33,7 +34,7 @@ record StatementContext(GatewaySession session, PinnedCut cut, Catalog catalog) 
         for (SessionValue value : parameters.sessionValues()) {
             values.add(
                     switch (value) {
-                        case SessionValue.UserName _ -> Value.ofText(getUserName());
+                        case SessionValue.UserName _ -> Value.ofText(getUser().name());
                         case SessionValue.BackendProcessId _ ->
                             new Value(
                                     DataType.INTEGER, (long) session.getClient().getProcessId());
@@ -68,8 +69,8 @@ record StatementContext(GatewaySession session, PinnedCut cut, Catalog catalog) 
     }
 
     @Override
-    public String getUserName() {
-        return session.getUser().name();
+    public User getUser() {
+        return session.getUser();
     }
 
     @Override

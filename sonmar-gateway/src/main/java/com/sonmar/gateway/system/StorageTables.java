@@ -147,13 +147,16 @@ public record StorageTables(MetadataClient metadata, RpcClient rpc, Archive arch
     private List<SnapshotRow> readSnapshots(SystemContext context) {
         Set<Long> tableIds =
                 listTables(context).map(table -> table.definition().id()).collect(Collectors.toSet());
-        return metadata.getCatalogStore().readHistory().stream()
-                .filter(history -> tableIds.contains(history.tableId()))
-                .flatMap(history -> history.retained().stream())
+        return readRetainedEntries()
+                .filter(table -> tableIds.contains(table.definition().id()))
                 .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_READS, this::readSnapshot))
                 .flatMap(Optional::stream)
                 .distinct()
                 .toList();
+    }
+
+    private Stream<TableEntry> readRetainedEntries() {
+        return metadata.getCatalogStore().readHistory().stream().flatMap(history -> history.retained().stream());
     }
 
     /** Returns nothing before the table's first commit, and for a snapshot that has expired since it was listed. */
@@ -164,7 +167,9 @@ public record StorageTables(MetadataClient metadata, RpcClient rpc, Archive arch
                     .map(totals -> new SnapshotRow(
                             table.definition().name(), Objects.requireNonNull(table.archive()), totals));
         } catch (SonmarException e) {
-            if (e.getState() == SqlState.UNDEFINED_FILE) {
+            // Expiry advances the horizon before it deletes, so a file of a snapshot that is still retained is lost.
+            if (e.getState() == SqlState.UNDEFINED_FILE
+                    && readRetainedEntries().noneMatch(entry -> Objects.equals(entry.archive(), table.archive()))) {
                 return Optional.empty();
             }
             throw e;

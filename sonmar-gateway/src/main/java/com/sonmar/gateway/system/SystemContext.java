@@ -1,6 +1,7 @@
 package com.sonmar.gateway.system;
 
 import com.sonmar.coordinator.PinnedCut;
+import com.sonmar.gateway.security.User;
 import com.sonmar.metadata.Catalog;
 import com.sonmar.pgwire.SessionActivity;
 import java.util.List;
@@ -11,7 +12,7 @@ public interface SystemContext {
     /** Returns the statement's cut, whose catalog describes the tables. */
     PinnedCut getCut();
 
-    String getUserName();
+    User getUser();
 
     /** Returns the session's settings, by name. */
     Map<String, String> getSettings();

@@ -1,5 +1,6 @@
 package com.sonmar.testing.operations;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.MoreFiles;
@@ -92,6 +93,15 @@ final class SecuredCluster implements AutoCloseable {
                     .ignoreExceptions()
                     .until(() -> sendRequest(createRequest(node, "/health")).statusCode() == 200);
         }
+    }
+
+    /** Sends the signal {@code signalName}, such as STOP, to a node. */
+    void signalNode(NodeLayout node, String signalName) throws IOException, InterruptedException {
+        String processId = Long.toString(processes.get(node).pid());
+        assertThat(new ProcessBuilder("kill", "-" + signalName, processId)
+                        .start()
+                        .waitFor())
+                .isZero();
     }
 
     Path getLogFile(NodeLayout node) {

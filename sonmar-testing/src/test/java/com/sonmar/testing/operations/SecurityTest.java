@@ -37,6 +37,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.FutureTask;
 import java.util.stream.Collectors;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLParameters;
@@ -45,6 +46,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.postgresql.plugin.AuthenticationPlugin;
+import org.postgresql.plugin.AuthenticationRequestType;
 
 /** TLS, passwords and privileges on a cluster from {@code sonmar configure}. Changes are made on one gateway and observed on the other. */
 class SecurityTest {
@@ -102,6 +105,53 @@ class SecurityTest {
             ann.assertFails("28000", "SELECT 1");
             ann.assertFails("28000", "ALTER USER ann PASSWORD 'x'");
             assertLoginFails("28P01", "ann", "another horse");
+        }
+    }
+
+    /** The driver asks for the password once the server has looked up the verifier. */
+    public static final class UserReplacingPlugin implements AuthenticationPlugin {
+        @Override
+        public char[] getPassword(AuthenticationRequestType type) {
+            try {
+                admin.execute("DROP USER sam");
+                admin.execute("CREATE USER sam SUPERUSER PASSWORD 'another horse'");
+            } catch (SQLException e) {
+                throw new IllegalStateException(e);
+            }
+            return PASSWORD.toCharArray();
+        }
+    }
+
+    @Test
+    void sqlLoginFailsIfItsUserIsReplacedDuringTheExchange() throws Exception {
+        createUser("sam");
+        String url = cluster.getJdbcUrl(0) + "&user=sam&authenticationPluginClassName="
+                + UserReplacingPlugin.class.getName();
+        assertThatThrownBy(() -> DriverManager.getConnection(url).close())
+                .isInstanceOfSatisfying(
+                        SQLException.class,
+                        error -> assertThat(error.getSQLState()).isEqualTo("28P01"));
+    }
+
+    @Test
+    void httpRefusesAReplacedPasswordOnAGatewayThatWasPaused() throws Exception {
+        admin.execute("CREATE USER kim PASSWORD 'horse 0'");
+        NodeLayout gateway = cluster.getNodes(Role.GATEWAY).getLast();
+        HttpRequest.Builder request = SecuredCluster.createRequest(gateway, "/");
+        for (int round = 0; round < 10; round++) {
+            String credentials = "kim:horse " + round;
+            assertThat(sendAs(credentials, request)).isEqualTo(200);
+            FutureTask<Integer> status = new FutureTask<>(() -> sendAs(credentials, request));
+            cluster.signalNode(gateway, "STOP");
+            try {
+                admin.execute("ALTER USER kim PASSWORD 'horse " + (round + 1) + "'");
+                Thread.startVirtualThread(status);
+                // The request and the catalog's notification then reach the gateway together.
+                Thread.sleep(100);
+            } finally {
+                cluster.signalNode(gateway, "CONT");
+            }
+            assertThat(status.get()).isEqualTo(401);
         }
     }
 
