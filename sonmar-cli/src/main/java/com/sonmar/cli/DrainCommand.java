@@ -8,7 +8,6 @@ import com.sonmar.node.DrainClient;
 import com.sonmar.node.NodeSettings;
 import com.sonmar.rpc.NettyTransport;
 import com.sonmar.rpc.NodeAddress;
-import com.sonmar.rpc.RpcClient;
 import java.nio.file.Path;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -38,13 +37,13 @@ final class DrainCommand implements Runnable {
     }
 
     /** A node that picked its own port is found in the membership, which it leaves when the drain starts. */
-    private static NodeAddress findRpcAddress(Settings settings, RpcClient rpcClient) {
+    private static NodeAddress findRpcAddress(Settings settings, NettyTransport transport) {
         int port = settings.get(NodeSettings.RPC_PORT);
         if (port != 0) {
             return new NodeAddress(settings.get(NodeSettings.HOST), port);
         }
         String name = settings.get(NodeSettings.NAME);
-        try (ZooKeeperMetadataClient metadata = ZooKeeperMetadataClient.connectTool("drain", settings, rpcClient)) {
+        try (ZooKeeperMetadataClient metadata = ZooKeeperMetadataClient.connectTool("drain", settings, transport)) {
             return metadata.getMembership().getMembers(settings.get(NodeSettings.ROLE)).stream()
                     .filter(member -> member.name().equals(name))
                     .map(Member::rpcAddress)

@@ -36,15 +36,14 @@ final class NodeCommand implements Callable<Integer> {
     boolean exitOnEof;
 
     @Override
-    public Integer call() throws InterruptedException {
+    public Integer call() {
         Settings settings = readSettings(configFile);
         if (exitOnEof) {
             startInputWatch();
         }
         Node node = Node.start(settings, NodeAssembly::startRole);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stopNode(node)));
-        Thread.currentThread().join();
-        return 0;
+        throw node.waitForFatalError();
     }
 
     static Settings readSettings(Path file) {

@@ -72,7 +72,7 @@ public final class LogServer {
         shardCount = cluster.shardCount();
         startPositions = cluster.startPositions();
         EventLoop loop = environment.loop();
-        long diskId = DiskIdentity.loadDiskId(environment.disk(), cluster.logId(), environment.random());
+        long diskId = DiskIdentity.bindToLog(environment.disk(), cluster.logId(), environment.random());
         Replica self = new Replica(member.name(), member.incarnation(), diskId, member.zone(), member.rpcAddress());
         WriteAheadLog wal = new WriteAheadLog(
                 loop,

@@ -6,8 +6,11 @@ import java.time.InstantSource;
 public interface MetadataClient {
     ClusterInfo getClusterInfo();
 
-    /** Updates and returns {@link #getClusterInfo}, for a process that runs during a restore. It blocks. */
-    ClusterInfo reloadClusterInfo();
+    /**
+     * Waits for a running restore, updates {@link #getClusterInfo}, and keeps any later restore from changing it unnoticed.
+     * A node calls it once, before it builds state on those constants.
+     */
+    void joinCluster();
 
     CatalogStore getCatalogStore();
 

@@ -29,6 +29,11 @@ public enum Role {
         return values()[labels.indexOf(label)];
     }
 
+    /** Returns whether a process of this role holds positions or catalog versions, which a restore invalidates. */
+    public boolean hasLogState() {
+        return this != METADATA && this != OBJECT_STORE;
+    }
+
     /** Returns the fewest nodes of this role with which a cluster keeps its guarantees. */
     public int getMinNodeCount() {
         return switch (this) {

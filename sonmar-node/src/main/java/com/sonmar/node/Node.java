@@ -1,6 +1,7 @@
 package com.sonmar.node;
 
 import com.google.common.io.Closer;
+import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.security.SecuritySettings;
@@ -24,6 +25,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -55,6 +57,7 @@ public final class Node implements AutoCloseable {
     private final Closer resources;
     private final NodeContext context;
     private final Supplier<Health> health;
+    private final CompletableFuture<SonmarException> fatalError;
 
     private Node(Settings settings, Function<NodeContext, ? extends RoleService> startRole, Closer resources)
             throws IOException {
@@ -65,6 +68,7 @@ public final class Node implements AutoCloseable {
         }
         String host = settings.get(NodeSettings.HOST);
         Path dataDirectory = Files.createDirectories(Path.of(settings.get(NodeSettings.DATA_DIRECTORY)));
+        resources.register(DirectoryLock.acquire(dataDirectory));
         NettyTransport transport = new NettyTransport(settings);
         resources.register(transport::close);
         NodeAddress rpcAddress = transport.listen(new NodeAddress(host, settings.get(NodeSettings.RPC_PORT)));
@@ -89,6 +93,13 @@ public final class Node implements AutoCloseable {
         LOG.info("{} is connecting to the metadata servers {}", self, settings.get(MetadataSettings.SERVERS));
         ZooKeeperMetadataClient metadata = ZooKeeperMetadataClient.connect(self, settings, transport);
         resources.register(metadata::close);
+        if (self.role().hasLogState()) {
+            transport.bindToLog(() -> metadata.getClusterInfo().logId());
+            // A log node joins by itself, because it may have to serve a restore first.
+            if (self.role() != Role.LOG) {
+                metadata.joinCluster();
+            }
+        }
 
         context = new NodeContext(
                 self, dataDirectory, settings, transport, transport, metadata, http.getMeterRegistry(), http);
@@ -99,6 +110,7 @@ public final class Node implements AutoCloseable {
         metadata.registerMember();
         DrainHandler drainHandler = new DrainHandler(context, service, metadata::unregisterMember);
         drainHandler.registerMethods();
+        fatalError = metadata.getLogMismatch().applyToEither(service.getFatalError(), error -> error);
         health = createHealthCheck(isPeerServing, drainHandler, service);
         http.finishStart(health);
         Gauge.builder("sonmar.node.ready", () -> isReady() ? 1 : 0).register(http.getMeterRegistry());
@@ -141,16 +153,24 @@ public final class Node implements AutoCloseable {
         return health.get() == Health.READY;
     }
 
+    /** Blocks until this node can never serve again, and returns the reason. */
+    public SonmarException waitForFatalError() {
+        return Futures.getResult(fatalError);
+    }
+
     /** Stops the role and then the parts that it uses. */
     @Override
     public synchronized void close() {
         closeResources(resources);
     }
 
-    private static Supplier<Health> createHealthCheck(
+    private Supplier<Health> createHealthCheck(
             BooleanSupplier isPeerServing, DrainHandler drainHandler, RoleService service) {
         return () -> {
-            if (!isPeerServing.getAsBoolean() || drainHandler.isDraining() || !service.isReady()) {
+            if (fatalError.isDone()
+                    || !isPeerServing.getAsBoolean()
+                    || drainHandler.isDraining()
+                    || !service.isReady()) {
                 return Health.NOT_READY;
             }
             return service.isReadOnly() ? Health.READ_ONLY : Health.READY;

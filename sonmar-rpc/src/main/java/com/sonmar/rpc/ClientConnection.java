@@ -96,9 +96,11 @@ final class ClientConnection extends SimpleChannelInboundHandler<Frame> {
         return closeReason != null;
     }
 
-    <R> CompletableFuture<R> send(RpcMethod<?, R> method, byte[] payload, Duration timeout) {
+    <R> CompletableFuture<R> send(RpcMethod<?, R> method, int logHash, byte[] payload, Duration timeout) {
         Call<R> call = new Call<>(
-                method, new Frame(Frame.Kind.REQUEST, lastCallId.incrementAndGet(), method.name(), payload), timeout);
+                method,
+                new Frame(Frame.Kind.REQUEST, lastCallId.incrementAndGet(), logHash, method.name(), payload),
+                timeout);
         long queuedBytes = unsentBytes.getAndAdd(call.requestBytes);
         if (queuedBytes > maxUnsentBytes) {
             failCall(call, queuedBytes + " unsent bytes exceed " + RpcSettings.MAX_IN_FLIGHT_BYTES.key());
@@ -135,6 +137,11 @@ final class ClientConnection extends SimpleChannelInboundHandler<Frame> {
         }
         if (reply.kind() == Frame.Kind.UNKNOWN_METHOD) {
             reportFailure(call, Delivery.NOT_DELIVERED, "the node does not serve this method yet");
+        } else if (reply.kind() == Frame.Kind.OTHER_LOG) {
+            reportFailure(
+                    call,
+                    Delivery.NOT_DELIVERED,
+                    "the node has another log ID: it belongs to another cluster, or one of the two processes missed a restore");
         } else if (reply.payload().length > MAX_INLINE_DECODE_BYTES) {
             Thread.startVirtualThread(() -> call.complete(reply));
         } else {

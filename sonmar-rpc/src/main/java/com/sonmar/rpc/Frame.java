@@ -8,15 +8,17 @@ import java.util.zip.CRC32C;
 
 /**
  * A message on the wire. The big-endian header is: CRC32C of all that follows (4 bytes), protocol version (1), kind (1),
- * length of the method name (2), length of the payload (4), call ID (8). The method name and the payload follow.
+ * length of the method name (2), length of the payload (4), call ID (8), log hash (4). The method name and the payload follow.
  *
+ * @param logHash the hash code of the sender's log ID in a request, or {@link #NO_LOG}
  * @param methodName empty except in a request
  */
-record Frame(Kind kind, long callId, String methodName, byte[] payload) {
-    static final int HEADER_BYTES = 20;
+record Frame(Kind kind, long callId, int logHash, String methodName, byte[] payload) {
+    static final int HEADER_BYTES = 24;
     static final int MAX_PAYLOAD_BYTES = 64 << 20;
-    static final byte PROTOCOL_VERSION = 2;
+    static final byte PROTOCOL_VERSION = 3;
     static final byte[] NO_PAYLOAD = {};
+    static final int NO_LOG = 0;
 
     /** What a frame costs in memory besides its payload, so that a byte limit also bounds the number of calls. */
     private static final int OVERHEAD_BYTES = 256;
@@ -28,7 +30,13 @@ record Frame(Kind kind, long callId, String methodName, byte[] payload) {
         FAILURE,
         UNKNOWN_METHOD,
         PING,
-        PONG
+        PONG,
+        /** The request was refused, because its sender and the server belong to different logs. */
+        OTHER_LOG
+    }
+
+    Frame(Kind kind, long callId, String methodName, byte[] payload) {
+        this(kind, callId, NO_LOG, methodName, payload);
     }
 
     /** The payload of a {@link Kind#FAILURE}. */
@@ -71,6 +79,7 @@ record Frame(Kind kind, long callId, String methodName, byte[] payload) {
                 .putChar((char) name.length)
                 .putInt(payload.length)
                 .putLong(callId)
+                .putInt(logHash)
                 .put(name);
         header.putInt(0, computeChecksum(header.array(), name, payload));
         return new Encoded(header.array(), payload);

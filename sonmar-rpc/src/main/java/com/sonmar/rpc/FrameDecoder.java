@@ -21,6 +21,7 @@ final class FrameDecoder extends SimpleChannelInboundHandler<ByteBuf> {
     private Frame.Kind kind = Frame.Kind.REQUEST;
     private int checksum;
     private long callId;
+    private int logHash;
     private boolean corrupt;
 
     @Override
@@ -53,6 +54,7 @@ final class FrameDecoder extends SimpleChannelInboundHandler<ByteBuf> {
         int nameLength = header.getChar();
         int payloadLength = header.getInt();
         callId = header.getLong();
+        logHash = header.getInt();
         if (version != Frame.PROTOCOL_VERSION
                 || kindIndex >= KINDS.length
                 || payloadLength < 0
@@ -69,7 +71,8 @@ final class FrameDecoder extends SimpleChannelInboundHandler<ByteBuf> {
         if (Frame.computeChecksum(header.array(), name.array(), payload.array()) != checksum) {
             throw markCorrupt("checksum mismatch in a frame with " + payload.capacity() + " payload bytes");
         }
-        Frame frame = new Frame(kind, callId, new String(name.array(), StandardCharsets.UTF_8), payload.array());
+        Frame frame =
+                new Frame(kind, callId, logHash, new String(name.array(), StandardCharsets.UTF_8), payload.array());
         header.clear();
         payload = EMPTY;
         return frame;

@@ -32,6 +32,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +56,7 @@ public final class NettyTransport implements RpcClient, RpcServer, AutoCloseable
     private final Map<NodeAddress, ClientConnection> connections = new ConcurrentHashMap<>();
 
     private final ChannelGroup serverChannels = new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE, true);
+    private volatile IntSupplier logHash = () -> Frame.NO_LOG;
 
     public NettyTransport(Settings settings) {
         tlsContext = ClusterTls.load(settings).map(ClusterTls::getContext).orElse(null);
@@ -72,7 +75,7 @@ public final class NettyTransport implements RpcClient, RpcServer, AutoCloseable
                 .channel(NioServerSocketChannel.class)
                 .childHandler(createInitializer(channel -> {
                     serverChannels.add(channel);
-                    return new ServerConnection(channel, handlers, maxInFlightBytes);
+                    return new ServerConnection(channel, handlers, () -> logHash.getAsInt(), maxInFlightBytes);
                 }))
                 .bind(address.host(), address.port())
                 .awaitUninterruptibly();
@@ -82,6 +85,14 @@ public final class NettyTransport implements RpcClient, RpcServer, AutoCloseable
         serverChannels.add(bind.channel());
         return new NodeAddress(
                 address.host(), ((InetSocketAddress) bind.channel().localAddress()).getPort());
+    }
+
+    /**
+     * Names the log of this process in each request, and refuses each request that names another. A process that keeps no
+     * state of a log, such as a metadata node, does not call this, and can exchange requests with every process.
+     */
+    public void bindToLog(Supplier<String> logId) {
+        logHash = () -> logId.get().hashCode();
     }
 
     /** Closes the port and the connections to it, so that no more replies are sent. Outgoing calls still work. */
@@ -100,7 +111,8 @@ public final class NettyTransport implements RpcClient, RpcServer, AutoCloseable
     @Override
     public <Q, R> CompletableFuture<R> call(NodeAddress address, RpcMethod<Q, R> method, Q request, Duration timeout) {
         try {
-            return getConnection(address).send(method, Frame.encodePayload(request, method.requestType()), timeout);
+            return getConnection(address)
+                    .send(method, logHash.getAsInt(), Frame.encodePayload(request, method.requestType()), timeout);
         } catch (SonmarException e) {
             return CompletableFuture.failedFuture(e);
         }

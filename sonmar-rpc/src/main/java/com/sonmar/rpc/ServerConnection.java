@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,6 +28,7 @@ final class ServerConnection extends SimpleChannelInboundHandler<Frame> {
     private final Channel channel;
     private final FrameWriter writer;
     private final Map<String, Handler<?, ?>> handlers;
+    private final IntSupplier logHash;
     private final Executor replyWriter = this::submitWrites;
     private final long maxInFlightBytes;
     private long inFlightBytes;
@@ -42,10 +44,11 @@ final class ServerConnection extends SimpleChannelInboundHandler<Frame> {
         }
     }
 
-    ServerConnection(Channel channel, Map<String, Handler<?, ?>> handlers, long maxInFlightBytes) {
+    ServerConnection(Channel channel, Map<String, Handler<?, ?>> handlers, IntSupplier logHash, long maxInFlightBytes) {
         this.channel = channel;
         writer = new FrameWriter(channel, byteCount -> addInFlightBytes(-byteCount));
         this.handlers = handlers;
+        this.logHash = logHash;
         this.maxInFlightBytes = maxInFlightBytes;
     }
 
@@ -60,6 +63,11 @@ final class ServerConnection extends SimpleChannelInboundHandler<Frame> {
         if (handler == null) {
             Frame.Kind kind = request.kind() == Frame.Kind.PING ? Frame.Kind.PONG : Frame.Kind.UNKNOWN_METHOD;
             sendReply(new Frame(kind, callId, "", Frame.NO_PAYLOAD), requestBytes);
+            return;
+        }
+        int expectedHash = logHash.getAsInt();
+        if (request.logHash() != expectedHash && request.logHash() != Frame.NO_LOG && expectedHash != Frame.NO_LOG) {
+            sendReply(new Frame(Frame.Kind.OTHER_LOG, callId, "", Frame.NO_PAYLOAD), requestBytes);
             return;
         }
         handler.handleRequest(request.payload())

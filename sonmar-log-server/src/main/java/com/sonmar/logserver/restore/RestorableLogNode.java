@@ -42,6 +42,7 @@ public final class RestorableLogNode implements RoleService {
             Thread.ofPlatform().name("log-restore").daemon().factory());
 
     private final List<Subscription> subscriptions = new CopyOnWriteArrayList<>();
+    private final CompletableFuture<SonmarException> fatalError = new CompletableFuture<>();
     private volatile @Nullable LogNode node;
 
     private interface DiskOperation<T> {
@@ -85,6 +86,11 @@ public final class RestorableLogNode implements RoleService {
     }
 
     @Override
+    public CompletableFuture<SonmarException> getFatalError() {
+        return fatalError;
+    }
+
+    @Override
     public void startDrain() {
         if (node instanceof LogNode started) {
             started.startDrain();
@@ -121,19 +127,14 @@ public final class RestorableLogNode implements RoleService {
                 restore.complete(true);
             }
         }));
-        var _ = restore.thenRunAsync(
-                        () -> {
-                            context.metadata().reloadClusterInfo();
-                            startNode();
-                        },
-                        executor)
-                .exceptionally(failure -> {
-                    LOGGER.error("the log server cannot start, and the node needs a restart", failure);
-                    return null;
-                });
+        var _ = restore.thenRunAsync(this::startNode, executor).exceptionally(failure -> {
+            fatalError.complete(SonmarException.from(failure));
+            return null;
+        });
     }
 
     private void startNode() {
+        context.metadata().joinCluster();
         node = LogNode.start(context);
         subscriptions.addAll(recordFiles.followRecords(context.metadata().getEpochStore(), executor));
     }

@@ -12,6 +12,7 @@ import java.util.random.RandomGenerator;
 /** The file that ties a WAL directory to its cluster and gives it a random disk ID. */
 public final class DiskIdentity {
     private static final String FILE_NAME = "identity";
+    private static final String MARKER_PREFIX = "restored-";
     private static final int FORMAT_VERSION = 1;
     private static final int CONTENT_BYTES = Integer.BYTES + 2 * Long.BYTES;
 
@@ -21,7 +22,8 @@ public final class DiskIdentity {
     public static long loadDiskId(Disk disk, String clusterId, RandomGenerator random) throws IOException {
         if (belongsToOtherLog(disk, clusterId)) {
             throw SqlState.CONFIG_FILE_ERROR.toException(
-                    "the log's data directory belongs to another cluster than %s", clusterId);
+                    "the log's data directory belongs to another cluster than %s, or is separated from it by a restore",
+                    clusterId);
         }
         disk.createFile(FILE_NAME);
         ByteBuffer stored = ByteBuffer.wrap(disk.readFile(FILE_NAME));
@@ -30,11 +32,28 @@ public final class DiskIdentity {
             diskId = stored.getLong(CONTENT_BYTES - Long.BYTES);
         } else {
             diskId = random.nextLong();
-            ByteBuffer content = ByteBuffer.allocate(CONTENT_BYTES + Integer.BYTES);
-            content.putInt(FORMAT_VERSION).putLong(hashLogId(clusterId)).putLong(diskId);
-            disk.write(FILE_NAME, 0, SegmentFormat.appendChecksum(content).flip());
+            writeIdentity(disk, clusterId, diskId);
         }
         disk.force(FILE_NAME);
+        return diskId;
+    }
+
+    /**
+     * Is like {@link #loadDiskId}, for a node that is about to serve {@code logId}. The disk then belongs to no other log,
+     * because the logs before and after a restore give different entries the same epochs and positions.
+     */
+    public static long bindToLog(Disk disk, String logId, RandomGenerator random) throws IOException {
+        long diskId = loadDiskId(disk, logId, random);
+        List<String> markerNames = disk.listFiles().stream()
+                .filter(name -> name.startsWith(MARKER_PREFIX))
+                .toList();
+        if (!markerNames.isEmpty()) {
+            writeIdentity(disk, logId, diskId);
+            disk.force(FILE_NAME);
+            for (String name : markerNames) {
+                disk.deleteFile(name);
+            }
+        }
         return diskId;
     }
 
@@ -54,8 +73,14 @@ public final class DiskIdentity {
         disk.createFile(getMarkerName(logId));
     }
 
+    private static void writeIdentity(Disk disk, String logId, long diskId) throws IOException {
+        ByteBuffer content = ByteBuffer.allocate(CONTENT_BYTES + Integer.BYTES);
+        content.putInt(FORMAT_VERSION).putLong(hashLogId(logId)).putLong(diskId);
+        disk.write(FILE_NAME, 0, SegmentFormat.appendChecksum(content).flip());
+    }
+
     private static String getMarkerName(String logId) {
-        return "restored-" + HexFormat.of().toHexDigits(hashLogId(logId));
+        return MARKER_PREFIX + HexFormat.of().toHexDigits(hashLogId(logId));
     }
 
     private static long hashLogId(String logId) {

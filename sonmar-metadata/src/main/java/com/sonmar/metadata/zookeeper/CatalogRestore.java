@@ -19,7 +19,7 @@ final class CatalogRestore {
 
     private CatalogRestore() {}
 
-    /** Throws SQLSTATE 55000 unless the ensemble has no catalog, no log and no node that would use them. */
+    /** Throws SQLSTATE 55000 unless the ensemble has no catalog, no log and no node that would use them. It takes the {@link RestoreLock}. */
     static void checkUnused(ZooKeeper zooKeeper) throws KeeperException, InterruptedException {
         ZooKeeperSession.synchronize(zooKeeper);
         for (Role role : DATA_ROLES) {
@@ -39,6 +39,7 @@ final class CatalogRestore {
             throw SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.toException(
                     "cannot restore: the metadata nodes already hold a cluster; a restore needs empty data directories");
         }
+        RestoreLock.acquire(zooKeeper);
     }
 
     /** The changes have no effect until the last operation, so a failed call can be repeated. */
@@ -57,7 +58,8 @@ final class CatalogRestore {
         List<Op> operations = new ArrayList<>(List.of(
                 Op.setData(Znodes.CATALOG, Znodes.encode(version - 1), 0),
                 Op.setData(Znodes.HORIZON, Znodes.encode(new Horizon(version, version)), Znodes.ANY_VERSION),
-                Op.setData(Znodes.ROOT, Znodes.encode(backup.cluster()), Znodes.ANY_VERSION)));
+                Op.setData(Znodes.ROOT, Znodes.encode(backup.cluster()), Znodes.ANY_VERSION),
+                RestoreLock.createRelease()));
         for (int shard = 0; shard < shardRecords.size(); shard++) {
             operations.add(Op.setData(Znodes.getPath(Znodes.EPOCHS, shard), shardRecords.get(shard), 0));
         }

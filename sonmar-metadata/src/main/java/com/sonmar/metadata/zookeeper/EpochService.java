@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  * election it opens a new one at once, whereas ZooKeeper's client would sleep for up to two seconds.
  */
 final class EpochService implements AutoCloseable {
-    static final RpcMethod<Integer, VersionedBytes> READ =
-            new RpcMethod<>("metadata.readEpoch", Integer.class, VersionedBytes.class);
+    static final RpcMethod<Read, VersionedBytes> READ =
+            new RpcMethod<>("metadata.readEpoch", Read.class, VersionedBytes.class);
     static final RpcMethod<Write, Boolean> WRITE = new RpcMethod<>("metadata.writeEpoch", Write.class, Boolean.class);
 
     /** How long a request waits for a quorum. */
@@ -36,14 +36,18 @@ final class EpochService implements AutoCloseable {
     private final EpochNodes nodes = new EpochNodes(this::runOperation);
     private @Nullable Connection connection;
 
-    record Write(int shard, int expectedVersion, byte[] data) {}
+    record Read(String logId, int shard) {}
+
+    record Write(String logId, int shard, int expectedVersion, byte[] data) {}
 
     EpochService(String connectString, Settings settings, BooleanSupplier isServing, RpcServer rpcServer) {
         this.connectString = connectString;
         this.settings = settings;
         this.isServing = isServing;
-        rpcServer.register(READ, nodes::read);
-        rpcServer.register(WRITE, write -> nodes.compareAndSet(write.shard(), write.expectedVersion(), write.data()));
+        rpcServer.register(READ, read -> nodes.read(read.logId(), read.shard()));
+        rpcServer.register(
+                WRITE,
+                write -> nodes.compareAndSet(write.logId(), write.shard(), write.expectedVersion(), write.data()));
     }
 
     @Override

@@ -26,6 +26,8 @@ final class Znodes {
     static final String LEASE_SESSIONS = ROOT + "/lease-sessions";
     static final String REGISTERS = ROOT + "/registers";
     static final String EPOCHS = ROOT + "/epochs";
+    static final String JOINED = ROOT + "/joined";
+    static final String RESTORE_LOCK = ROOT + "/restore-lock";
 
     static final byte[] NO_DATA = {};
     static final int ANY_VERSION = -1;

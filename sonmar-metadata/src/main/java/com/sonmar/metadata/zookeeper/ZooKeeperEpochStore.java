@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * Sends each request through the session and, if that is slow, to every metadata node's {@link EpochService} too. A session
@@ -23,6 +24,7 @@ final class ZooKeeperEpochStore implements EpochStore {
     private static final Duration HEDGE_DELAY = Duration.ofMillis(250);
 
     private final ZooKeeperSession session;
+    private final Supplier<String> logId;
     private final EpochNodes nodes;
     private final List<NodeAddress> servers;
     private final RpcClient rpcClient;
@@ -30,8 +32,10 @@ final class ZooKeeperEpochStore implements EpochStore {
     /** Whether a request has outlasted the delay since the last reply through the session. Later ones skip the delay. */
     private volatile boolean isSessionSilent;
 
-    ZooKeeperEpochStore(ZooKeeperSession session, List<NodeAddress> servers, RpcClient rpcClient) {
+    ZooKeeperEpochStore(
+            ZooKeeperSession session, Supplier<String> logId, List<NodeAddress> servers, RpcClient rpcClient) {
         this.session = session;
+        this.logId = logId;
         this.servers = servers;
         this.rpcClient = rpcClient;
         nodes = new EpochNodes(session::run);
@@ -39,16 +43,17 @@ final class ZooKeeperEpochStore implements EpochStore {
 
     @Override
     public CompletableFuture<VersionedBytes> read(int shard) {
-        return hedgeRequest(nodes.read(shard), EpochService.READ, shard);
+        return hedgeRequest(
+                nodes.read(logId.get(), shard), EpochService.READ, new EpochService.Read(logId.get(), shard));
     }
 
     @Override
     public CompletableFuture<Boolean> compareAndSet(int shard, int expectedVersion, byte[] data) {
         checkArgument(expectedVersion >= 0, "expectedVersion is negative: %s", expectedVersion);
         return hedgeRequest(
-                nodes.compareAndSet(shard, expectedVersion, data),
+                nodes.compareAndSet(logId.get(), shard, expectedVersion, data),
                 EpochService.WRITE,
-                new EpochService.Write(shard, expectedVersion, data));
+                new EpochService.Write(logId.get(), shard, expectedVersion, data));
     }
 
     @Override

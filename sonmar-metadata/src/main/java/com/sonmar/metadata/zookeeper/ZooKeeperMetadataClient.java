@@ -1,6 +1,7 @@
 package com.sonmar.metadata.zookeeper;
 
 import com.google.common.base.Suppliers;
+import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.settings.Settings;
 import com.sonmar.metadata.CatalogBackup;
@@ -16,12 +17,14 @@ import com.sonmar.metadata.RegisterCopy;
 import com.sonmar.metadata.RegisterStore;
 import com.sonmar.metadata.Role;
 import com.sonmar.metadata.TaskLeases;
+import com.sonmar.rpc.NettyTransport;
 import com.sonmar.rpc.NodeAddress;
 import com.sonmar.rpc.RpcClient;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.zookeeper.KeeperException;
@@ -32,7 +35,7 @@ import org.apache.zookeeper.ZooKeeper;
 public final class ZooKeeperMetadataClient implements MetadataClient, AutoCloseable {
     private final ZooKeeperSession session;
     private final Member self;
-    private volatile ClusterInfo clusterInfo;
+    private final ClusterBinding binding;
     private final CatalogStore catalogStore;
     private final ZooKeeperMembership membership;
     private final PinRegistry pinRegistry;
@@ -44,16 +47,17 @@ public final class ZooKeeperMetadataClient implements MetadataClient, AutoClosea
         this.session = session;
         this.self = self;
         int shardCount = settings.get(MetadataSettings.SHARD_COUNT);
-        clusterInfo = session.run("read the cluster's constants", zooKeeper -> readOrCreateRoot(zooKeeper, shardCount));
+        ClusterInfo clusterInfo =
+                session.run("read the cluster's constants", zooKeeper -> readOrCreateRoot(zooKeeper, shardCount));
         if (settings.values().containsKey(MetadataSettings.SHARD_COUNT.key())
                 && shardCount != clusterInfo.shardCount()) {
             throw SqlState.CONFIG_FILE_ERROR.toException(
                     "setting %s is %d, but the cluster was created with %d",
                     MetadataSettings.SHARD_COUNT.key(), shardCount, clusterInfo.shardCount());
         }
-        // The metadata nodes run during a restore, and keep no state of the log.
-        if (self.role() != Role.METADATA) {
-            session.setSessionCheck(this::checkLogId);
+        binding = new ClusterBinding(session, self, clusterInfo);
+        if (self.role().hasLogState()) {
+            session.setSessionCheck(binding::checkSession);
         }
         catalogStore = new ZooKeeperCatalogStore(session);
         membership = new ZooKeeperMembership(session);
@@ -63,7 +67,8 @@ public final class ZooKeeperMetadataClient implements MetadataClient, AutoClosea
         pinRegistry = new ZooKeeperPinRegistry(
                 session, self, () -> clock.get().instant(), settings.get(MetadataSettings.CUT_RETENTION));
         taskLeases = new ZooKeeperTaskLeases(session, self);
-        epochStore = new ZooKeeperEpochStore(session, settings.get(MetadataSettings.SERVERS), rpcClient);
+        epochStore = new ZooKeeperEpochStore(
+                session, () -> binding.getClusterInfo().logId(), settings.get(MetadataSettings.SERVERS), rpcClient);
     }
 
     /** Waits for a quorum without a timeout. The first client of a new cluster creates its metadata. */
@@ -80,12 +85,14 @@ public final class ZooKeeperMetadataClient implements MetadataClient, AutoClosea
     }
 
     /** Connects a process that listens on no port and is no member. {@code toolName} labels its leases and its pin. */
-    public static ZooKeeperMetadataClient connectTool(String toolName, Settings settings, RpcClient rpcClient) {
+    public static ZooKeeperMetadataClient connectTool(String toolName, Settings settings, NettyTransport transport) {
         NodeAddress noAddress = new NodeAddress("localhost", 0);
-        return connect(
+        ZooKeeperMetadataClient client = connect(
                 new Member(toolName + "-" + UUID.randomUUID(), Role.TIERING, 1, toolName, noAddress, noAddress),
                 settings,
-                rpcClient);
+                transport);
+        transport.bindToLog(() -> client.getClusterInfo().logId());
+        return client;
     }
 
     /** Adds this node to the membership until it is unregistered or the client is closed. */
@@ -93,7 +100,7 @@ public final class ZooKeeperMetadataClient implements MetadataClient, AutoClosea
         membership.register(self);
     }
 
-    /** Throws SQLSTATE 55000 unless {@link #restoreCatalog} is allowed. */
+    /** Throws SQLSTATE 55000 unless {@link #restoreCatalog} is allowed. Nodes that start afterwards wait for it, or for {@link #close}. */
     public void checkUnused() {
         session.runUpdate("inspect the metadata", CatalogRestore::checkUnused);
     }
@@ -120,14 +127,17 @@ public final class ZooKeeperMetadataClient implements MetadataClient, AutoClosea
 
     @Override
     public ClusterInfo getClusterInfo() {
-        return clusterInfo;
+        return binding.getClusterInfo();
     }
 
     @Override
-    public ClusterInfo reloadClusterInfo() {
-        clusterInfo = session.run(
-                "read the cluster's constants", zooKeeper -> readOrCreateRoot(zooKeeper, clusterInfo.shardCount()));
-        return clusterInfo;
+    public void joinCluster() {
+        binding.joinCluster();
+    }
+
+    /** Returns the error that excludes this process for good, once a session has shown the metadata of another log. */
+    public CompletableFuture<SonmarException> getLogMismatch() {
+        return binding.getMismatch();
     }
 
     @Override
@@ -168,17 +178,6 @@ public final class ZooKeeperMetadataClient implements MetadataClient, AutoClosea
 
     ZooKeeperSession getSession() {
         return session;
-    }
-
-    /** Keeps out a process that was paused or partitioned during a restore, which may have reused the positions in its state. */
-    private void checkLogId(ZooKeeper zooKeeper) throws KeeperException, InterruptedException {
-        String logId = Znodes.decode(zooKeeper.getData(Znodes.ROOT, false, null), ClusterInfo.class)
-                .logId();
-        if (!logId.equals(clusterInfo.logId())) {
-            throw SqlState.SYSTEM_ERROR.toException(
-                    "the metadata was replaced: its log ID is %s, expected %s; restart %s",
-                    logId, clusterInfo.logId(), self.name());
-        }
     }
 
     private static ClusterInfo readOrCreateRoot(ZooKeeper zooKeeper, int shardCount)

@@ -120,11 +120,13 @@ class EnsembleRecoveryTest {
         try (TestEnsemble ensemble = new TestEnsemble(directory, 3);
                 NettyTransport transport = new NettyTransport(Settings.DEFAULTS)) {
             ensemble.startAllServers();
-            ensemble.connect("creator").close();
+            ZooKeeperMetadataClient creator = ensemble.connect("creator");
+            String logId = creator.getClusterInfo().logId();
+            creator.close();
             Duration timeout = Duration.ofMinutes(1);
             for (int index = 0; index < 3; index++) {
                 ensemble.stopServer(index);
-                var write = new EpochService.Write(0, index, new byte[] {(byte) index});
+                var write = new EpochService.Write(logId, 0, index, new byte[] {(byte) index});
                 // The second server gets a hedged copy of a write that has already succeeded.
                 for (NodeAddress server :
                         List.of(ensemble.getAddress((index + 1) % 3), ensemble.getAddress((index + 2) % 3))) {
@@ -134,7 +136,7 @@ class EnsembleRecoveryTest {
                                         .join())
                                 .isTrue();
                         VersionedBytes stored = transport
-                                .call(server, EpochService.READ, 0, timeout)
+                                .call(server, EpochService.READ, new EpochService.Read(logId, 0), timeout)
                                 .join();
                         assertThat(stored.version()).isEqualTo(write.expectedVersion() + 1);
                         assertThat(stored.data()).isEqualTo(write.data());
