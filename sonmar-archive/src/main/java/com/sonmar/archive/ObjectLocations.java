@@ -14,8 +14,8 @@ import java.util.regex.Pattern;
 public record ObjectLocations(String tableLocation, String leaseId) {
     private static final Pattern SHARD_SUFFIX = Pattern.compile("-shard(\\d+)\\.parquet$");
 
-    public static String getTableLocation(ObjectStore store, String clusterId, long tableId) {
-        return store.toLocation(clusterId + "/tables/" + tableId);
+    public static String getTableLocation(ObjectStore store, String objectPrefix, long tableId) {
+        return store.toLocation(objectPrefix + "/tables/" + tableId);
     }
 
     /** Returns the ID of the lease that wrote an object under {@code tableLocation}. */

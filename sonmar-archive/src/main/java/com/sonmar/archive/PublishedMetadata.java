@@ -25,9 +25,9 @@ public record PublishedMetadata(@Nullable String location, String json) {
      * file, because some clients read the location, and others reload a table only when its location changes. The file's
      * content determines its name; a sweep deletes it, and the next call writes it again.
      */
-    public static PublishedMetadata publishTable(Archive archive, TableEntry entry, String clusterId) {
+    public static PublishedMetadata publishTable(Archive archive, TableEntry entry, String objectPrefix) {
         TableDefinition table = entry.definition();
-        String tableLocation = ObjectLocations.getTableLocation(archive.getStore(), clusterId, table.id());
+        String tableLocation = ObjectLocations.getTableLocation(archive.getStore(), objectPrefix, table.id());
         TableMetadata committed = archive.loadSnapshot(entry).getMetadata();
         if (committed == null) {
             return new PublishedMetadata(

@@ -69,7 +69,7 @@ final class SyntheticTiering implements AutoCloseable {
                 .orElseThrow();
         ObjectLocations locations = new ObjectLocations(
                 ObjectLocations.getTableLocation(
-                        store, metadata.getClusterInfo().clusterId(), tableId),
+                        store, metadata.getClusterInfo().getObjectPrefix(), tableId),
                 lease.getId());
         model = new ArchiveModel(table.definition(), locations, options.fileCount(), options.seed());
         committer = new ArchiveCommitter(archive, metadata.getCatalogStore(), lease, locations);

@@ -29,7 +29,7 @@ import java.util.regex.Pattern;
  * The read operations of the Iceberg REST catalog protocol, under {@code /iceberg}. A table's snapshot is that of a fresh
  * cut, so its files stay for {@code cut.retention}. Readers bring their own object-store credentials.
  */
-public record IcebergCatalog(SessionServices services, Archive archive, String clusterId, Settings settings) {
+public record IcebergCatalog(SessionServices services, Archive archive, String objectPrefix, Settings settings) {
     static final String PATH_PREFIX = "/iceberg/";
     private static final String NAMESPACE = "public";
     private static final Pattern NAMESPACE_PATH = Pattern.compile("v1/namespaces/([^/]+)(/tables(?:/([^/]+))?)?");
@@ -137,7 +137,7 @@ public record IcebergCatalog(SessionServices services, Archive archive, String c
                     .findTable(name)
                     .orElseThrow(() -> toNotFound(SqlState.UNDEFINED_TABLE, "table", name));
             services.getPermissions(user).checkPrivilege(table.definition(), Privilege.READ);
-            PublishedMetadata metadata = PublishedMetadata.publishTable(archive, table, clusterId);
+            PublishedMetadata metadata = PublishedMetadata.publishTable(archive, table, objectPrefix);
             if (metadata.location() != null) {
                 body.put("metadata-location", metadata.location());
             }

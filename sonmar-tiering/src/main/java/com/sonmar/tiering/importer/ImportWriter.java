@@ -68,7 +68,7 @@ final class ImportWriter {
         this.progress = progress;
         locations = new ObjectLocations(
                 ObjectLocations.getTableLocation(
-                        archive.getStore(), metadata.getClusterInfo().clusterId(), table.id()),
+                        archive.getStore(), metadata.getClusterInfo().getObjectPrefix(), table.id()),
                 lease.getId());
         committer = new ArchiveCommitter(archive, metadata.getCatalogStore(), lease, locations);
     }
