@@ -8,6 +8,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The source files that have been imported into a table. */
 public record ImportLedger(List<Source> sources) {
@@ -16,10 +17,29 @@ public record ImportLedger(List<Source> sources) {
     /**
      * An imported file.
      *
-     * @param digest the SHA-256 of its content, in hexadecimal
+     * @param digest the SHA-256 of its bytes and of the column values of its directories, in hexadecimal
      * @param firstImportRow the table-wide import row number of its first row
+     * @param origin null in an entry of a version that did not record it
      */
-    public record Source(String digest, String path, long firstImportRow, long rowCount) {}
+    public record Source(
+            String digest,
+            String path,
+            long firstImportRow,
+            long rowCount,
+            @Nullable Origin origin) {
+        public Source(String digest, String path, long firstImportRow, long rowCount) {
+            this(digest, path, firstImportRow, rowCount, null);
+        }
+    }
+
+    /**
+     * What identifies a file whatever the table's columns are.
+     *
+     * @param byteDigest the SHA-256 of its bytes alone, in hexadecimal
+     * @param givenPath its absolute path, in which symbolic links are not resolved
+     * @param directoryNames the names of the {@code name=value} directories of {@code givenPath} that supplied a column
+     */
+    public record Origin(String byteDigest, String givenPath, List<String> directoryNames) {}
 
     /** Returns the row identities that were assigned to {@code sources}. */
     public static RangeSet<Long> getRowIdentities(Collection<Source> sources) {

@@ -37,21 +37,31 @@ import org.jspecify.annotations.Nullable;
 final class ChunkPages {
     private static final ParquetDataSourceId SOURCE_ID = new ParquetDataSourceId("column chunk");
 
-    private ChunkPages() {}
+    private final List<StoredPage> pages;
+    private final CompressionCodec codec;
+
+    private ChunkPages(List<StoredPage> pages, CompressionCodec codec) {
+        this.pages = pages;
+        this.codec = codec;
+    }
 
     private record StoredPage(PageHeader header, Slice body) {
-        boolean usesDictionary() {
-            Encoding encoding = switch (requireNonNull(header.getType())) {
+        @Nullable
+        Encoding getEncoding() {
+            return switch (requireNonNull(header.getType())) {
                 case DATA_PAGE -> requireNonNull(header.getData_page_header()).getEncoding();
                 case DATA_PAGE_V2 ->
                     requireNonNull(header.getData_page_header_v2()).getEncoding();
                 default -> Encoding.PLAIN_DICTIONARY;
             };
-            return encoding == Encoding.PLAIN_DICTIONARY || encoding == Encoding.RLE_DICTIONARY;
+        }
+
+        boolean usesDictionary() {
+            return getEncoding() == Encoding.PLAIN_DICTIONARY || getEncoding() == Encoding.RLE_DICTIONARY;
         }
     }
 
-    static PageReader createPageReader(ParquetFooter.ChunkMetadata chunk, byte[] bytes) throws IOException {
+    static ChunkPages read(ParquetFooter.ChunkMetadata chunk, byte[] bytes) throws IOException {
         List<StoredPage> pages = new ArrayList<>();
         ByteArrayInputStream input = new ByteArrayInputStream(bytes);
         while (input.available() > 0) {
@@ -70,12 +80,21 @@ final class ChunkPages {
                 pages.add(new StoredPage(header, body));
             }
         }
+        return new ChunkPages(pages, chunk.codec());
+    }
+
+    boolean hasOnlyDeltaIntegers() {
+        return pages.stream().allMatch(page -> page.getEncoding() == Encoding.DELTA_BINARY_PACKED);
+    }
+
+    /** The reader always decodes the definition levels, since some writers state a {@code null_count} of 0 wrongly. */
+    PageReader createPageReader() {
         return new PageReader(
                 SOURCE_ID,
                 CompressionCodec.UNCOMPRESSED,
-                Iterators.transform(pages.iterator(), page -> decodePage(page.header(), page.body(), chunk.codec())),
+                Iterators.transform(pages.iterator(), page -> decodePage(page.header(), page.body(), codec)),
                 pages.stream().allMatch(StoredPage::usesDictionary),
-                chunk.nullCount() == 0,
+                false,
                 Optional.empty(),
                 0,
                 0);

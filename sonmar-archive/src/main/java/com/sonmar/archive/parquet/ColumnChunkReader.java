@@ -55,6 +55,10 @@ public final class ColumnChunkReader {
     private final SchemaElement column;
     private final Type type;
     private final ColumnReader reader;
+
+    /** Whether 32-bit integers are decoded as 64-bit ones. DuckDB writes differences of 33 bits, which only that decoder has. */
+    private final boolean isWidened;
+
     private @Nullable BytesVector dictionary;
 
     public ColumnChunkReader(String path, SchemaElement column, ParquetFooter.ChunkMetadata chunk, byte[] bytes) {
@@ -67,13 +71,22 @@ public final class ColumnChunkReader {
             case FLOAT, DOUBLE -> DoubleType.DOUBLE;
             case BYTE_ARRAY, FIXED_LEN_BYTE_ARRAY -> VarbinaryType.VARBINARY;
         };
+        ChunkPages pages;
+        try {
+            pages = ChunkPages.read(chunk, bytes);
+        } catch (IOException | RuntimeException e) {
+            throw toDecodingError(e);
+        }
+        isWidened = column.getType() == org.apache.parquet.format.Type.INT32 && pages.hasOnlyDeltaIntegers();
         boolean isRequired = column.getRepetition_type() == FieldRepetitionType.REQUIRED;
         PrimitiveType primitiveType = new PrimitiveType(
                 isRequired ? Repetition.REQUIRED : Repetition.OPTIONAL,
                 column.getType() == org.apache.parquet.format.Type.BYTE_ARRAY
                         ? PrimitiveType.PrimitiveTypeName.BINARY
-                        : PrimitiveType.PrimitiveTypeName.valueOf(
-                                requireNonNull(column.getType()).name()),
+                        : isWidened
+                                ? PrimitiveType.PrimitiveTypeName.INT64
+                                : PrimitiveType.PrimitiveTypeName.valueOf(
+                                        requireNonNull(column.getType()).name()),
                 column.getType_length(),
                 column.getName());
         ColumnDescriptor descriptor =
@@ -82,8 +95,8 @@ public final class ColumnChunkReader {
                 new PrimitiveField(type, isRequired, descriptor, 0),
                 AggregatedMemoryContext.newSimpleAggregatedMemoryContext());
         try {
-            reader.setPageReader(ChunkPages.createPageReader(chunk, bytes), Optional.empty());
-        } catch (IOException | RuntimeException e) {
+            reader.setPageReader(pages.createPageReader(), Optional.empty());
+        } catch (RuntimeException e) {
             throw toDecodingError(e);
         }
     }
@@ -158,6 +171,9 @@ public final class ColumnChunkReader {
         long[] values =
                 start == 0 ? block.getRawValues() : Arrays.copyOfRange(block.getRawValues(), start, start + size);
         if (!type.equals(DoubleType.DOUBLE)) {
+            if (isWidened) {
+                Arrays.setAll(values, row -> (int) values[row]);
+            }
             return new LongVector(values, nulls, size);
         }
         double[] doubles = new double[size];

@@ -2,6 +2,7 @@ package com.sonmar.tiering.importer;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
@@ -16,11 +17,13 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.roaringbitmap.longlong.Roaring64NavigableMap;
 
 /** Compares the files of one import with a table's import ledger, and with the rows that the table still has. */
@@ -32,6 +35,8 @@ final class ImportPlanner {
 
     /** The files whose content is in the ledger. */
     private final Map<ImportLedger.Source, SourceFile> knownFiles = new LinkedHashMap<>();
+
+    private final Map<SourceFile, ImportLedger.Source> sourcesByFile = new HashMap<>();
 
     /** Plans to load each of {@code files} whose content is new, once. */
     ImportPlanner(
@@ -95,31 +100,56 @@ final class ImportPlanner {
     private void planNewFiles(List<SourceFile> files) {
         Map<String, ImportLedger.Source> sourcesByDigest =
                 Maps.uniqueIndex(ledger.sources(), ImportLedger.Source::digest);
-        Map<String, String> pathsByDigest =
-                new HashMap<>(Maps.transformValues(sourcesByDigest, ImportLedger.Source::path));
+        ListMultimap<String, ImportLedger.Source> sourcesByBytes = Multimaps.index(
+                ledger.sources(),
+                source -> source.origin() == null
+                        ? toSizeKey(source.rowCount(), Path.of(source.path()))
+                        : source.origin().byteDigest());
+        Map<String, String> pathsByDigest = new HashMap<>();
         for (SourceFile file : files) {
+            Optional<ImportLedger.Source> source = Optional.ofNullable(sourcesByDigest.get(file.getDigest()))
+                    .or(() -> Stream.of(
+                                    file.getIdentity().getOrigin().byteDigest(),
+                                    toSizeKey(file.getRowCount(), file.getPath()))
+                            .flatMap(key -> sourcesByBytes.get(key).stream())
+                            .filter(file.getIdentity()::matchesEarlierSchema)
+                            .findFirst());
             String path = file.getCanonicalPath().toString();
-            String earlierPath = pathsByDigest.putIfAbsent(file.getDigest(), path);
+            String earlierPath =
+                    source.isPresent() ? source.get().path() : pathsByDigest.putIfAbsent(file.getDigest(), path);
             if (earlierPath == null) {
                 plan.files().add(file);
             } else if (!earlierPath.equals(path) && file.getRowCount() > 0) {
                 progress.accept("Skipping %s, which has the same content as %s".formatted(path, earlierPath));
             }
-            if (sourcesByDigest.get(file.getDigest()) instanceof ImportLedger.Source source) {
-                knownFiles.putIfAbsent(source, file);
-            }
+            source.ifPresent(known -> {
+                knownFiles.putIfAbsent(known, file);
+                sourcesByFile.put(file, known);
+            });
         }
+    }
+
+    /** Narrows the candidates among the ledger entries that have no digest of their bytes alone. */
+    private static String toSizeKey(long rowCount, Path path) {
+        return rowCount + "/" + path.getFileName();
     }
 
     /** A source whose content this import has under another path was renamed, and not changed. */
     private void planChangedFiles(List<SourceFile> files, ChangedFilePolicy policy) {
-        ListMultimap<Path, ImportLedger.Source> sourcesByPath =
-                Multimaps.index(ledger.sources(), source -> SourcePaths.toCanonicalPath(Path.of(source.path())));
+        ListMultimap<Path, ImportLedger.Source> sourcesByPath = ArrayListMultimap.create();
+        for (ImportLedger.Source source : ledger.sources()) {
+            sourcesByPath.put(SourcePaths.toCanonicalPath(Path.of(source.path())), source);
+            // A link in this path may point to another directory by now.
+            if (source.origin() != null && !source.origin().givenPath().equals(source.path())) {
+                sourcesByPath.put(
+                        SourcePaths.toCanonicalPath(Path.of(source.origin().givenPath())), source);
+            }
+        }
         for (SourceFile file : files) {
             List<ImportLedger.Source> versions = sourcesByPath.get(file.getCanonicalPath());
             if (versions.isEmpty()
                     || knownFiles.containsKey(versions.getLast())
-                    || versions.stream().anyMatch(version -> version.digest().equals(file.getDigest()))) {
+                    || versions.contains(sourcesByFile.get(file))) {
                 continue;
             }
             if (policy == ChangedFilePolicy.REFUSE) {

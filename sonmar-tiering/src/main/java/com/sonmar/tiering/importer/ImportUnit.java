@@ -49,7 +49,11 @@ record ImportUnit(List<Part> parts, List<ImportLedger.Source> completedSources) 
             units.getLast()
                     .completedSources()
                     .add(new ImportLedger.Source(
-                            file.getDigest(), file.getCanonicalPath().toString(), importRow, file.getRowCount()));
+                            file.getDigest(),
+                            file.getCanonicalPath().toString(),
+                            importRow,
+                            file.getRowCount(),
+                            file.getIdentity().getOrigin()));
             importRow += file.getRowCount();
         }
         return units;

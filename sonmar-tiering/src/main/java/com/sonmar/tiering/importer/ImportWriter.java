@@ -42,6 +42,7 @@ final class ImportWriter {
     private final LogClient log;
     private final Archive archive;
     private final TableDefinition table;
+    private final long plannedTruncateVersion;
     private final ObjectLocations locations;
     private final ArchiveCommitter committer;
     private final Consumer<String> progress;
@@ -59,12 +60,14 @@ final class ImportWriter {
             LogClient log,
             Archive archive,
             TableDefinition table,
+            long plannedTruncateVersion,
             TaskLease lease,
             Consumer<String> progress) {
         this.metadata = metadata;
         this.log = log;
         this.archive = archive;
         this.table = table;
+        this.plannedTruncateVersion = plannedTruncateVersion;
         this.progress = progress;
         locations = new ObjectLocations(
                 ObjectLocations.getTableLocation(
@@ -145,6 +148,10 @@ final class ImportWriter {
             try (Pin pin = LatestPins.pinLatestVersion(metadata)) {
                 TableEntry head =
                         metadata.getCatalogStore().getVersion(pin.getVersion()).getTable(table.id());
+                if (head.definition().truncateVersion() != plannedTruncateVersion) {
+                    throw SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.toException(
+                            "table \"%s\" was truncated during the import; run the import again", table.name());
+                }
                 ImportedRows rows = new ImportedRows(archive, head, pool);
                 List<ArchiveFile> removedFiles = rows.findFiles(replacedSources);
                 List<WrittenFile> addedFiles = new ArrayList<>(pendingFiles);

@@ -64,11 +64,13 @@ public final class Importer {
             try (TaskLease lease = acquireLease(table)) {
                 ImportLedger ledger;
                 ImportPlan plan;
+                long truncateVersion;
                 try (Pin pin = LatestPins.pinLatestVersion(metadata)) {
                     Catalog catalog = metadata.getCatalogStore().getVersion(pin.getVersion());
                     // An earlier import may have crashed between a commit and its barrier.
                     Futures.getResult(log.writeBarrier(catalog.getContentVersion()));
                     TableEntry entry = catalog.getTable(table.id());
+                    truncateVersion = entry.definition().truncateVersion();
                     ledger = archive.loadLedger(entry);
                     ImportedRows rows = new ImportedRows(archive, entry, pool);
                     ImportPlanner planner = new ImportPlanner(table, ledger, files, policy, progress);
@@ -84,7 +86,7 @@ public final class Importer {
                         new DuplicateKeyCheck(table, listKeySources(table, rows, plan), pool).checkKeys();
                     }
                 }
-                long rowCount = new ImportWriter(metadata, log, archive, table, lease, progress)
+                long rowCount = new ImportWriter(metadata, log, archive, table, truncateVersion, lease, progress)
                         .writeFiles(plan, ledger.findNextImportRow(), pool);
                 checkNoExpiredFile(table, plan, rowCount);
                 return new ImportResult(

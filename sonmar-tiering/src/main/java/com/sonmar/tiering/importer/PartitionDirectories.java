@@ -1,20 +1,26 @@
 package com.sonmar.tiering.importer;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Splitter;
 import com.google.common.primitives.Bytes;
 import com.sonmar.common.batch.VectorBuilder;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.Column;
+import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.TypeKind;
 import com.sonmar.common.type.Value;
 import com.sonmar.functions.format.TextFormat;
+import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -30,32 +36,47 @@ final class PartitionDirectories {
     private static final Pattern HIVE_NULL_WRITER =
             Pattern.compile("parquet-mr|parquet-cpp|DuckDB version v(?!0\\.|1\\.[0-4]\\.|1\\.5\\.0)");
 
+    /** The JVM puts it in a file name for a byte that is not UTF-8. */
+    private static final char REPLACEMENT_CHARACTER = 0xfffd;
+
+    private static final Pattern NANOSECONDS = Pattern.compile("\\.\\d{6}0*[1-9]");
     private static final Pattern PERCENT_ESCAPES = Pattern.compile("(?:%\\p{XDigit}{2})+");
     private static final Set<TypeKind> STRING_KINDS = Set.of(TypeKind.TEXT, TypeKind.VARCHAR, TypeKind.BYTEA);
 
     private PartitionDirectories() {}
 
-    /**
-     * Returns the value of {@code column} in the innermost directory of {@code file} that names it.
-     *
-     * @param createdBy the writer that the file's footer names
-     */
-    static Optional<Value> findValue(Path file, String createdBy, Column column, Predicate<String> isColumnName) {
+    /** Returns the still encoded value of each {@code name=value} directory of {@code file}, by name and innermost first. */
+    static SequencedMap<String, String> listDirectories(Path file) {
+        SequencedMap<String, String> textsByName = new LinkedHashMap<>();
         for (int index = file.getNameCount() - 2; index >= 0; index--) {
             List<String> parts =
                     Splitter.on('=').limit(2).splitToList(file.getName(index).toString());
-            String name = parts.getFirst();
-            // Arrow percent-encodes only the value; Spark and DuckDB also the name.
-            if (parts.size() == 2
-                    && (isColumnName.test(name)
-                            || isColumnName.test(new String(decodeBytes(name), StandardCharsets.UTF_8)))) {
-                return Optional.of(parseValue(file, createdBy, column, parts.getLast()));
+            if (parts.size() == 2) {
+                textsByName.putIfAbsent(parts.getFirst(), parts.getLast());
             }
         }
-        return Optional.empty();
+        return textsByName;
     }
 
-    private static Value parseValue(Path file, String createdBy, Column column, String encodedText) {
+    /** Returns the name of the innermost directory of {@code file} that names a column. */
+    static Optional<String> findName(Path file, Predicate<String> isColumnName) {
+        // Arrow percent-encodes only the value; Spark and DuckDB also the name.
+        return listDirectories(file).keySet().stream()
+                .filter(name -> isColumnName.test(name) || isColumnName.test(decodeText(name)))
+                .findFirst();
+    }
+
+    static String decodeText(String encodedText) {
+        return new String(decodeBytes(encodedText), StandardCharsets.UTF_8);
+    }
+
+    /**
+     * Returns the value of {@code column} in the directory of {@code file} that has {@code name}.
+     *
+     * @param createdBy the writer that the file's footer names
+     */
+    static Value parseValue(Path file, String createdBy, Column column, String name) {
+        String encodedText = requireNonNull(listDirectories(file).get(name));
         boolean isAmbiguousNull = encodedText.equals(AMBIGUOUS_NULL);
         if (encodedText.equals(HIVE_NULL)
                 || (isAmbiguousNull && !STRING_KINDS.contains(column.type().kind()))) {
@@ -70,12 +91,42 @@ final class PartitionDirectories {
             byte[] text = decodeBytes(encodedText);
             VectorBuilder builder = new VectorBuilder(column.type(), 1);
             new TextFormat("UTC").parse(column.type(), text, 0, text.length, builder);
-            return new Value(column.type(), builder.build().getObject(0));
-        } catch (SonmarException e) {
+            Value value = new Value(column.type(), builder.build().getObject(0));
+            if (encodedText.indexOf(REPLACEMENT_CHARACTER) >= 0) {
+                throw SqlState.CHARACTER_NOT_IN_REPERTOIRE.toException("it is not UTF-8");
+            }
+            if (!isLossless(text, value)) {
+                throw SqlState.NUMERIC_VALUE_OUT_OF_RANGE.toException(
+                        "it cannot be converted to %s without loss", column.type());
+            }
+            return value;
+        } catch (SonmarException | NumberFormatException e) {
             throw SqlState.INVALID_TEXT_REPRESENTATION.toException(
                     "%s, column \"%s\": invalid value \"%s\" in a directory name: %s",
                     file, column.name(), encodedText, e.getMessage());
         }
+    }
+
+    /** PostgreSQL's input rounds numbers and times, and drops trailing spaces, a date's time and a timestamp's zone. */
+    private static boolean isLossless(byte[] bytes, Value value) {
+        String text = new String(bytes, StandardCharsets.UTF_8).strip();
+        TextFormat format = new TextFormat("UTC");
+        TypeKind kind = value.type().kind();
+        return switch (kind) {
+            case NUMERIC -> new BigDecimal(text).compareTo(new BigDecimal(requireNonNull(format.format(value)))) == 0;
+            case REAL, DOUBLE -> {
+                double number = (Double) requireNonNull(value.object());
+                yield !Double.isFinite(number)
+                        || ValueConverter.isSameNumber(new BigDecimal(text), number, kind == TypeKind.REAL);
+            }
+            case DATE, TIMESTAMP, TIMESTAMPTZ ->
+                !text.contains(":")
+                        || (!NANOSECONDS.matcher(text).find()
+                                && format.parse(DataType.TIMESTAMPTZ, text)
+                                        .equals(format.parse(
+                                                DataType.TIMESTAMPTZ, requireNonNull(format.format(value)))));
+            default -> ValueConverter.fitsLength(value.type(), bytes, 0, bytes.length);
+        };
     }
 
     /** Unlike in a URL's query, a plus sign and a percent sign without two hexadecimal digits stand for themselves. */

@@ -3,9 +3,7 @@ package com.sonmar.tiering.importer;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ascii;
-import com.google.common.hash.Funnels;
-import com.google.common.hash.Hasher;
-import com.google.common.hash.Hashing;
+import com.google.common.collect.ContiguousSet;
 import com.sonmar.archive.parquet.ColumnChunkReader;
 import com.sonmar.archive.parquet.ParquetFooter;
 import com.sonmar.archive.parquet.ParquetFooter.ChunkMetadata;
@@ -20,16 +18,18 @@ import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.Value;
 import com.sonmar.functions.format.TextFormat;
 import java.io.IOException;
-import java.io.RandomAccessFile;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
 import org.apache.parquet.format.SchemaElement;
@@ -44,11 +44,15 @@ final class SourceFile {
     private final Path path;
     private final TableDefinition table;
     private final ParquetFooter footer;
-    private final String digest;
+    private final StableFile file;
+    private final SourceIdentity identity;
     private final Map<Integer, Mapping> mappingsByTableColumn = new HashMap<>();
 
     /** The value of each table column that the file lacks. */
     private final NavigableMap<Integer, Value> constantsByTableColumn = new TreeMap<>();
+
+    /** The directories that supply a column. */
+    private final List<String> directoryNames = new ArrayList<>();
 
     private record Mapping(int fileColumn, SourceType type, ValueConverter converter) {}
 
@@ -57,10 +61,10 @@ final class SourceFile {
         this.path = path;
         this.table = table;
         try {
-            footer = ParquetFooter.read(
-                    path.toString(), Files.size(path), (offset, length) -> readRange(path, offset, length));
+            file = new StableFile(path);
+            footer = ParquetFooter.read(path.toString(), file.getSize(), file::readRange);
             matchColumns();
-            digest = computeDigest();
+            identity = computeIdentity();
         } catch (IOException e) {
             throw SourcePaths.toReadError(path, e);
         }
@@ -76,7 +80,16 @@ final class SourceFile {
     }
 
     String getDigest() {
-        return digest;
+        return identity.getDigest();
+    }
+
+    SourceIdentity getIdentity() {
+        return identity;
+    }
+
+    /** Returns the absolute path, in which symbolic links are not resolved. */
+    Path getGivenPath() {
+        return path.toAbsolutePath().normalize();
     }
 
     long getRowCount() {
@@ -99,7 +112,7 @@ final class SourceFile {
                                 path.toString(),
                                 footer.columns().get(mapping.fileColumn()),
                                 chunk,
-                                readRange(path, chunk.offset(), chunk.length())));
+                                file.readRange(chunk.offset(), chunk.length())));
             }
         });
         for (long start = 0; start < rowGroup.rowCount(); start += Batch.TARGET_ROW_COUNT) {
@@ -122,17 +135,26 @@ final class SourceFile {
         return path + ", row " + (row + 1);
     }
 
-    /** Files with equal bytes in different partition directories hold different rows. */
-    private String computeDigest() throws IOException {
-        Hasher hasher = Hashing.sha256().newHasher();
-        Files.copy(path, Funnels.asOutputStream(hasher));
+    private SourceIdentity computeIdentity() throws IOException {
         TextFormat format = new TextFormat("UTC");
+        SortedMap<Integer, String> textsByColumnId = new TreeMap<>();
         constantsByTableColumn.forEach((column, value) -> {
-            if (value.object() != null) {
-                hasher.putUnencodedChars("\0" + table.columns().get(column).id() + "=" + format.format(value));
+            if (format.format(value) instanceof String text) {
+                textsByColumnId.put(table.columns().get(column).id(), text);
             }
         });
-        return hasher.hash().toString();
+        SortedSet<Integer> absentColumnIds = new TreeSet<>(ContiguousSet.closed(1, table.lastColumnId()));
+        mappingsByTableColumn
+                .keySet()
+                .forEach(column ->
+                        absentColumnIds.remove(table.columns().get(column).id()));
+        return new SourceIdentity(
+                file,
+                getGivenPath(),
+                List.copyOf(directoryNames),
+                textsByColumnId,
+                table,
+                List.copyOf(absentColumnIds));
     }
 
     private void matchColumns() {
@@ -165,11 +187,11 @@ final class SourceFile {
                 continue;
             }
             OptionalInt expectedColumn = OptionalInt.of(index);
-            Value value = PartitionDirectories.findValue(
-                            path.toAbsolutePath().normalize(),
-                            footer.createdBy(),
-                            column,
-                            name -> findTableColumn(name).equals(expectedColumn))
+            Optional<String> directoryName = PartitionDirectories.findName(
+                    getGivenPath(), name -> findTableColumn(name).equals(expectedColumn));
+            directoryName.ifPresent(directoryNames::add);
+            Value value = directoryName
+                    .map(name -> PartitionDirectories.parseValue(getGivenPath(), footer.createdBy(), column, name))
                     .orElse(Value.ofNull(column.type()));
             constantsByTableColumn.put(index, value);
             if (!column.nullable() && value.object() == null) {
@@ -214,16 +236,5 @@ final class SourceFile {
             }
         }
         return builder.build();
-    }
-
-    private static byte[] readRange(Path path, long offset, int length) {
-        try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "r")) {
-            byte[] bytes = new byte[length];
-            file.seek(offset);
-            file.readFully(bytes);
-            return bytes;
-        } catch (IOException e) {
-            throw SourcePaths.toReadError(path, e);
-        }
     }
 }

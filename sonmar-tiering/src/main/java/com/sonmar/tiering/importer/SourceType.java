@@ -51,6 +51,21 @@ record SourceType(Kind kind, int scale) {
     }
 
     static SourceType fromSchema(SchemaElement column) {
+        SourceType type = fromAnnotation(column);
+        Type physicalType = requireNonNull(column.getType());
+        boolean isInteger = physicalType == Type.INT32 || physicalType == Type.INT64;
+        boolean isBinary = physicalType == Type.BYTE_ARRAY || physicalType == Type.FIXED_LEN_BYTE_ARRAY;
+        boolean fitsPhysicalType = switch (type.kind) {
+            case UNSIGNED_INT32, UNSIGNED_INT64, DATE, TIMESTAMP -> isInteger;
+            case DECIMAL -> isInteger || isBinary;
+            case STRING -> isBinary;
+            case UUID -> isBinary && column.getType_length() == UUID_BYTES;
+            default -> true;
+        };
+        return fitsPhysicalType ? type : new SourceType(Kind.UNSUPPORTED);
+    }
+
+    private static SourceType fromAnnotation(SchemaElement column) {
         LogicalType logicalType = column.getLogicalType();
         ConvertedType convertedType = column.getConverted_type();
         Type physicalType = requireNonNull(column.getType());
@@ -107,7 +122,10 @@ record SourceType(Kind kind, int scale) {
         };
     }
 
-    /** Returns a number's value. A floating-point number gives the shortest decimal that converts back to it. */
+    /**
+     * Returns a number's value. A floating-point number gives the shortest decimal that converts back to it, unless it is so
+     * large that this is another integer.
+     */
     BigDecimal readNumber(Vector vector, int row) {
         return switch (vector) {
             case LongVector longs
@@ -115,6 +133,9 @@ record SourceType(Kind kind, int scale) {
             case LongVector longs
             when kind == Kind.UNSIGNED_INT64 -> new BigDecimal(Long.toUnsignedString(longs.values()[row]));
             case LongVector longs -> BigDecimal.valueOf(longs.values()[row], scale);
+            case DoubleVector doubles
+            when Math.abs(doubles.values()[row]) > (kind == Kind.FLOAT ? 0x1p24 : 0x1p53) ->
+                new BigDecimal(doubles.values()[row]);
             case DoubleVector doubles
             when kind == Kind.FLOAT -> new BigDecimal(Float.toString((float) doubles.values()[row]));
             case DoubleVector doubles -> BigDecimal.valueOf(doubles.values()[row]);

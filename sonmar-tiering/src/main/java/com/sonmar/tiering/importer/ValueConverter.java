@@ -11,6 +11,7 @@ import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Representation;
 import com.sonmar.common.type.TypeKind;
 import com.sonmar.functions.format.TextFormat;
+import com.sonmar.functions.format.Utf8;
 import com.sonmar.functions.time.Dates;
 import com.sonmar.tiering.importer.SourceType.Kind;
 import java.math.BigDecimal;
@@ -63,7 +64,27 @@ interface ValueConverter {
         return (vector, row, builder) -> {
             BinaryVector strings = (BinaryVector) vector;
             format.parse(target, strings.data(), strings.getStart(row), strings.getEnd(row), builder);
+            checkLossless(fitsLength(target, strings.data(), strings.getStart(row), strings.getEnd(row)));
         };
+    }
+
+    /** Returns false if parsing the UTF-8 text as {@code type} cuts off trailing spaces. */
+    static boolean fitsLength(DataType type, byte[] data, int start, int end) {
+        return type.kind() != TypeKind.VARCHAR || Utf8.fitLength(type, data, start, end) == end;
+    }
+
+    /** Returns whether {@code value} is {@code number}, or else has it as its shortest decimal while it is not written as an integer. */
+    static boolean isSameNumber(BigDecimal number, double value, boolean isReal) {
+        if (!Double.isFinite(value)) {
+            return false;
+        }
+        if (new BigDecimal(value).compareTo(number) == 0) {
+            return true;
+        }
+        boolean isInteger = number.scale() >= 0 && number.stripTrailingZeros().scale() <= 0;
+        return !isInteger
+                && new BigDecimal(isReal ? Float.toString((float) value) : Double.toString(value)).compareTo(number)
+                        == 0;
     }
 
     private static @Nullable ValueConverter createNumericConverter(SourceType source, DataType target) {
@@ -96,11 +117,7 @@ interface ValueConverter {
                 rescaler.appendValue(vector, row, builder);
                 return;
             }
-            // The shortest decimal of a large floating-point integer is another integer.
-            BigDecimal number = scale == 0 && vector instanceof DoubleVector doubles
-                    ? new BigDecimal(doubles.values()[row])
-                    : source.readNumber(vector, row);
-            long value = number.movePointRight(scale).longValueExact();
+            long value = source.readNumber(vector, row).movePointRight(scale).longValueExact();
             checkLossless(value >= min && value <= max);
             builder.appendLong(value);
         };
@@ -129,9 +146,7 @@ interface ValueConverter {
             }
             BigDecimal number = source.readNumber(vector, row);
             double value = isReal ? number.floatValue() : number.doubleValue();
-            checkLossless(new BigDecimal(value).compareTo(number) == 0
-                    || new BigDecimal(isReal ? Float.toString((float) value) : Double.toString(value)).compareTo(number)
-                            == 0);
+            checkLossless(isSameNumber(number, value, isReal));
             builder.appendDouble(value);
         };
     }

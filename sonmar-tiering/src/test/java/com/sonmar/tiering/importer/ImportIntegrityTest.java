@@ -1,0 +1,273 @@
+package com.sonmar.tiering.importer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.hash.Hashing;
+import com.sonmar.archive.ImportLedger;
+import com.sonmar.common.schema.Column;
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.common.type.DataType;
+import com.sonmar.metadata.CatalogEdit;
+import com.sonmar.metadata.TableEntry;
+import com.sonmar.tiering.TieringFixture;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** An import stores exactly the values of one version of each file, once, or fails. */
+class ImportIntegrityTest {
+    private static final Column ID = new Column(1, "id", DataType.BIGINT, false);
+    private static final Column MONTH = new Column(2, "month", DataType.INTEGER, true);
+    private static final Column DAY = new Column(3, "day", DataType.DATE, true);
+
+    private static TieringFixture fixture;
+
+    @TempDir
+    private Path directory;
+
+    @BeforeAll
+    static void startCluster(@TempDir Path clusterDirectory) {
+        fixture = new TieringFixture(clusterDirectory, Map.of());
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        fixture.close();
+    }
+
+    /** pyarrow 5.0.0 wrote the file, and states that its dictionary column has no null. */
+    @Test
+    void readsTheNullsThatAStatisticDenies() throws IOException {
+        TableDefinition table = createTable(DataType.TEXT);
+        copyResource("pyarrow-5.parquet");
+        importDirectory(table);
+        assertThat(readRows(table, 0, 1))
+                .filteredOn(row -> row.getLast() == null)
+                .map(List::getFirst)
+                .containsExactly(62L, 537L, 549L);
+    }
+
+    /** DuckDB 1.5.1 wrote the file, with 32-bit integers whose differences have 33 bits. */
+    @Test
+    void readsWideDifferences() throws IOException {
+        TableDefinition table =
+                fixture.createTable(List.of(new Column(1, "n", DataType.INTEGER, true)), List.of(), null);
+        copyResource("duckdb-v2.parquet");
+        importDirectory(table);
+        assertThat(readRows(table, 0).stream()
+                        .mapToLong(row -> (Long) row.getFirst())
+                        .sum())
+                .isEqualTo(2_737_294_706L);
+    }
+
+    static Stream<Arguments> listDirectoryValues() {
+        return Stream.of(
+                Arguments.of(DataType.ofNumeric(10, 2), "1.239", "1.230"),
+                Arguments.of(
+                        DataType.TIMESTAMP, "2024-01-01 10%3A00%3A00.123456789", "2024-01-01 10%3A00%3A00.123456000Z"),
+                Arguments.of(DataType.TIMESTAMP, "2024-01-01 10%3A00%3A00+02", "2024-01-01 10%3A00%3A00"),
+                Arguments.of(DataType.DATE, "2024-01-01 10%3A00%3A00", "2024-01-01 00%3A00%3A00"),
+                Arguments.of(DataType.REAL, "16777217", "0.1"),
+                Arguments.of(DataType.DOUBLE, "9007199254740993", "1e+30"),
+                Arguments.of(DataType.ofVarchar(3), "abc%20", "ab%20"));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listDirectoryValues")
+    void refusesADirectoryValueThatWouldChange(DataType type, String lossyText, String exactText) throws IOException {
+        TableDefinition table = createTable(type);
+        Path lossyFile = writeIds("v=" + lossyText + "/a.parquet", 1);
+        assertThatThrownBy(() -> importDirectory(table))
+                .hasMessageContainingAll("column \"v\"", lossyText, "without loss");
+        Files.delete(lossyFile);
+        writeIds("v=" + exactText + "/a.parquet", 1);
+        assertThat(importDirectory(table).rowCount()).isEqualTo(1);
+    }
+
+    static Stream<Arguments> listLossyValues() {
+        return Stream.of(
+                Arguments.of("binary v (STRING)", "abc  ", DataType.ofVarchar(3)),
+                Arguments.of("int64 v", 123_456_790L, DataType.REAL));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listLossyValues")
+    void refusesAColumnValueThatWouldChange(String field, Object value, DataType type) throws IOException {
+        TableDefinition table = createTable(type);
+        writeValue(field, value);
+        assertThatThrownBy(() -> importDirectory(table)).hasMessageContaining("without loss");
+    }
+
+    @Test
+    void convertsALargeDoubleToItsExactInteger() throws IOException {
+        TableDefinition table = createTable(DataType.ofNumeric(20, 0));
+        writeValue("double v", 0x1p60);
+        importDirectory(table);
+        assertThat(readRows(table, 1)).containsExactly(List.of(BigDecimal.valueOf(1L << 60)));
+    }
+
+    static Stream<List<Column>> listAlteredColumns() {
+        return Stream.of(List.of(ID, MONTH, DAY), List.of(ID, MONTH.withName("period")), List.of(ID));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listAlteredColumns")
+    void skipsAnUnchangedFileAfterItsPartitionColumnsChange(List<Column> columns) throws IOException {
+        TableDefinition table = fixture.createTable(List.of(ID, MONTH), List.of(), null);
+        writeIds("old/month=01/day=2024-01-01/a.parquet", 1, 2);
+        importDirectory(table);
+        alterTable(table, definition -> definition.withColumns(columns));
+        Files.move(directory.resolve("old"), directory.resolve("new"));
+        assertThat(importDirectory(table)).isEqualTo(new ImportResult(0, 0, 1));
+
+        writeIds("new/month=02/day=2024-02-01/a.parquet", 1, 2);
+        assertThat(importDirectory(table)).isEqualTo(new ImportResult(1, 2, 1));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listAlteredColumns")
+    void recognizesALedgerEntryWithoutAnOrigin(List<Column> columns) throws IOException {
+        TableDefinition table = fixture.createTable(List.of(ID, MONTH), List.of(), null);
+        Path known = writeIds("month=01/day=2024-01-01/a.parquet", 1, 2);
+        Path unknown = writeIds("month=02/day=2024-02-01/a.parquet", 1, 2);
+        String digest = Hashing.sha256()
+                .newHasher()
+                .putBytes(Files.readAllBytes(known))
+                .putUnencodedChars("\0" + "2=1")
+                .hash()
+                .toString();
+        ImportLedger ledger = new ImportLedger(List.of(new ImportLedger.Source(digest, known.toString(), 0, 2)));
+        for (TableDefinition definition : List.of(table, table.withColumns(columns))) {
+            List<SourceFile> files = List.of(new SourceFile(known, definition), new SourceFile(unknown, definition));
+            assertThat(new ImportPlanner(definition, ledger, files, ChangedFilePolicy.REFUSE, _ -> {})
+                            .getPlan()
+                            .files())
+                    .map(SourceFile::getPath)
+                    .containsExactly(unknown);
+        }
+    }
+
+    @Test
+    void replacesAFileBehindASwitchedLink() throws IOException {
+        TableDefinition table = fixture.createTable(List.of(ID), List.of(), null);
+        Path link = directory.resolve("current");
+        for (long release = 1; release <= 2; release++) {
+            Files.deleteIfExists(link);
+            Files.createSymbolicLink(
+                    link, writeIds("release-" + release + "/a.parquet", release).getParent());
+            createImporter(_ -> {})
+                    .importFiles(table.name(), List.of(link.resolve("a.parquet")), ChangedFilePolicy.REPLACE);
+            assertThat(readRows(table, 0)).containsExactly(List.of(release));
+        }
+    }
+
+    @Test
+    void refusesAFileThatIsReplacedDuringTheImport() throws IOException {
+        TableDefinition table = fixture.createTable(List.of(ID), List.of(0), null);
+        Path file = writeIds("a.parquet", 1, 2);
+        Path replacement = writeIds("_replacement.parquet", 3, 4);
+        assertThatThrownBy(() -> importAfterPlanning(table, () -> {
+                    try {
+                        Files.move(replacement, file, StandardCopyOption.ATOMIC_MOVE);
+                    } catch (IOException e) {
+                        throw new UncheckedIOException(e);
+                    }
+                }))
+                .hasMessageContaining("has changed during the import");
+        assertThat(fixture.readHead(table).archive()).isNull();
+    }
+
+    @Test
+    void failsIfTheTableIsTruncatedAfterPlanning() throws IOException {
+        TableDefinition table = fixture.createTable(List.of(ID), List.of(0), null);
+        writeIds("a.parquet", 1, 2);
+        importDirectory(table);
+        writeIds("b.parquet", 3);
+        assertThatThrownBy(() -> importAfterPlanning(
+                        table,
+                        () -> fixture.metadata
+                                .getCatalogStore()
+                                .editCatalog(catalog -> List.of(CatalogEdit.forTable(new TableEntry(
+                                        table.withTruncateVersion(catalog.getVersion() + 1),
+                                        fixture.getEndPositions(),
+                                        null,
+                                        false))))))
+                .hasMessageContaining("truncated");
+        assertThat(importDirectory(table)).isEqualTo(new ImportResult(2, 3, 0));
+    }
+
+    private TableDefinition createTable(DataType valueType) {
+        return fixture.createTable(List.of(ID, new Column(2, "v", valueType, true)), List.of(), null);
+    }
+
+    private static void alterTable(TableDefinition table, UnaryOperator<TableDefinition> change) {
+        fixture.metadata.getCatalogStore().editCatalog(catalog -> {
+            TableEntry entry = catalog.getTable(table.id());
+            return List.of(CatalogEdit.forTable(entry.withDefinition(change.apply(entry.definition()))));
+        });
+    }
+
+    private static List<List<Object>> readRows(TableDefinition table, Integer... columns) {
+        return fixture.readRows(fixture.readHead(table), List.of(columns));
+    }
+
+    private static Importer createImporter(Consumer<String> progress) {
+        return new Importer(fixture.metadata, fixture.log, fixture.store, progress);
+    }
+
+    private ImportResult importDirectory(TableDefinition table) {
+        return importAfterPlanning(table, () -> {});
+    }
+
+    /** Runs {@code action} once the import into a keyed table has read the footers and the ledger. */
+    private ImportResult importAfterPlanning(TableDefinition table, Runnable action) {
+        return createImporter(line -> {
+                    if (line.contains("primary keys")) {
+                        action.run();
+                    }
+                })
+                .importFiles(table.name(), List.of(directory), ChangedFilePolicy.REFUSE);
+    }
+
+    private void copyResource(String name) throws IOException {
+        try (InputStream input = getClass().getResourceAsStream("/import/" + name)) {
+            Files.copy(input, directory.resolve(name));
+        }
+    }
+
+    private void writeValue(String field, Object value) throws IOException {
+        ParquetFiles.writeFile(
+                directory.resolve("a.parquet"),
+                "required int64 id; required " + field + ";",
+                List.of(List.of(1L, value)),
+                writer -> writer);
+    }
+
+    private Path writeIds(String name, long... ids) throws IOException {
+        Path file = directory.resolve(name);
+        ParquetFiles.writeFile(
+                file,
+                "required int64 id;",
+                Arrays.stream(ids).mapToObj(id -> List.<Object>of(id)).toList(),
+                writer -> writer);
+        return file;
+    }
+}
