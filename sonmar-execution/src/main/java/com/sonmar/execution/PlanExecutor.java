@@ -122,6 +122,12 @@ public final class PlanExecutor {
             case PlanNode.Aggregate aggregate ->
                 sharedResults.getOrEvaluate(aggregate, () -> executeAggregate(aggregate));
             case PlanNode.Apply apply -> new ApplyExecutor(new Subplans(order), context, apply).execute();
+            case PlanNode.Window window
+            when randomCalls.hasCalls() && RandomCalls.projectCalls(window) instanceof PlanNode projected ->
+                executeNode(projected);
+            case PlanNode.Expansion expansion
+            when randomCalls.hasCalls() && RandomCalls.projectCalls(expansion) instanceof PlanNode projected ->
+                executeNode(projected);
             case PlanNode.Window window -> executeWindow(window, null);
             case PlanNode.Expansion expansion ->
                 ExpansionStream.createRelation(

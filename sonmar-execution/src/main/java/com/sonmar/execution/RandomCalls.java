@@ -5,15 +5,19 @@ import com.sonmar.common.type.Value;
 import com.sonmar.execution.plan.OuterReferences;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.execution.plan.Plans;
+import com.sonmar.execution.plan.WindowCall;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Gives {@code random()}, which hashes its arguments with the cut, a call site and a row identity to hash. */
-final class RandomCalls {
+public final class RandomCalls {
     private static final String FUNCTION = "random";
 
     private long callCount;
@@ -29,6 +33,66 @@ final class RandomCalls {
             }
             return node;
         });
+    }
+
+    /** Passes further bigint arguments to each call in {@code expression}. It calls {@code arguments} only if there is one. */
+    public static Expression bindArguments(Expression expression, Supplier<List<Expression>> arguments) {
+        return Expressions.rewrite(
+                expression,
+                node -> node instanceof Expression.Call call && call.function().equals(FUNCTION)
+                        ? appendArguments(call, arguments.get())
+                        : node);
+    }
+
+    /**
+     * Moves the calls in the arguments of {@code window} into a projection below it, which knows the row identities.
+     * Returns null if there are none.
+     */
+    static @Nullable PlanNode projectCalls(PlanNode.Window window) {
+        List<Expression> columns = new ArrayList<>(Plans.getColumns(window.input()));
+        List<WindowCall> calls = window.calls().stream()
+                .map(call -> new WindowCall(
+                        Plans.rewriteCalls(List.of(call.function()), expression -> extractCalls(expression, columns))
+                                .getFirst(),
+                        call.unit(),
+                        call.start(),
+                        call.end(),
+                        call.exclusion()))
+                .toList();
+        return insertProjection(
+                window.input(),
+                columns,
+                input -> new PlanNode.Window(input, window.partitionColumns(), window.order(), calls));
+    }
+
+    /** Is like {@link #projectCalls(PlanNode.Window)}, for the arguments of set-returning functions. */
+    static @Nullable PlanNode projectCalls(PlanNode.Expansion expansion) {
+        List<Expression> columns = new ArrayList<>(Plans.getColumns(expansion.input()));
+        PlanNode rewritten =
+                Plans.rewriteNode(expansion, input -> input, expression -> extractCalls(expression, columns));
+        return insertProjection(expansion.input(), columns, input -> Plans.rewriteInputs(rewritten, _ -> input));
+    }
+
+    /** Appends the calls in {@code expression} to {@code columns}, and replaces them by references. */
+    private static Expression extractCalls(Expression expression, List<Expression> columns) {
+        return Expressions.rewrite(
+                expression,
+                node -> node instanceof Expression.Call call && call.function().equals(FUNCTION)
+                        ? new Expression.ColumnReference(Lists.addIfAbsent(columns, call), call.type())
+                        : node);
+    }
+
+    /** Applies {@code operator}, which appends columns, to {@code columns} of {@code input}, and drops the extracted ones. */
+    private static @Nullable PlanNode insertProjection(
+            PlanNode input, List<Expression> columns, UnaryOperator<PlanNode> operator) {
+        int inputCount = input.getOutputTypes().size();
+        if (columns.size() == inputCount) {
+            return null;
+        }
+        PlanNode result = operator.apply(new PlanNode.Project(input, columns));
+        List<Expression> outputs = new ArrayList<>(Plans.getColumns(result));
+        outputs.subList(inputCount, columns.size()).clear();
+        return new PlanNode.Project(result, outputs);
     }
 
     boolean hasCalls() {

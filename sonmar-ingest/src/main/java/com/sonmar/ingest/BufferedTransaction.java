@@ -1,22 +1,19 @@
 package com.sonmar.ingest;
 
 import static com.google.common.base.Preconditions.checkState;
-import static java.util.Objects.requireNonNull;
 
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.execution.plan.Plans;
-import com.sonmar.union.Cut;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import org.jspecify.annotations.Nullable;
+import java.util.UUID;
 
 /** Evaluates and validates each command when it is added, and appends the resulting parts at the commit. */
 final class BufferedTransaction implements WriteTransaction {
@@ -29,6 +26,7 @@ final class BufferedTransaction implements WriteTransaction {
     private final Map<Long, TableWrites> writesByTableId = new HashMap<>();
     private final RowListEvaluator rowLists = new RowListEvaluator();
     private boolean usable = true;
+    private boolean isCommitted;
 
     /** The number of writes before the last savepoint, to which no rows may be added. */
     private int sealedWriteCount;
@@ -47,12 +45,9 @@ final class BufferedTransaction implements WriteTransaction {
     public long add(WriteCommand command, WriteOptions options) {
         checkState(usable, "the transaction has failed or ended");
         usable = false;
-        String key = options.idempotencyKey();
-        IdempotentRequest request =
-                key == null ? null : new IdempotentRequest(context.log(), command.table(), key, outcome);
         try (CutEvaluator cut =
                 new CutEvaluator(context, command.table(), options.timeZone(), options.userName(), rowLists)) {
-            long rowCount = addCommand(command, options, request, cut);
+            long rowCount = addCommand(command, options, cut);
             usable = true;
             return rowCount;
         } catch (SonmarException e) {
@@ -87,6 +82,15 @@ final class BufferedTransaction implements WriteTransaction {
     }
 
     @Override
+    public void registerKeys() {
+        try {
+            writes.forEach(BufferedWrite::registerKey);
+        } catch (RuntimeException | OutOfMemoryError e) {
+            throw outcome.translateFailure(e);
+        }
+    }
+
+    @Override
     public List<Long> commit() {
         return appendWrites(BufferedWrite.CountChange.ACCEPT);
     }
@@ -99,6 +103,9 @@ final class BufferedTransaction implements WriteTransaction {
     @Override
     public void close() {
         usable = false;
+        if (!isCommitted && !outcome.isPossiblyWritten()) {
+            writes.forEach(BufferedWrite::releaseKey);
+        }
         writes.clear();
         writesByTableId.clear();
         memory.close();
@@ -110,10 +117,12 @@ final class BufferedTransaction implements WriteTransaction {
         usable = false;
         try {
             waitForWindow();
+            registerKeys();
             List<Long> rowCounts = new ArrayList<>();
             for (BufferedWrite write : writes) {
                 rowCounts.addAll(write.append(countChange));
             }
+            isCommitted = true;
             return rowCounts;
         } catch (RuntimeException | OutOfMemoryError e) {
             throw outcome.translateFailure(e);
@@ -128,71 +137,57 @@ final class BufferedTransaction implements WriteTransaction {
         permit.acquireWindow(writes.stream()
                 .mapToLong(write -> Part.sumSizes(write.getParts()))
                 .sum());
-        if (!writes.stream().allMatch(UnconditionalWrite.class::isInstance)) {
+        if (!writes.stream().allMatch(BufferedWrite::isUnconditional)) {
             // After a conflict it waits for workers and for other writers, which must not delay plain appends.
             permit.close();
         }
     }
 
-    private long addCommand(
-            WriteCommand command, WriteOptions options, @Nullable IdempotentRequest request, CutEvaluator cut) {
+    private long addCommand(WriteCommand command, WriteOptions options, CutEvaluator cut) {
         TableDefinition table = command.table();
         String timeZone = options.timeZone();
+        if (options.idempotencyKey() instanceof String key) {
+            return addRegisteredWrite(command, options, key, cut);
+        }
         if (command instanceof WriteCommand.Load load) {
-            return addRows(table, request, new LoadReader(load, timeZone, permit, memory));
+            return addRows(table, new LoadReader(load, timeZone, permit, memory));
         }
-        KeyedStatement keyed = StatementRows.createKeyedStatement(command, memory);
+        WriteCommand bound = StatementRows.bindNonce(command, UUID::randomUUID);
+        KeyedStatement keyed = StatementRows.createKeyedStatement(bound, memory);
         checkReads(command);
-        if (keyed == null
-                && command instanceof WriteCommand.Insert insert
-                && (request == null || CutEvaluator.isConstant(insert.source()))) {
-            return addRows(table, request, output -> StatementRows.evaluateInsert(insert, cut, memory, output));
+        if (keyed == null) {
+            return addRows(
+                    table, output -> StatementRows.evaluateInsert((WriteCommand.Insert) bound, cut, memory, output));
         }
-        if (request != null) {
-            if (keyed != null && hasWrites(table.id())) {
+        return addEvaluatedStatement(table, keyed, timeZone, cut);
+    }
+
+    private long addRegisteredWrite(WriteCommand command, WriteOptions options, String key, CutEvaluator cut) {
+        TableDefinition table = command.table();
+        if (!(command instanceof WriteCommand.Load)) {
+            checkReads(command);
+            if (StatementRows.createKeyedStatement(command, memory) != null && hasWrites(table.id())) {
                 // Its parts would depend on the buffered rows, which a retry need not reproduce.
                 throw SqlState.FEATURE_NOT_SUPPORTED.toException(
                         "UPDATE, DELETE or ON CONFLICT with an idempotency key must be the transaction's first write to table \"%s\"",
                         table.name());
             }
-            Optional<Cut> firstCut = request.registerStatement(command, options, cut.getCut());
-            if (firstCut.isEmpty()) {
-                return addCompletedStatement(
-                        table,
-                        request,
-                        SqlState.STATEMENT_COMPLETION_UNKNOWN.toException(
-                                "the first attempt with idempotency key \"%s\" did not complete, and the statement's plan has changed since",
-                                options.idempotencyKey()));
-            }
-            cut.setCut(firstCut.get());
         }
-        try {
-            return addEvaluatedStatement(command, keyed, timeZone, request, cut);
-        } catch (SonmarException e) {
-            if (request == null || e.getState() != SqlState.SNAPSHOT_TOO_OLD) {
-                throw e;
-            }
-            return addCompletedStatement(table, request, e);
-        }
+        RegisteredWrite write =
+                new RegisteredWrites(context, permit, memory, outcome).evaluateCommand(command, options, key, cut);
+        addWrite(table, write);
+        return write.getReportedRowCount();
     }
 
-    /** Adds a retry that cannot be evaluated again. Throws {@code failure} unless an earlier attempt has completed. */
-    private long addCompletedStatement(TableDefinition table, IdempotentRequest request, SonmarException failure) {
-        long rowCount = request.findCompletion().orElseThrow(() -> failure);
-        addWrite(table, new RegisteredWrite(List.of(), request, _ -> rowCount));
-        return rowCount;
-    }
-
-    /** Adds rows that are the same in every attempt. {@code source} outputs them validated. */
-    private long addRows(TableDefinition table, @Nullable IdempotentRequest request, StatementRows.Source source) {
+    /** Adds rows that do not depend on the existing ones. {@code source} outputs them validated. */
+    private long addRows(TableDefinition table, StatementRows.Source source) {
         UnconditionalWrite write;
-        if (request == null
-                && writes.size() > sealedWriteCount
+        if (writes.size() > sealedWriteCount
                 && writes.getLast() instanceof UnconditionalWrite last
                 && last.acceptsRowsOf(table)) {
             write = last;
         } else {
-            write = new UnconditionalWrite(context, table, request, memory, outcome);
+            write = new UnconditionalWrite(context, table, memory, outcome);
             addWrite(table, write);
         }
         long rowCount = source.produceRows(write::addRows);
@@ -200,42 +195,22 @@ final class BufferedTransaction implements WriteTransaction {
         return rowCount;
     }
 
-    /** Adds a statement whose rows depend on the cut. {@code keyed} is null for a plain INSERT. */
-    private long addEvaluatedStatement(
-            WriteCommand command,
-            @Nullable KeyedStatement keyed,
-            String timeZone,
-            @Nullable IdempotentRequest request,
-            CutEvaluator cut) {
-        TableDefinition table = command.table();
-        PartBuilder builder = context.createPartBuilder(table, request, memory);
-        if (keyed == null) {
-            long rowCount = StatementRows.evaluateInsert((WriteCommand.Insert) command, cut, memory, builder::add);
-            List<Part> parts = builder.finish();
-            List<PartAppender.Append> appends = PartAppender.Append.createAll(parts, request, null);
-            addWrite(
-                    table,
-                    new RegisteredWrite(
-                            parts,
-                            requireNonNull(request),
-                            _ -> PartAppender.appendAll(context, table, appends, outcome)
-                                    .committedRowCount()));
-            return rowCount;
-        }
+    /** Adds a statement whose rows depend on the existing ones. */
+    private long addEvaluatedStatement(TableDefinition table, KeyedStatement keyed, String timeZone, CutEvaluator cut) {
+        PartBuilder builder = context.createPartBuilder(table, null, memory);
         cut.checkTableLayout();
         RowValidator validator = new RowValidator(table);
         keyed.evaluateAll(cut, getBufferedRows(table), rows -> builder.add(validator.validate(rows)));
         List<Part> parts = builder.finish();
-        ConditionalWrite write = new ConditionalWrite(
-                context, table, keyed, timeZone, PartAppender.Append.createAll(parts, request, cut.getCut()), outcome);
         addWrite(
                 table,
-                request == null
-                        ? write
-                        : new RegisteredWrite(
-                                parts,
-                                request,
-                                countChange -> write.append(countChange).getFirst()));
+                new ConditionalWrite(
+                        context,
+                        table,
+                        keyed,
+                        timeZone,
+                        PartAppender.Append.createAll(parts, null, cut.getCut()),
+                        outcome));
         return validator.getRowCount();
     }
 

@@ -123,9 +123,12 @@ final class CutEvaluator implements AutoCloseable {
         return pinnedCut;
     }
 
-    private static boolean isRowList(PlanNode plan) {
+    /** A projection that calls {@code random()} is none, because only the executor identifies its rows. */
+    static boolean isRowList(PlanNode plan) {
         return plan instanceof PlanNode.Values
-                || (plan instanceof PlanNode.Project project && isRowList(project.input()));
+                || (plan instanceof PlanNode.Project project
+                        && isRowList(project.input())
+                        && project.expressions().stream().noneMatch(FunctionResolver::isVolatile));
     }
 
     private Batch evaluateRowList(PlanNode plan) {

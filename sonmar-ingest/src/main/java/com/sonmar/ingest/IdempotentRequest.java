@@ -1,11 +1,8 @@
 package com.sonmar.ingest;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
-import com.google.common.primitives.Bytes;
 import com.sonmar.common.codec.MessageCodec;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SqlState;
@@ -13,44 +10,47 @@ import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.log.IdempotentPart;
 import com.sonmar.log.LogClient;
 import com.sonmar.log.RequestRegistration;
-import com.sonmar.union.Cut;
-import java.util.Arrays;
+import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.UUID;
-import java.util.function.IntToLongFunction;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One attempt of a write with an idempotency key. The key is registered with a digest, and with the cut if the write
- * depends on one, before any part is appended. Later attempts build the same parts, which the shards deduplicate.
+ * One attempt of a write with an idempotency key, and its records in the log. The key is registered before any part is
+ * appended. Later attempts send parts with the same identities, which the shards deduplicate.
  *
- * <p>The registration also fixes positions that the shards had reached before it, and thus before every part.
+ * <p>An attempt that certainly appended nothing releases its registration, unless another attempt has joined it first.
+ * The log cannot replace a record, so the next registration gets a log key that names the released attempt.
  */
 final class IdempotentRequest {
     private static final int MAX_KEY_LENGTH = 1024;
-    private static final int FORMAT_VERSION = 2;
-    private static final long UNKNOWN_ROW_COUNT = -1;
+    private static final Duration RELEASE_TIMEOUT = Duration.ofSeconds(5);
 
     private final LogClient log;
     private final String clientKey;
     private final String scopedKey;
-    private final WriteOutcome outcome;
-    private IntToLongFunction minPositionByShard = _ -> 0;
+    private final String attemptId = UUID.randomUUID().toString();
 
-    /**
-     * The context of a registration. {@code attemptId} tells the first attempt from a retry.
-     *
-     * @param minPositions one for each shard that has a part, in shard order; null with a cut, and in format version 1
-     */
-    record Attempt(
-            int formatVersion,
-            String attemptId,
-            @Nullable Cut cut,
-            @Nullable List<Long> minPositions) {}
+    /** The first log key that is not known to hold a released registration. */
+    private String logKey;
 
-    IdempotentRequest(LogClient log, TableDefinition table, String clientKey, WriteOutcome outcome) {
+    /** Fails if the log did not answer; null until this attempt proposes a registration. */
+    private @Nullable CompletableFuture<RequestRegistration> lastProposal;
+
+    private @Nullable IntFunction<IdempotentPart> identityByPartIndex;
+
+    /** Stored by name. */
+    private enum Disposition {
+        JOINED,
+        RELEASED
+    }
+
+    IdempotentRequest(LogClient log, TableDefinition table, String clientKey) {
         if (clientKey.isEmpty() || clientKey.length() > MAX_KEY_LENGTH) {
             throw SqlState.INVALID_PARAMETER_VALUE.toException(
                     "the idempotency key has %d characters; expected 1 to %d", clientKey.length(), MAX_KEY_LENGTH);
@@ -58,101 +58,131 @@ final class IdempotentRequest {
         this.log = log;
         this.clientKey = clientKey;
         this.scopedKey = table.id() + ":" + clientKey;
-        this.outcome = outcome;
+        this.logKey = scopedKey;
+    }
+
+    String getClientKey() {
+        return clientKey;
+    }
+
+    String getAttemptId() {
+        return attemptId;
     }
 
     long getRoutingSeed() {
         return Hashing.murmur3_128().hashUnencodedChars(scopedKey).asLong();
     }
 
-    IdempotentPart getPartIdentity(int index, int shard) {
-        return new IdempotentPart(scopedKey, index).withMinPosition(minPositionByShard.applyAsLong(shard));
+    /** Returns the identity of the part at {@code index} among those that this attempt appends. */
+    IdempotentPart getPartIdentity(int index) {
+        return requireNonNull(identityByPartIndex, "the key is not registered").apply(index);
     }
 
-    /** Registers rows that do not depend on a cut. The digest covers the split too, so a match implies equal parts. */
-    void registerParts(List<Part> parts, List<Long> recentPositions) {
-        Hasher digest = Hashing.sha256().newHasher();
-        for (Part part : parts) {
-            byte[] payload = part.getPayload();
-            digest.putInt(part.shard()).putInt(payload.length).putBytes(payload);
+    void setPartIdentities(List<IdempotentPart> identities) {
+        identityByPartIndex = identities::get;
+    }
+
+    /** Returns the log key of the registration that the last call of {@link #findRegistration} or {@link #register} reached. */
+    String getLogKey() {
+        return logKey;
+    }
+
+    /** Returns the registration of an earlier attempt, or null if there is none. It writes nothing. */
+    @Nullable
+    KeyRegistration findRegistration() {
+        while (true) {
+            KeyRegistration found = Futures.getResult(log.findRegistration(logKey))
+                    .map(stored -> KeyRegistration.decode(stored, clientKey))
+                    .orElse(null);
+            if (found == null || !skipIfReleased(found)) {
+                return found;
+            }
         }
-        int[] shards = parts.stream().mapToInt(Part::shard).sorted().distinct().toArray();
-        RequestRegistration first = register(
-                List.of(digest.hash().asBytes()),
-                null,
-                Arrays.stream(shards).mapToObj(recentPositions::get).toList());
-        List<Long> minPositions =
-                MessageCodec.decode(first.context(), Attempt.class).minPositions();
-        if (minPositions != null) {
-            minPositionByShard = shard -> minPositions.get(Arrays.binarySearch(shards, shard));
+    }
+
+    /** Registers {@code proposed} unless the key has a registration, and returns the one that it has afterwards. */
+    KeyRegistration register(KeyRegistration proposed) {
+        while (true) {
+            lastProposal = log.registerRequest(logKey, proposed.encode());
+            KeyRegistration first = KeyRegistration.decode(Futures.getResult(lastProposal), clientKey);
+            if (isOwn(first) || !skipIfReleased(first)) {
+                return first;
+            }
         }
+    }
+
+    boolean isOwn(KeyRegistration registration) {
+        return registration.attempt().attemptId().equals(attemptId);
+    }
+
+    /** Prevents the release of another attempt's registration. Returns false if it is released already. */
+    boolean joinAttempt(KeyRegistration earlier) {
+        String earlierId = earlier.attempt().attemptId();
+        if (decodeDisposition(Futures.getResult(proposeDisposition(earlierId, Disposition.JOINED)))
+                == Disposition.JOINED) {
+            return true;
+        }
+        logKey = toSuccessorKey(earlierId);
+        return false;
     }
 
     /**
-     * Registers a statement, and returns the cut of its first attempt. The result is empty if that attempt had another
-     * plan, as after ALTER TABLE, so that this one cannot build the same parts.
+     * Frees the key of this attempt's registration, none of whose parts is appended. If the log does not record that, the
+     * key stays registered, as after an unknown outcome.
      */
-    Optional<Cut> registerStatement(WriteCommand command, WriteOptions options, Cut freshCut) {
-        byte[] planDigest = computeDigest(options.timeZone(), MessageCodec.encode(command));
-        String text = options.requestText();
-        byte[] textDigest = text == null ? planDigest : computeDigest(options.timeZone(), text.getBytes(UTF_8));
-        RequestRegistration first = register(List.of(planDigest, textDigest), freshCut, null);
-        if (Bytes.indexOf(first.digest(), planDigest) != 0) {
-            return Optional.empty();
+    void releaseRegistration() {
+        if (lastProposal != null) {
+            CompletableFuture<?> release = proposeDisposition(attemptId, Disposition.RELEASED);
+            if (!lastProposal.isCompletedExceptionally()) {
+                // Unlike get, join also waits in a canceled statement.
+                release.handle((_, _) -> true)
+                        .completeOnTimeout(false, RELEASE_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)
+                        .join();
+            }
         }
-        Cut firstCut = requireNonNull(
-                MessageCodec.decode(first.context(), Attempt.class).cut());
-        minPositionByShard = firstCut.positions()::get;
-        return Optional.of(firstCut);
     }
 
-    /** Records the final row count, for retries that arrive after the registered cut has expired. */
-    void recordCompletion(long rowCount) {
-        exchangeRowCount(rowCount);
+    /** Returns the row count of each part that is committed. {@code shards} has the shard of each identity. */
+    List<OptionalLong> findParts(List<Integer> shards, List<IdempotentPart> identities) {
+        List<CompletableFuture<OptionalLong>> lookups = IntStream.range(0, shards.size())
+                .mapToObj(index -> log.findPartRowCount(shards.get(index), identities.get(index)))
+                .toList();
+        return lookups.stream().map(Futures::getResult).toList();
     }
 
-    /** Returns the recorded row count. If there is none, none can be recorded later. */
+    /** Returns the final row count that a statement recorded in format versions 1 and 2, which do not list its parts. */
     OptionalLong findCompletion() {
-        long rowCount = exchangeRowCount(UNKNOWN_ROW_COUNT);
-        return rowCount == UNKNOWN_ROW_COUNT ? OptionalLong.empty() : OptionalLong.of(rowCount);
+        return Futures.getResult(log.findRegistration("completed:" + scopedKey)).stream()
+                .mapToLong(completion -> MessageCodec.decode(completion.context(), Long.class))
+                .filter(rowCount -> rowCount >= 0)
+                .findFirst();
     }
 
-    private long exchangeRowCount(long rowCount) {
-        RequestRegistration proposed = new RequestRegistration(new byte[0], MessageCodec.encode(rowCount));
-        return MessageCodec.decode(
-                Futures.getResult(log.registerRequest("completed:" + scopedKey, proposed))
-                        .context(),
-                Long.class);
+    private boolean skipIfReleased(KeyRegistration registration) {
+        String earlierId = registration.attempt().attemptId();
+        boolean isReleased = Futures.getResult(log.findRegistration(toDispositionKey(earlierId)))
+                .filter(stored -> decodeDisposition(stored) == Disposition.RELEASED)
+                .isPresent();
+        if (isReleased) {
+            logKey = toSuccessorKey(earlierId);
+        }
+        return isReleased;
     }
 
-    private static byte[] computeDigest(String timeZone, byte[] content) {
-        return Hashing.sha256()
-                .newHasher()
-                .putUnencodedChars(timeZone)
-                .putBytes(content)
-                .hash()
-                .asBytes();
+    private CompletableFuture<RequestRegistration> proposeDisposition(String ownerId, Disposition disposition) {
+        return log.registerRequest(
+                toDispositionKey(ownerId), new RequestRegistration(new byte[0], MessageCodec.encode(disposition)));
     }
 
-    /** Returns the key's first registration, which must have one of {@code digests}. */
-    private RequestRegistration register(List<byte[]> digests, @Nullable Cut cut, @Nullable List<Long> minPositions) {
-        Attempt attempt = new Attempt(FORMAT_VERSION, UUID.randomUUID().toString(), cut, minPositions);
-        RequestRegistration first = Futures.getResult(log.registerRequest(
-                scopedKey,
-                new RequestRegistration(Bytes.concat(digests.toArray(byte[][]::new)), MessageCodec.encode(attempt))));
-        if (digests.stream().allMatch(digest -> Bytes.indexOf(first.digest(), digest) < 0)) {
-            throw SqlState.INVALID_PARAMETER_VALUE.toException(
-                    "idempotency key \"%s\" was already used for a different write to this table", clientKey);
-        }
-        Attempt firstAttempt = MessageCodec.decode(first.context(), Attempt.class);
-        if (!firstAttempt.equals(attempt)) {
-            outcome.markPossiblyWritten();
-        }
-        if (firstAttempt.formatVersion() > FORMAT_VERSION) {
-            throw SqlState.FEATURE_NOT_SUPPORTED.toException(
-                    "idempotency key \"%s\" was registered in format version %d",
-                    clientKey, firstAttempt.formatVersion());
-        }
-        return first;
+    private static Disposition decodeDisposition(RequestRegistration stored) {
+        return MessageCodec.decode(stored.context(), Disposition.class);
+    }
+
+    private static String toDispositionKey(String ownerId) {
+        return "disposition:" + ownerId;
+    }
+
+    private static String toSuccessorKey(String releasedId) {
+        return "successor:" + releasedId;
     }
 }

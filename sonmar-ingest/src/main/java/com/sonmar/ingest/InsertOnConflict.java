@@ -4,10 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
 import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.common.type.DataType;
+import com.sonmar.execution.RandomCalls;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.functions.evaluate.ExpressionCompiler;
 import com.sonmar.functions.expression.EvaluationContext;
@@ -15,6 +18,7 @@ import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
 import com.sonmar.functions.format.TextFormat;
 import com.sonmar.ingest.format.InputRows;
+import com.sonmar.log.entry.BucketRouter;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -139,13 +143,18 @@ final class InsertOnConflict implements KeyedStatement {
     }
 
     private Batch applyUpdate(
-            ConflictAction.DoUpdate update,
+            ConflictAction.DoUpdate unboundUpdate,
             List<RowReference> existing,
             List<RowReference> excluded,
             EvaluationContext context) {
         List<Vector> columns = new ArrayList<>(
                 RowReference.gatherRows(table.getColumnTypes(), existing).columns());
         columns.addAll(RowReference.gatherRows(table.getColumnTypes(), excluded).columns());
+        // The key's hash identifies the row for random(), whichever other keys are evaluated with it.
+        List<Expression> identity = List.of(new Expression.ColumnReference(columns.size(), DataType.BIGINT));
+        columns.add(LongVector.of(BucketRouter.getKeyHashes(table, new Batch(List.copyOf(columns), existing.size()))));
+        ConflictAction.DoUpdate update =
+                unboundUpdate.rewriteExpressions(expression -> RandomCalls.bindArguments(expression, () -> identity));
         Batch pairs = new Batch(columns, existing.size());
         int[] selected = new int[pairs.rowCount()];
         int count = ExpressionCompiler.compileFilter(

@@ -62,10 +62,7 @@ final class PartAppender {
             return IntStream.range(0, parts.size())
                     .mapToObj(index -> new Append(
                             parts.get(index),
-                            request == null
-                                    ? null
-                                    : request.getPartIdentity(
-                                            index, parts.get(index).shard()),
+                            request == null ? null : request.getPartIdentity(index),
                             evaluatedAt,
                             null))
                     .toList();
@@ -85,8 +82,18 @@ final class PartAppender {
     }
 
     static Result appendAll(WriteContext context, TableDefinition table, List<Append> appends, WriteOutcome outcome) {
-        PartAppender appender = new PartAppender(
-                context, table, outcome, appends.stream().anyMatch(append -> append.evaluatedAt() != null));
+        return appendAll(
+                context, table, appends, appends.stream().anyMatch(append -> append.evaluatedAt() != null), outcome);
+    }
+
+    /** If {@code isConditional}, a TRUNCATE after that of {@code table} fails the write. */
+    static Result appendAll(
+            WriteContext context,
+            TableDefinition table,
+            List<Append> appends,
+            boolean isConditional,
+            WriteOutcome outcome) {
+        PartAppender appender = new PartAppender(context, table, outcome, isConditional);
         try {
             return appender.sendAll(appends);
         } finally {

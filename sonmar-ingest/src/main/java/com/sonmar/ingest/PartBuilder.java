@@ -12,8 +12,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -37,10 +39,12 @@ final class PartBuilder {
     private final WriteMemoryPool.Reservation memory;
     private final Deque<EncodingChunk> encodingChunks = new ArrayDeque<>();
     private final List<Part> parts = new ArrayList<>();
+    private final AtomicLong routingHash = new AtomicLong();
     private List<InputRows> chunk = new ArrayList<>();
     private long chunkBytes;
     private long chunkReservedBytes;
     private long routingSeed;
+    private long submittedRowCount;
 
     /** The number of batches of one written row at the end of {@code chunk}. */
     private int singleRowCount;
@@ -97,6 +101,11 @@ final class PartBuilder {
         return parts;
     }
 
+    /** Returns {@link PartLayout#routingHash}, which is independent of the chunks. It is valid after {@link #finish}. */
+    long getRoutingHash() {
+        return routingHash.get();
+    }
+
     /** Returns at most one part per shard, whatever the size of {@code batches}. */
     List<Part> splitWithoutChunks(List<InputRows> batches) {
         return splitByShard(routeRows(batches, Math.floorMod(routingSeed, table.bucketCount()))).stream()
@@ -119,9 +128,16 @@ final class PartBuilder {
         List<InputRows> batches = chunk;
         int defaultBucket = Math.floorMod(routingSeed++, table.bucketCount());
         boolean coalesced = chunkBytes <= MAX_COALESCED_CHUNK_BYTES;
-        Supplier<List<Part>> task = () -> splitByShard(routeRows(batches, defaultBucket)).stream()
-                .<Part>map(part -> coalesced ? part : part.encode())
-                .toList();
+        long firstRow = submittedRowCount;
+        submittedRowCount +=
+                batches.stream().mapToLong(batch -> batch.rows().rowCount()).sum();
+        Supplier<List<Part>> task = () -> {
+            RowChanges changes = routeRows(batches, defaultBucket);
+            routingHash.addAndGet(hashBuckets(changes.buckets(), firstRow));
+            return splitByShard(changes).stream()
+                    .<Part>map(part -> coalesced ? part : part.encode())
+                    .toList();
+        };
         encodingChunks.add(new EncodingChunk(CompletableFuture.supplyAsync(task, executor), chunkReservedBytes));
         chunk = new ArrayList<>();
         chunkBytes = 0;
@@ -129,6 +145,18 @@ final class PartBuilder {
         while (encodingChunks.size() > MAX_ENCODING_CHUNK_COUNT) {
             collectOldestChunk();
         }
+    }
+
+    /** Returns the sum of a hash of each row's number and bucket. The result is stored. */
+    private long hashBuckets(int[] buckets, long firstRow) {
+        if (table.bucketKey().isEmpty()) {
+            return buckets.length;
+        }
+        long sum = 0;
+        for (int row = 0; row < buckets.length; row++) {
+            sum += new SplittableRandom((firstRow + row) * table.bucketCount() + buckets[row]).nextLong();
+        }
+        return sum;
     }
 
     private void collectOldestChunk() {

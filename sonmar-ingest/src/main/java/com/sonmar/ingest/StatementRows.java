@@ -1,12 +1,21 @@
 package com.sonmar.ingest;
 
+import com.google.common.base.Suppliers;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.common.type.Value;
+import com.sonmar.execution.RandomCalls;
 import com.sonmar.execution.plan.PlanNode;
+import com.sonmar.execution.plan.Plans;
+import com.sonmar.functions.expression.Expression;
 import com.sonmar.ingest.format.InputRows;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Produces the validated rows of each kind of command. */
@@ -24,6 +33,34 @@ final class StatementRows {
             case WriteCommand.Update update -> update.source();
             case WriteCommand.Delete delete -> delete.source();
             case WriteCommand.Load _ -> throw new IllegalArgumentException("a load has no plan");
+        };
+    }
+
+    /** Passes a nonce to each call of {@code random()}, which keeps apart the statements that share a cut. */
+    static WriteCommand bindNonce(WriteCommand command, Supplier<UUID> nonceSource) {
+        if (command instanceof WriteCommand.Insert insert
+                && insert.onConflict() == null
+                && CutEvaluator.isConstant(insert.source())) {
+            return command;
+        }
+        Supplier<List<Expression>> nonce = Suppliers.memoize(() -> {
+            UUID bits = nonceSource.get();
+            return List.of(
+                    new Expression.Constant(Value.ofBigint(bits.getMostSignificantBits())),
+                    new Expression.Constant(Value.ofBigint(bits.getLeastSignificantBits())));
+        });
+        UnaryOperator<Expression> binder = expression -> RandomCalls.bindArguments(expression, nonce);
+        PlanNode source = Plans.rewriteExpressions(getSource(command), binder);
+        return switch (command) {
+            case WriteCommand.Insert insert ->
+                new WriteCommand.Insert(
+                        insert.table(),
+                        source,
+                        insert.onConflict() instanceof ConflictAction.DoUpdate update
+                                ? update.rewriteExpressions(binder)
+                                : insert.onConflict());
+            case WriteCommand.Update update -> new WriteCommand.Update(update.table(), source);
+            default -> new WriteCommand.Delete(command.table(), source);
         };
     }
 

@@ -4,33 +4,26 @@ import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.ingest.format.InputRows;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
-/** Consecutive statements whose rows are appended whatever the table holds. */
+/** Consecutive statements without an idempotency key, whose rows are appended whatever the table holds. */
 final class UnconditionalWrite implements BufferedWrite {
     private final WriteContext context;
     private final TableDefinition table;
-    private final @Nullable IdempotentRequest request;
     private final WriteOutcome outcome;
     private final PartBuilder parts;
     private final List<Long> rowCounts = new ArrayList<>();
 
     UnconditionalWrite(
-            WriteContext context,
-            TableDefinition table,
-            @Nullable IdempotentRequest request,
-            WriteMemoryPool.Reservation memory,
-            WriteOutcome outcome) {
+            WriteContext context, TableDefinition table, WriteMemoryPool.Reservation memory, WriteOutcome outcome) {
         this.context = context;
         this.table = table;
-        this.request = request;
         this.outcome = outcome;
-        this.parts = context.createPartBuilder(table, request, memory);
+        this.parts = context.createPartBuilder(table, null, memory);
     }
 
-    /** Returns whether a statement without an idempotency key can share this write's entries. */
+    /** Returns whether another statement can share this write's entries. */
     boolean acceptsRowsOf(TableDefinition otherTable) {
-        return request == null && table.equals(otherTable);
+        return table.equals(otherTable);
     }
 
     void addRows(InputRows rows) {
@@ -47,15 +40,13 @@ final class UnconditionalWrite implements BufferedWrite {
     }
 
     @Override
+    public boolean isUnconditional() {
+        return true;
+    }
+
+    @Override
     public List<Long> append(CountChange countChange) {
-        List<Part> sentParts = getParts();
-        if (request != null) {
-            sentParts = sentParts.stream()
-                    .map(part -> part instanceof Part.Unencoded small ? small.encode() : part)
-                    .toList();
-            request.registerParts(sentParts, context.recentPositions().getPositions());
-        }
-        PartAppender.appendAll(context, table, PartAppender.Append.createAll(sentParts, request, null), outcome);
+        PartAppender.appendAll(context, table, PartAppender.Append.createAll(getParts(), null, null), outcome);
         return rowCounts;
     }
 }

@@ -11,6 +11,10 @@ final class WriteOutcome {
         possiblyWritten = true;
     }
 
+    boolean isPossiblyWritten() {
+        return possiblyWritten;
+    }
+
     /** Returns the error for the client. */
     SonmarException translateFailure(Throwable failure) {
         SonmarException error = SonmarException.from(failure);

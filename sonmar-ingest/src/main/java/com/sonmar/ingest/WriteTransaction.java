@@ -21,6 +21,9 @@ public interface WriteTransaction extends AutoCloseable {
     /** Discards the writes after {@code savepoint}, also one whose {@link #add} failed, and accepts writes again. */
     void rollBackTo(int savepoint);
 
+    /** Registers the idempotency keys, which a commit otherwise does. A reused key is SQLSTATE 22023. */
+    void registerKeys();
+
     /**
      * Appends the writes and returns the final row count of each, which differs from the provisional one if a
      * concurrent write changed whether a row matches.

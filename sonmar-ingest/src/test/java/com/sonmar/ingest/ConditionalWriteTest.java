@@ -71,16 +71,13 @@ class ConditionalWriteTest extends WriteFixture {
     }
 
     @Test
-    void retryOfAnIncompleteUpdateIsUnknownOnceItsCutHasExpired() {
+    void retryOfAnIncompleteInsertSelectIsUnknownOnceItsCutHasExpired() {
         gateway.execute(createLoad(COUNTERS, 20), NO_KEY);
+        WriteCommand copy = new WriteCommand.Insert(EVENTS, selectCounters(Expressions.TRUE, ID, N), null);
         cluster.appendHandler = request -> request.shard() == 0 ? refuseAppend() : cluster.log.append(request);
-        assertFails(
-                SqlState.STATEMENT_COMPLETION_UNKNOWN,
-                () -> gateway.execute(createIncrement(Expressions.TRUE), WITH_KEY));
+        assertFails(SqlState.STATEMENT_COMPLETION_UNKNOWN, () -> gateway.execute(copy, WITH_KEY));
         cluster.oldCutsExpired = true;
-        assertFails(
-                        SqlState.STATEMENT_COMPLETION_UNKNOWN,
-                        () -> gateway.execute(createIncrement(Expressions.TRUE), WITH_KEY))
+        assertFails(SqlState.STATEMENT_COMPLETION_UNKNOWN, () -> gateway.execute(copy, WITH_KEY))
                 .hasMessageContaining("72000");
     }
 

@@ -15,6 +15,7 @@ import com.sonmar.log.AppendRequest;
 import com.sonmar.log.AppendResult;
 import com.sonmar.log.CutRound;
 import com.sonmar.log.DataEntry;
+import com.sonmar.log.IdempotentPart;
 import com.sonmar.log.InMemoryLogClient;
 import com.sonmar.log.LogClient;
 import com.sonmar.log.ReadRequest;
@@ -30,6 +31,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
@@ -171,6 +174,16 @@ final class FakeCluster implements LogClient, CutResolver, QueryRunner {
     @Override
     public CompletableFuture<RequestRegistration> registerRequest(String key, RequestRegistration registration) {
         return log.registerRequest(key, registration);
+    }
+
+    @Override
+    public CompletableFuture<Optional<RequestRegistration>> findRegistration(String idempotencyKey) {
+        return log.findRegistration(idempotencyKey);
+    }
+
+    @Override
+    public CompletableFuture<OptionalLong> findPartRowCount(int shard, IdempotentPart part) {
+        return log.findPartRowCount(shard, part);
     }
 
     @Override

@@ -4,11 +4,14 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sonmar.common.codec.MessageCodec;
+import com.sonmar.common.error.SqlState;
 import com.sonmar.common.settings.Settings;
+import com.sonmar.log.AppendResult;
 import com.sonmar.log.RequestRegistration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class IdempotentRequestTest extends WriteFixture {
@@ -19,7 +22,9 @@ class IdempotentRequestTest extends WriteFixture {
         gateway.execute(createLoad(EVENTS, 1), NO_KEY);
         List<Long> ends = cluster.runCutRound().join().positions();
 
-        assertThat(captureMinPositions(gateway)).isEqualTo(ends);
+        cluster.appendHandler =
+                _ -> CompletableFuture.completedFuture(new AppendResult.Unknown("the request was lost"));
+        assertFails(SqlState.STATEMENT_COMPLETION_UNKNOWN, () -> gateway.execute(createLoad(EVENTS, 100), WITH_KEY));
         try (WriteService otherGateway = startGateway(Map.of())) {
             assertThat(captureMinPositions(otherGateway)).isEqualTo(ends);
         }

@@ -1,5 +1,7 @@
 package com.sonmar.log;
 
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -23,6 +25,12 @@ public interface LogClient extends LogReader {
      * registration. It is remembered for at least an hour.
      */
     CompletableFuture<RequestRegistration> registerRequest(String idempotencyKey, RequestRegistration registration);
+
+    /** Returns the committed registration of {@code idempotencyKey}, and writes nothing. A deposed leader may miss it. */
+    CompletableFuture<Optional<RequestRegistration>> findRegistration(String idempotencyKey);
+
+    /** Returns the row count of {@code part} if it is committed, and writes nothing. A deposed leader may miss it. */
+    CompletableFuture<OptionalLong> findPartRowCount(int shard, IdempotentPart part);
 
     /** Completes when every shard has committed a barrier of {@code catalogVersion} or higher. It is idempotent. */
     CompletableFuture<Void> writeBarrier(long catalogVersion);

@@ -9,6 +9,8 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -94,6 +96,19 @@ public final class InMemoryLogClient implements LogClient {
     public synchronized CompletableFuture<RequestRegistration> registerRequest(
             String idempotencyKey, RequestRegistration registration) {
         return CompletableFuture.completedFuture(registrations.computeIfAbsent(idempotencyKey, _ -> registration));
+    }
+
+    @Override
+    public synchronized CompletableFuture<Optional<RequestRegistration>> findRegistration(String idempotencyKey) {
+        return CompletableFuture.completedFuture(Optional.ofNullable(registrations.get(idempotencyKey)));
+    }
+
+    @Override
+    public synchronized CompletableFuture<OptionalLong> findPartRowCount(int shard, IdempotentPart part) {
+        return CompletableFuture.completedFuture(
+                shards.get(shard).resultsByPart.get(part) instanceof AppendResult.Committed committed
+                        ? OptionalLong.of(committed.rowCount())
+                        : OptionalLong.empty());
     }
 
     @Override

@@ -5,11 +5,14 @@ import com.sonmar.common.error.SqlState;
 import com.sonmar.log.AppendRequest;
 import com.sonmar.log.AppendResult;
 import com.sonmar.log.CutRound;
+import com.sonmar.log.IdempotentPart;
 import com.sonmar.log.LogClient;
 import com.sonmar.log.ReadRequest;
 import com.sonmar.log.ReadResult;
 import com.sonmar.log.RequestRegistration;
 import com.sonmar.log.TableListing;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
 /** The whole log: what {@code walClient} reports as trimmed is read from {@code offloadStore}. */
@@ -43,6 +46,16 @@ public record OffloadingLogClient(LogClient walClient, OffloadStore offloadStore
     public CompletableFuture<RequestRegistration> registerRequest(
             String idempotencyKey, RequestRegistration registration) {
         return walClient.registerRequest(idempotencyKey, registration);
+    }
+
+    @Override
+    public CompletableFuture<Optional<RequestRegistration>> findRegistration(String idempotencyKey) {
+        return walClient.findRegistration(idempotencyKey);
+    }
+
+    @Override
+    public CompletableFuture<OptionalLong> findPartRowCount(int shard, IdempotentPart part) {
+        return walClient.findPartRowCount(shard, part);
     }
 
     @Override

@@ -33,7 +33,29 @@ public final class ColumnPruner {
                         .toList());
     }
 
-    private static Pruned pruneNode(PlanNode plan, BitSet required) {
+    /** A node that calls {@code random()} runs for each outer row only as long as it reads one of its values. */
+    private static BitSet addCorrelatedColumns(PlanNode plan, BitSet required) {
+        List<List<Expression>> rows = switch (plan) {
+            case PlanNode.Values values -> values.rows();
+            case PlanNode.Project project -> List.of(project.expressions());
+            default -> List.of();
+        };
+        if (rows.isEmpty() || required.cardinality() == rows.getFirst().size() || !Plans.isVolatile(plan)) {
+            return required;
+        }
+        BitSet columns = (BitSet) required.clone();
+        for (List<Expression> row : rows) {
+            for (int column = 0; column < row.size(); column++) {
+                if (Expressions.anyMatch(row.get(column), OuterReferences::isOuterReference)) {
+                    columns.set(column);
+                }
+            }
+        }
+        return columns;
+    }
+
+    private static Pruned pruneNode(PlanNode plan, BitSet readColumns) {
+        BitSet required = addCorrelatedColumns(plan, readColumns);
         return switch (plan) {
             case PlanNode.Scan scan ->
                 new Pruned(new PlanNode.Scan(scan.table(), selectElements(scan.columns(), required)), required);

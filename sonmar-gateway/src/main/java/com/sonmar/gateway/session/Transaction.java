@@ -206,6 +206,9 @@ final class Transaction {
             return;
         }
         cuts.releaseSharedCut();
+        if (writes != null) {
+            writes.registerKeys();
+        }
         if (schemaChanges.canFollowWrites(writtenTableIds)) {
             commitWrites();
         }

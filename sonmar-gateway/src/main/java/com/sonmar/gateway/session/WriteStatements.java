@@ -1,6 +1,7 @@
 package com.sonmar.gateway.session;
 
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.Value;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.functions.expression.Expressions;
@@ -11,20 +12,23 @@ import com.sonmar.ingest.format.InputFormat;
 import com.sonmar.sql.statement.BoundStatement;
 import com.sonmar.sql.statement.BoundStatement.OnConflict;
 import com.sonmar.sql.statement.DataStatement;
+import com.sonmar.sql.statement.Parameters;
+import com.sonmar.sql.statement.SessionValue;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Turns INSERT, UPDATE, DELETE and COPY FROM into buffered writes of the session's transaction. */
 record WriteStatements(GatewaySession session) {
     /** Buffers the write, uses up the session's idempotency key, and returns the provisional command tag. */
-    String addWrite(DataStatement statement, BoundStatement bound, List<Value> values) {
-        SessionVariables variables = session.getVariables();
-        String key = variables.getValueIfSet(SessionVariable.IDEMPOTENCY_KEY);
+    String addWrite(DataStatement statement, BoundStatement bound, List<Value> parameterValues) {
+        String key = session.getVariables().getValueIfSet(SessionVariable.IDEMPOTENCY_KEY);
+        session.getVariables().overwriteValue(SessionVariable.IDEMPOTENCY_KEY, "");
+        List<Value> values = clearNonce(bound.parameters(), parameterValues);
         WriteOptions options = new WriteOptions(
                 session.getTimeZone(),
                 key,
                 session.getUser().name(),
-                key == null ? null : statement.syntax() + " " + values);
-        variables.overwriteValue(SessionVariable.IDEMPOTENCY_KEY, "");
+                key == null ? null : describeStatement(statement, bound, values));
         Transaction transaction = session.getTransaction();
         return switch (bound) {
             case BoundStatement.Insert insert ->
@@ -50,6 +54,38 @@ record WriteStatements(GatewaySession session) {
     PlanNode bindTableSource(BoundStatement.Query query, List<Value> values) {
         checkSource(query.plan(), "CREATE TABLE AS");
         return bindPlan(query.plan(), values);
+    }
+
+    /** The write service gives {@code random()} a nonce of its own, which a retry repeats. */
+    private static List<Value> clearNonce(Parameters parameters, List<Value> values) {
+        int index = parameters.sessionValues().indexOf(new SessionValue.WriteNonce());
+        if (index < 0) {
+            return values;
+        }
+        List<Value> cleared = new ArrayList<>(values);
+        cleared.set(parameters.types().size() + index, Value.ofText(""));
+        return cleared;
+    }
+
+    private WriteOptions.Statement describeStatement(
+            DataStatement statement, BoundStatement bound, List<Value> values) {
+        TableDefinition table = switch (bound) {
+            case BoundStatement.Insert insert -> insert.table();
+            case BoundStatement.Update update -> update.table();
+            case BoundStatement.Delete delete -> delete.table();
+            default -> ((BoundStatement.CopyFrom) bound).table();
+        };
+        boolean followsTruncate = session.getCuts()
+                .getSharedCut()
+                .getCatalog()
+                .findTable(table.id())
+                .filter(committed -> committed.definition().truncateVersion() != table.truncateVersion())
+                .isPresent();
+        return new WriteOptions.Statement(
+                StatementDigests.digestStatement(
+                        statement, values.subList(0, bound.parameters().types().size()), session.getTimeZone()),
+                () -> statement.syntax() + " " + values,
+                followsTruncate);
     }
 
     private void checkSource(PlanNode source, String statementName) {

@@ -117,6 +117,9 @@ final class Leader {
                                 .orElseGet(() -> appendNow(request, header, manifestEnd)));
             }
         }
+        if (header.isLookup()) {
+            return CompletableFuture.completedFuture(new ClientProtocol.Appended(-1, 0, NO_REGISTRATION));
+        }
         if (id != null && history.isAbandoned(id)) {
             throw SqlState.STATEMENT_COMPLETION_UNKNOWN.toException("the producer has abandoned %s", id);
         }

@@ -31,6 +31,8 @@ import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -185,10 +187,35 @@ public final class RemoteLogClient implements LogClient, AutoCloseable {
     public CompletableFuture<RequestRegistration> registerRequest(
             String idempotencyKey, RequestRegistration registration) {
         WriteId.Keyed id = WriteId.Keyed.ofRegistration(idempotencyKey);
-        int homeShard = Math.floorMod(id.highBits(), getShardCount());
         EntryHeader header = new EntryHeader(EntryHeader.Kind.REGISTRATION, 0, 0, 0, id);
-        return appendControlEntry(homeShard, EntryCodec.encode(header, encodeRegistration(registration)))
+        return appendControlEntry(getHomeShard(id), EntryCodec.encode(header, encodeRegistration(registration)))
                 .thenApply(appended -> decodeRegistration(appended.registration()));
+    }
+
+    @Override
+    public CompletableFuture<Optional<RequestRegistration>> findRegistration(String idempotencyKey) {
+        WriteId.Keyed id = WriteId.Keyed.ofRegistration(idempotencyKey);
+        return findEntry(getHomeShard(id), EntryHeader.Kind.REGISTRATION, id, 0)
+                .thenApply(found -> found.map(appended -> decodeRegistration(appended.registration())));
+    }
+
+    @Override
+    public CompletableFuture<OptionalLong> findPartRowCount(int shard, IdempotentPart part) {
+        return findEntry(shard, EntryHeader.Kind.DATA, WriteId.ofPart(part), part.minPosition())
+                .thenApply(found -> found.stream()
+                        .mapToLong(ClientProtocol.Appended::rowCount)
+                        .findFirst());
+    }
+
+    private CompletableFuture<Optional<ClientProtocol.Appended>> findEntry(
+            int shard, EntryHeader.Kind kind, WriteId id, long minPosition) {
+        return appendControlEntry(
+                        shard, EntryCodec.encode(EntryHeader.createLookup(kind, id), new byte[0]), minPosition)
+                .thenApply(reply -> reply.position() < 0 ? Optional.empty() : Optional.of(reply));
+    }
+
+    private int getHomeShard(WriteId.Keyed registrationId) {
+        return Math.floorMod(registrationId.highBits(), getShardCount());
     }
 
     private static byte[] encodeRegistration(RequestRegistration registration) {
@@ -223,7 +250,11 @@ public final class RemoteLogClient implements LogClient, AutoCloseable {
 
     /** A control entry writes no rows and may be repeated, so its unknown outcome is reported as unavailability. */
     private CompletableFuture<ClientProtocol.Appended> appendControlEntry(int shard, byte[] entry) {
-        return new AppendCall(context, shard, entry, 0, NO_KEY_HASHES, null, null)
+        return appendControlEntry(shard, entry, 0);
+    }
+
+    private CompletableFuture<ClientProtocol.Appended> appendControlEntry(int shard, byte[] entry, long minPosition) {
+        return new AppendCall(context, shard, entry, minPosition, NO_KEY_HASHES, null, null)
                 .start(context.requestTimeout())
                 .handle((reply, failure) -> {
                     if (failure != null) {

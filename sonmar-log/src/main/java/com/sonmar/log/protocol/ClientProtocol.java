@@ -42,7 +42,10 @@ public final class ClientProtocol {
     /** A leader that is fenced before the entry commits fails the request with SQLSTATE 40003 instead. */
     public sealed interface AppendReply {}
 
-    /** For a registration, {@code registration} is the payload of the first one; otherwise it is empty. */
+    /**
+     * @param position -1 if a lookup found no entry
+     * @param registration for a registration, the payload of the first one; otherwise it is empty
+     */
     public record Appended(long position, long rowCount, byte[] registration) implements AppendReply {}
 
     public record AppendRefused(RefusalReason reason, String message) implements AppendReply {}

@@ -13,6 +13,16 @@ public record EntryHeader(
         long catalogVersion,
         long rowCount,
         @Nullable WriteId writeId) {
+    private static final long LOOKUP_ROW_COUNT = -1;
+
+    /** Returns the header of a request that only searches for an entry with {@code writeId}, and is never stored. */
+    public static EntryHeader createLookup(Kind kind, WriteId writeId) {
+        return new EntryHeader(kind, 0, 0, LOOKUP_ROW_COUNT, writeId);
+    }
+
+    public boolean isLookup() {
+        return rowCount == LOOKUP_ROW_COUNT;
+    }
 
     /** The ordinals are stored. */
     public enum Kind {

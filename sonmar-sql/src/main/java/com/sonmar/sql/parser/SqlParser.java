@@ -1,6 +1,7 @@
 package com.sonmar.sql.parser;
 
 import com.google.common.collect.ImmutableRangeSet;
+import com.google.common.collect.Lists;
 import com.sonmar.common.type.DataType;
 import com.sonmar.sql.statement.Command;
 import com.sonmar.sql.statement.DataStatement;
@@ -56,7 +57,13 @@ public final class SqlParser {
         shape.disable();
         QueryParser queries = new QueryParser(new SqlParser(text).tokens, shape);
         return new DataStatement(
-                Kind.QUERY, null, ImmutableRangeSet.of(), 0, queries.parseQuery(queries.parseCommonTables()), null);
+                Kind.QUERY,
+                null,
+                ImmutableRangeSet.of(),
+                0,
+                queries.parseQuery(queries.parseCommonTables()),
+                List.of(),
+                null);
     }
 
     /** Parses an expression whose literals are constants. */
@@ -143,6 +150,9 @@ public final class SqlParser {
                 unhintedRanges,
                 shape.getParameterCount(),
                 syntax,
+                kind.isRead()
+                        ? List.of()
+                        : Lists.transform(statementTokens, token -> token.kind() + " " + token.text()),
                 shape.build(statementTokens));
     }
 

@@ -3,6 +3,7 @@ package com.sonmar.sql.statement;
 import com.google.common.collect.ImmutableRangeSet;
 import com.sonmar.sql.syntax.Shape;
 import com.sonmar.sql.syntax.StatementNode;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param cutHint the argument of the {@code cut('token')} hint, which selects the catalog to plan with
  * @param unhintedRanges the offsets in the text to which {@code cutHint} does not apply; none if there is no hint
  * @param parameterCount the highest {@code $n} in the text
+ * @param tokens the kind and value of each token of an INSERT, UPDATE, DELETE or COPY FROM; none for a query
  * @param shape null for statements whose plans are not cached
  */
 public record DataStatement(
@@ -19,6 +21,7 @@ public record DataStatement(
         ImmutableRangeSet<Integer> unhintedRanges,
         int parameterCount,
         StatementNode syntax,
+        List<String> tokens,
         @Nullable Shape shape)
         implements Statement {
     public enum Kind {
@@ -37,6 +40,6 @@ public record DataStatement(
     }
 
     public DataStatement withSyntax(StatementNode newSyntax, Shape newShape) {
-        return new DataStatement(kind, cutHint, unhintedRanges, parameterCount, newSyntax, newShape);
+        return new DataStatement(kind, cutHint, unhintedRanges, parameterCount, newSyntax, tokens, newShape);
     }
 }

@@ -1,0 +1,57 @@
+package com.sonmar.ingest;
+
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
+import com.google.common.hash.HashingInputStream;
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.ingest.format.InputFormat;
+
+/** Evaluates the commands of one transaction that have an idempotency key. */
+record RegisteredWrites(
+        WriteContext context, WriteAdmission.Permit permit, WriteMemoryPool.Reservation memory, WriteOutcome outcome) {
+    RegisteredWrite evaluateCommand(WriteCommand command, WriteOptions options, String key, CutEvaluator cut) {
+        TableDefinition table = command.table();
+        IdempotentRequest request = new IdempotentRequest(context.log(), table, key);
+        WriteOptions.Statement statement = options.statement();
+        HashCode statementDigest = statement == null ? null : statement.digest();
+        RepeatableSource source;
+        KeyRegistration earlier = null;
+        if (command instanceof WriteCommand.Load load) {
+            source = readLoad(load, options, request);
+        } else if (command instanceof WriteCommand.Insert insert
+                && StatementRows.createKeyedStatement(command, memory) == null
+                && CutEvaluator.isConstant(insert.source())) {
+            PartBuilder builder = context.createPartBuilder(table, request, memory);
+            StatementRows.evaluateInsert(insert, cut, memory, builder::add);
+            source = new RepeatableRows(table, request.getRoutingSeed(), builder, statementDigest);
+        } else {
+            // At a fresh cut a retry could fail, or report another row count.
+            earlier = request.findRegistration();
+            source = new RepeatableStatement(context, command, options, request, memory, outcome);
+        }
+        return new RegisteredWrite(
+                context, table, request, source, earlier, statement != null && statement.followsTruncate(), outcome);
+    }
+
+    private RepeatableRows readLoad(WriteCommand.Load load, WriteOptions options, IdempotentRequest request) {
+        TableDefinition table = load.table();
+        HashingInputStream input = new HashingInputStream(Hashing.sha256(), load.input());
+        PartBuilder builder = context.createPartBuilder(table, request, memory);
+        new LoadReader(new WriteCommand.Load(table, load.format(), input), options.timeZone(), permit, memory)
+                .produceRows(builder::add);
+        WriteOptions.Statement statement = options.statement();
+        // The names are stored, through the digest.
+        String formatName = switch (load.format()) {
+            case InputFormat.JsonLines _ -> "json";
+            case InputFormat.Csv _ -> "csv";
+            case InputFormat.ArrowStream _ -> "arrow";
+            case InputFormat.Copy copy -> (statement == null ? copy : statement.digest()).toString();
+        };
+        HashCode requestDigest = Hashing.sha256()
+                .newHasher()
+                .putBytes(input.hash().asBytes())
+                .putUnencodedChars(formatName)
+                .hash();
+        return new RepeatableRows(table, request.getRoutingSeed(), builder, requestDigest);
+    }
+}

@@ -1,0 +1,143 @@
+package com.sonmar.testing.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sonmar.testing.SqlClient;
+import com.sonmar.testing.TestCluster;
+import java.io.StringReader;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.postgresql.PGConnection;
+
+/** An idempotency key names one request. Each test has tables of its own. */
+class IdempotencyKeyTest {
+    private static final String SET_KEY = "SET sonmar.idempotency_key = 'key'; ";
+
+    private static TestCluster cluster;
+    private SqlClient client;
+
+    @BeforeAll
+    static void startCluster() {
+        cluster = TestCluster.start(_ -> {});
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        cluster.close();
+    }
+
+    @BeforeEach
+    void openConnection() throws SQLException {
+        client = new SqlClient(cluster.openConnection());
+    }
+
+    @AfterEach
+    void closeConnection() throws SQLException {
+        client.close();
+    }
+
+    @Test
+    void retriedReloadLeavesItsRowsOnce() throws SQLException {
+        client.execute("CREATE TABLE reloaded (id integer); INSERT INTO reloaded VALUES (9)");
+        String load = SET_KEY + "INSERT INTO reloaded VALUES (1), (2)";
+        for (int attempt = 0; attempt < 3; attempt++) {
+            client.execute("BEGIN; TRUNCATE reloaded; " + load + "; COMMIT");
+        }
+        client.execute(load);
+        client.assertFails("22023", "BEGIN; TRUNCATE reloaded; " + load + ", (3); COMMIT");
+
+        assertThat(client.queryValue("SELECT array_agg(id ORDER BY id) FROM reloaded"))
+                .isEqualTo("{1,2}");
+    }
+
+    @Test
+    void attemptThatWroteNothingDoesNotBindItsCut() throws SQLException {
+        client.execute("CREATE TABLE orders (id integer PRIMARY KEY, amount integer);"
+                + " CREATE TABLE invoices (amount integer NOT NULL); INSERT INTO orders VALUES (1, 10)");
+        String job = SET_KEY + "INSERT INTO invoices SELECT amount FROM orders";
+        client.execute("BEGIN; " + job + "; ROLLBACK; UPDATE orders SET amount = NULL");
+        client.assertFails("23502", job);
+
+        client.execute("UPDATE orders SET amount = 30; " + job);
+
+        assertThat(client.queryRows("TABLE invoices")).containsExactly(List.of("30"));
+    }
+
+    @Test
+    void retryOnAnotherConnectionRepeatsUuidsAndSessionValues() throws SQLException {
+        client.execute("CREATE TABLE payments (id uuid PRIMARY KEY); CREATE TABLE backends (id integer PRIMARY KEY)");
+        for (int attempt = 0; attempt < 2; attempt++) {
+            cluster.execute(
+                    SET_KEY + "INSERT INTO payments VALUES (gen_random_uuid())",
+                    SET_KEY + "INSERT INTO backends VALUES (pg_backend_pid())");
+        }
+        assertThat(client.queryRows("TABLE payments")).hasSize(1);
+        assertThat(client.queryRows("TABLE backends")).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            dropped | DROP COLUMN unused
+            numerics | ALTER COLUMN amount TYPE numeric(30,2)
+            floats | ALTER COLUMN weight TYPE double precision
+            """)
+    void retriedLoadAfterAlterTableReportsItsRowCount(String table, String action) throws Exception {
+        client.execute("CREATE TABLE " + table + " (id integer, unused text, amount numeric(10,2), weight real)");
+        assertThat(copyRows(table, "1,1.5,0.1\n2,1.5,0.1\n")).isEqualTo(2);
+        client.execute("ALTER TABLE " + table + " " + action);
+
+        assertThat(copyRows(table, "1,1.5,0.1\n2,1.5,0.1\n")).isEqualTo(2);
+
+        assertThatThrownBy(() -> copyRows(table, "1,1.5,0.1\n2,1.5,0.2\n")).hasMessageContaining("a different write");
+        assertThat(client.queryRows("TABLE " + table)).hasSize(2);
+    }
+
+    @Test
+    void retryAfterAlterTableMayHaveAnotherOffsetAndComments() throws SQLException {
+        client.execute("CREATE TABLE stock (id integer PRIMARY KEY, n integer); INSERT INTO stock VALUES (1, 0)");
+        client.execute(SET_KEY + "UPDATE stock SET n = n + 1; ALTER TABLE stock ADD note text; " + SET_KEY);
+
+        assertThat(client.execute("/* trace 17 */ update stock\n SET n=n+1")).isOne();
+
+        assertThat(client.queryValue("SELECT n FROM stock")).isEqualTo("1");
+    }
+
+    @Test
+    void reuseWithParametersThatPrintAlikeIsRefused() throws SQLException {
+        client.execute("CREATE TABLE devices (id integer PRIMARY KEY, flags bytea, name text)");
+        assertReuseIsRefused("UPDATE devices SET flags = ?", new byte[] {1, -128}, new byte[] {1, -1});
+        assertReuseIsRefused("UPDATE devices SET name = ?", null, "null");
+        assertReuseIsRefused(
+                "DELETE FROM devices WHERE name = ANY (?)", new String[] {"a, b"}, new String[] {"a", "b"});
+    }
+
+    private long copyRows(String table, String rows) throws Exception {
+        client.execute(SET_KEY);
+        return client.connection()
+                .unwrap(PGConnection.class)
+                .getCopyAPI()
+                .copyIn("COPY " + table + " (id, amount, weight) FROM STDIN (FORMAT csv)", new StringReader(rows));
+    }
+
+    private void assertReuseIsRefused(String sql, @Nullable Object firstValue, Object secondValue) throws SQLException {
+        String setKey = "SET sonmar.idempotency_key = '" + sql + "'";
+        try (PreparedStatement statement = client.connection().prepareStatement(sql)) {
+            client.execute(setKey);
+            statement.setObject(1, firstValue);
+            statement.execute();
+            client.execute(setKey);
+            statement.setObject(1, secondValue);
+            assertThatThrownBy(statement::execute).as(sql).hasMessageContaining("a different write");
+        }
+    }
+}
