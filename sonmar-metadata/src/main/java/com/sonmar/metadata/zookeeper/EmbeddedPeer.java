@@ -11,7 +11,6 @@ import java.util.Map;
 import org.apache.zookeeper.common.IOUtils;
 import org.apache.zookeeper.server.NettyServerCnxnFactory;
 import org.apache.zookeeper.server.ServerCnxnFactory;
-import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.ZooKeeperServer;
 import org.apache.zookeeper.server.quorum.Follower;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
@@ -33,6 +32,8 @@ final class EmbeddedPeer implements AutoCloseable {
 
     private final QuorumPeer peer;
     private final FailStopStorage storage;
+    private final VerifiedDatabase database;
+    private volatile @Nullable String divergence;
 
     EmbeddedPeer(Ensemble ensemble, int index, Path directory, Settings settings) throws IOException {
         boolean isSecured = SecuritySettings.isSecured(settings);
@@ -64,7 +65,8 @@ final class EmbeddedPeer implements AutoCloseable {
         storage = new FailStopStorage(files);
         storage.removeOldFiles();
         peer.setTxnFactory(storage);
-        peer.setZKDatabase(new ZKDatabase(storage));
+        database = new VerifiedDatabase(storage, this::stopAfterDivergence);
+        peer.setZKDatabase(database);
         ServiceUtils.setSystemExitProcedure(this::handleFatalError);
         peer.setMaxSessionTimeout(MAX_SESSION_MILLIS);
         // Only an embedded peer has this on by default. Its reachability check races with a closing connection and ends
@@ -105,6 +107,22 @@ final class EmbeddedPeer implements AutoCloseable {
         return storage.getFailure();
     }
 
+    /** Returns how this peer's state was found to differ from a leader's, or null. */
+    @Nullable
+    String getDivergence() {
+        return divergence;
+    }
+
+    /** From here on the peer acknowledges no transaction, and applies none, so its server shuts down. */
+    private void stopAfterDivergence(String description) {
+        divergence = description;
+        throw new UncheckedIOException(storage.recordFailure(new IOException(description)));
+    }
+
+    long getEnsembleId() {
+        return PeerStatus.getEnsembleId(database.getDataTree());
+    }
+
     /** ZooKeeper exits when it cannot write a snapshot. Only that thread has to end, since the peer will be replaced. */
     private void handleFatalError(int exitStatus) {
         IOException failure = storage.getFailure();
@@ -132,7 +150,7 @@ final class EmbeddedPeer implements AutoCloseable {
 
     boolean isServing() {
         ZooKeeperServer server = peer.getActiveServer();
-        return server != null && server.isRunning() && peer.getZabState() == QuorumPeer.ZabState.BROADCAST;
+        return divergence == null && server != null && server.isRunning() && peer.getZabState() == QuorumPeer.ZabState.BROADCAST;
     }
 
     @Override

@@ -88,7 +88,8 @@ final class FailStopStorage extends FileTxnSnapLog {
         }
     }
 
-    private IOException recordFailure(IOException cause) {
+    /** Refuses all later writes, and returns {@code cause}. */
+    IOException recordFailure(IOException cause) {
         failure = cause;
         return cause;
     }

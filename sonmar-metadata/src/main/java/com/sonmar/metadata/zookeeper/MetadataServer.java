@@ -97,6 +97,8 @@ public final class MetadataServer implements AutoCloseable {
                 EmbeddedPeer current = peer;
                 if (current == null) {
                     launchPeer();
+                } else if (current.getDivergence() instanceof String divergence) {
+                    stopDivergedPeer(current, divergence);
                 } else {
                     stopPeerIfUnwritable(current);
                 }
@@ -108,6 +110,14 @@ public final class MetadataServer implements AutoCloseable {
                 }
             }
         }
+    }
+
+    private void stopDivergedPeer(EmbeddedPeer current, String divergence) throws IOException, InterruptedException {
+        LOG.error("Stopping the ZooKeeper peer, whose database in {} has diverged: {}", directory, divergence);
+        current.close();
+        diskStatus = PeerStatus.DAMAGED_DISK;
+        peer = null;
+        disk.markDiverged();
     }
 
     /** Epoch files bypass the storage. A peer that cannot write them would win and abandon one election after another. */
@@ -143,7 +153,9 @@ public final class MetadataServer implements AutoCloseable {
                     LOG.info("Starting the ZooKeeper peer: {} on statuses {}", decision, statuses);
                     break;
                 }
-                obstacle = "the other servers have no quorum yet: " + statuses;
+                obstacle = statuses.stream().anyMatch(status -> RestartGuard.isForeign(status, statuses))
+                        ? "the disks are of different ensembles, as before and after a restore: " + statuses
+                        : "the other servers have no quorum yet: " + statuses;
             } catch (RpcException | KeeperException e) {
                 obstacle = e.getMessage();
             } catch (InterruptedException e) {
@@ -190,10 +202,13 @@ public final class MetadataServer implements AutoCloseable {
         if (current == null) {
             return diskStatus;
         }
+        if (current.getDivergence() != null) {
+            return PeerStatus.DAMAGED_DISK;
+        }
         try {
             long epoch = current.getEpoch();
             State state = epoch == 0 && !hasDatabase ? State.NON_VOTING : State.ELECTING;
-            return new PeerStatus(current.isServing() ? State.SERVING : state, epoch, diskStatus.zxid());
+            return new PeerStatus(current.isServing() ? State.SERVING : state, epoch, diskStatus.zxid(), current.getEnsembleId());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -226,7 +241,15 @@ public final class MetadataServer implements AutoCloseable {
                     .mapToLong(PeerStatus::epoch)
                     .max()
                     .orElseThrow();
-            if (diskStatus.state() == State.DAMAGED || disk.readAcceptedEpoch() > quorumEpoch) {
+            long ensembleId = diskStatus.ensembleId();
+            if (ensembleId != PeerStatus.NO_ENSEMBLE
+                    && statuses.stream()
+                            .noneMatch(status -> status.state() == State.SERVING && status.ensembleId() == ensembleId)) {
+                LOG.error(
+                        "This server's database is of another cluster, or from before a restore. It is now in {}",
+                        disk.moveForeignDatabase());
+                diskStatus = disk.recoverStatus();
+            } else if (diskStatus.state() == State.DAMAGED || disk.readAcceptedEpoch() > quorumEpoch) {
                 LOG.warn("Discarding this server's database, since the other two hold the whole history");
                 disk.discardDatabase();
                 diskStatus = disk.recoverStatus();

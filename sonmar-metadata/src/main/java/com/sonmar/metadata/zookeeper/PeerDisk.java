@@ -41,24 +41,29 @@ record PeerDisk(Path directory) {
     private static final int FRAME_HEADER_BYTES = Long.BYTES + Integer.BYTES;
     private static final byte FRAME_END = 'B';
     private static final int PROBE_BYTES = 1 << 20;
+    private static final String DIVERGENCE_FILE_NAME = "diverged";
 
     /** Truncates a torn last log file, and returns the disk's status: {@code WAITING} or {@code DAMAGED}. */
     PeerStatus recoverStatus() throws IOException {
         FileTxnSnapLog storage = new FileTxnSnapLog(directory.toFile(), directory.toFile());
         try {
+            if (Files.exists(getDatabaseDirectory().resolve(DIVERGENCE_FILE_NAME))) {
+                throw new IOException("its state has diverged from a leader's");
+            }
             verifyLogs();
-            long zxid = loadDatabase(storage);
+            DataTree tree = new DataTree();
+            long zxid = loadDatabase(storage, tree);
             long epoch = readEpoch(QuorumPeer.CURRENT_EPOCH_FILENAME);
             long acceptedEpoch = readAcceptedEpoch();
             if (acceptedEpoch < epoch || (zxid < 0 ? epoch > 0 : epoch < ZxidUtils.getEpochFromZxid(zxid))) {
                 throw new IOException("accepted epoch %d, current epoch %d and zxid 0x%x disagree"
                         .formatted(acceptedEpoch, epoch, zxid));
             }
-            return new PeerStatus(PeerStatus.State.WAITING, epoch, zxid);
+            return new PeerStatus(PeerStatus.State.WAITING, epoch, zxid, PeerStatus.getEnsembleId(tree));
         } catch (IOException | RuntimeException e) {
             LOG.error(
                     "The database in {} is damaged, and will be copied from the other metadata servers", directory, e);
-            return new PeerStatus(PeerStatus.State.DAMAGED, 0, -1);
+            return PeerStatus.DAMAGED_DISK;
         } finally {
             storage.close();
         }
@@ -91,6 +96,18 @@ record PeerDisk(Path directory) {
             MoreFiles.deleteRecursively(target, RecursiveDeleteOption.ALLOW_INSECURE);
         }
         Files.move(getDatabaseDirectory(), target, StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    /** Leaves the disk empty, and returns the database's new directory. It may be the only copy of another cluster's metadata. */
+    Path moveForeignDatabase() throws IOException {
+        Path database = getDatabaseDirectory();
+        Path target = Files.createTempDirectory(directory, "foreign-").resolve(database.getFileName());
+        return Files.move(database, target, StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    /** Makes the database damaged for good. Its files may lack the transaction that has shown the divergence. */
+    void markDiverged() throws IOException {
+        Files.write(getDatabaseDirectory().resolve(DIVERGENCE_FILE_NAME), new byte[0]);
     }
 
     /**
@@ -152,7 +169,7 @@ record PeerDisk(Path directory) {
     }
 
     /** Returns the last zxid, or -1 if the disk is empty. */
-    private long loadDatabase(FileTxnSnapLog storage) throws IOException {
+    private long loadDatabase(FileTxnSnapLog storage, DataTree tree) throws IOException {
         if (storage.findMostRecentSnapshot() == null) {
             if (!listFiles(FileTxnLog.LOG_FILE_PREFIX).isEmpty()) {
                 throw new IOException("there is a transaction log but no complete snapshot");
@@ -162,8 +179,12 @@ record PeerDisk(Path directory) {
         List<File> snapshots = listFiles("snapshot");
         Set<Long> unreplayedZxids = new HashSet<>();
         snapshots.forEach(snapshot -> unreplayedZxids.add(Util.getZxidFromName(snapshot.getName(), "snapshot")));
-        long lastZxid = storage.restore(
-                new DataTree(), new HashMap<>(), (header, _, _) -> unreplayedZxids.remove(header.getZxid()));
+        ReplayCheck replay = new ReplayCheck(() -> storage.getLastSnapshotInfo().zxid);
+        long lastZxid = storage.restore(tree, new HashMap<>(), (header, _, digest) -> {
+            unreplayedZxids.remove(header.getZxid());
+            replay.addTransaction(header.getZxid(), digest);
+        });
+        replay.checkResult(tree);
         // ZooKeeper falls back to an older snapshot, although no log leads up to one that a leader sent.
         for (File snapshot : snapshots) {
             long zxid = Util.getZxidFromName(snapshot.getName(), "snapshot");

@@ -1,5 +1,6 @@
 package com.sonmar.metadata.zookeeper;
 
+import java.util.Collections;
 import com.sonmar.metadata.zookeeper.PeerStatus.State;
 import java.util.Comparator;
 import java.util.List;
@@ -9,7 +10,7 @@ import java.util.stream.IntStream;
  * Decides when a restarted server of three may start its ZooKeeper peer. Its disk may be old without it knowing, and if
  * it formed a quorum with a lagging server, committed writes would roll back. So it either waits until the other two
  * have committed a write, which puts the whole history on both, or it is one of exactly two peers that vote, one of which
- * has the newest disk of all three.
+ * has the newest disk of all three. A disk of another ensemble, such as one from before a restore, counts as damaged.
  */
 final class RestartGuard {
     private RestartGuard() {}
@@ -25,9 +26,29 @@ final class RestartGuard {
 
     /** Decides for the waiting server at {@code selfIndex}, from the statuses of all servers. */
     static Decision decide(List<PeerStatus> statuses, int selfIndex) {
+        if (statuses.stream().anyMatch(status -> status.isVoter() && isForeign(status, statuses))) {
+            return Decision.WAIT;
+        }
+        return decideWithinEnsemble(
+                statuses.stream()
+                        .map(status -> isForeign(status, statuses) ? PeerStatus.DAMAGED_DISK : status)
+                        .toList(),
+                selfIndex);
+    }
+
+    /** Returns whether the disks are of several ensembles, and no second disk is of that of {@code status}. */
+    static boolean isForeign(PeerStatus status, List<PeerStatus> statuses) {
+        List<Long> ensembleIds = statuses.stream()
+                .map(PeerStatus::ensembleId)
+                .filter(id -> id != PeerStatus.NO_ENSEMBLE)
+                .toList();
+        return ensembleIds.size() > 1 && Collections.frequency(ensembleIds, status.ensembleId()) == 1;
+    }
+
+    private static Decision decideWithinEnsemble(List<PeerStatus> statuses, int selfIndex) {
         List<State> voterStates = statuses.stream()
+                .filter(PeerStatus::isVoter)
                 .map(PeerStatus::state)
-                .filter(state -> state == State.ELECTING || state == State.SERVING)
                 .toList();
         if (voterStates.size() >= 2) {
             return voterStates.contains(State.ELECTING) ? Decision.WAIT : Decision.JOIN_AFTER_WRITE;

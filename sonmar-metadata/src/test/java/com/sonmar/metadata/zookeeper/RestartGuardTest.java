@@ -53,6 +53,15 @@ class RestartGuardTest {
         assertThat(decideForWaiting(SERVING, OLD, SERVING)).containsExactly(JOIN_AFTER_WRITE);
     }
 
+    @Test
+    void diskOfAnotherEnsembleStartsOnlyAfterTheOtherTwo() {
+        PeerStatus foreign = new PeerStatus(State.WAITING, 5, 90, 1000);
+        PeerStatus current = new PeerStatus(State.WAITING, 1, 10, 2000);
+        assertThat(decideForWaiting(foreign, current, current)).containsExactly(WAIT, START, START);
+        assertThat(decideForWaiting(foreign, current, EMPTY)).startsWith(WAIT, WAIT);
+        assertThat(decideForWaiting(new PeerStatus(State.ELECTING, 5, 90, 1000), current, current)).containsOnly(WAIT);
+    }
+
     private static List<Decision> decideForWaiting(PeerStatus... statuses) {
         return IntStream.range(0, statuses.length)
                 .filter(index -> statuses[index].state() == State.WAITING)

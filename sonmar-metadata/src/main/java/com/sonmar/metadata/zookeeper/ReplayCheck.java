@@ -1,0 +1,43 @@
+package com.sonmar.metadata.zookeeper;
+
+import java.io.IOException;
+import java.util.function.LongSupplier;
+import org.apache.zookeeper.server.DataTree;
+import org.apache.zookeeper.server.util.ZxidUtils;
+import org.apache.zookeeper.txn.TxnDigest;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds transactions that a snapshot and the logs after it lack. The zxids of an epoch are consecutive. The end of an epoch
+ * has no mark, so a gap there shows only in the digest of the whole tree, which the leader has put into each transaction.
+ */
+final class ReplayCheck {
+    private final LongSupplier snapshotZxid;
+    private long lastZxid = -1;
+    private @Nullable TxnDigest lastDigest;
+    private @Nullable String gap;
+
+    /** {@code snapshotZxid} is called at the first transaction, when the snapshot has been chosen. */
+    ReplayCheck(LongSupplier snapshotZxid) {
+        this.snapshotZxid = snapshotZxid;
+    }
+
+    void addTransaction(long zxid, @Nullable TxnDigest digest) {
+        long previousZxid = lastZxid < 0 ? snapshotZxid.getAsLong() : lastZxid;
+        if (zxid > previousZxid + 1 && ZxidUtils.getEpochFromZxid(zxid) == ZxidUtils.getEpochFromZxid(previousZxid)) {
+            gap = "the transactions between zxids 0x%x and 0x%x are missing".formatted(previousZxid, zxid);
+        }
+        lastZxid = zxid;
+        lastDigest = digest;
+    }
+
+    /** Only the last digest counts, because a snapshot may already hold some of the transactions after its zxid. */
+    void checkResult(DataTree tree) throws IOException {
+        if (gap != null) {
+            throw new IOException(gap);
+        }
+        if (lastDigest != null && lastDigest.getTreeDigest() != tree.getTreeDigest()) {
+            throw new IOException(VerifiedDatabase.describeMismatch(lastZxid, tree, lastDigest));
+        }
+    }
+}

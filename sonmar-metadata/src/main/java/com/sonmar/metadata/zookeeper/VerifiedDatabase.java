@@ -1,0 +1,59 @@
+package com.sonmar.metadata.zookeeper;
+
+import java.util.function.Consumer;
+import java.io.IOException;
+import java.time.Duration;
+import org.apache.jute.InputArchive;
+import org.apache.jute.Record;
+import org.apache.zookeeper.server.DataTree;
+import org.apache.zookeeper.server.ZKDatabase;
+import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
+import org.apache.zookeeper.txn.TxnDigest;
+import org.apache.zookeeper.txn.TxnHeader;
+import org.jspecify.annotations.Nullable;
+
+/** A running peer's database, which reports when its digest differs from the leader's. ZooKeeper itself only logs that. */
+final class VerifiedDatabase extends ZKDatabase {
+    /**
+     * A leader's snapshot may hold some of the transactions that follow it, so the digests differ until all of those are
+     * applied. The peer has received them by the end of its synchronization, which has a shorter limit than this.
+     */
+    private static final Duration CONVERGENCE_TIMEOUT = Duration.ofSeconds(15);
+
+    private final Consumer<String> listener;
+
+    /** When the leader's snapshot arrived; null if there was none, or a digest has matched since. */
+    private volatile @Nullable Long snapshotNanos;
+
+    /** {@code listener} gets a description of each mismatch, before the next transaction is applied. */
+    VerifiedDatabase(FileTxnSnapLog storage, Consumer<String> listener) {
+        super(storage);
+        this.listener = listener;
+    }
+
+    static String describeMismatch(long zxid, DataTree tree, TxnDigest expected) {
+        return "the tree's digest after zxid 0x%x is %d, but the leader's was %d"
+                .formatted(zxid, tree.getTreeDigest(), expected.getTreeDigest());
+    }
+
+    @Override
+    public void deserializeSnapshot(InputArchive archive) throws IOException {
+        super.deserializeSnapshot(archive);
+        snapshotNanos = System.nanoTime();
+    }
+
+    @Override
+    public DataTree.ProcessTxnResult processTxn(TxnHeader header, Record transaction, @Nullable TxnDigest digest) {
+        DataTree.ProcessTxnResult result = super.processTxn(header, transaction, digest);
+        if (digest == null) {
+            return result;
+        }
+        if (digest.getTreeDigest() == getDataTree().getTreeDigest()) {
+            snapshotNanos = null;
+        } else if (!(snapshotNanos instanceof Long startNanos)
+                || System.nanoTime() - startNanos > CONVERGENCE_TIMEOUT.toNanos()) {
+            listener.accept(describeMismatch(header.getZxid(), getDataTree(), digest));
+        }
+        return result;
+    }
+}
