@@ -1,5 +1,7 @@
 package com.sonmar.archive;
 
+import com.sonmar.common.schema.TableOption;
+import java.util.Optional;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.metadata.ArchivePointer;
@@ -49,7 +51,7 @@ public final class ArchiveCommitter {
         while (true) {
             checkApplicable(base, head, change);
             ArchivePointer pointer = new SnapshotWriter(archive, locations, head).writeSnapshot(change);
-            CommitOutcome outcome = sendUntilResolved(head, pointer, change.isContentChange());
+            CommitOutcome outcome = sendUntilResolved(base, head, pointer, change);
             if (outcome instanceof CommitOutcome.Committed committed) {
                 return committed.catalog();
             }
@@ -67,15 +69,15 @@ public final class ArchiveCommitter {
     }
 
     /** Resends the same compare-and-set until it is decided. A refusal then also decides every earlier attempt. */
-    private CommitOutcome sendUntilResolved(TableEntry head, ArchivePointer pointer, boolean isContentChange) {
+    private CommitOutcome sendUntilResolved(TableEntry base, TableEntry head, ArchivePointer pointer, SnapshotChange change) {
         while (true) {
             CommitOutcome outcome = catalogStore.commitArchive(
                     head.definition().id(),
-                    head.definition().truncateVersion(),
+                    entry -> findEntryConflict(base, entry, change).isEmpty(),
                     head.archive(),
                     pointer,
                     lease,
-                    isContentChange);
+                    change.isContentChange());
             boolean isResolved = switch (outcome) {
                 case CommitOutcome.Committed _ -> true;
                 case CommitOutcome.Refused refused -> refused.reason() != CommitOutcome.Reason.METADATA_UNAVAILABLE;
@@ -89,11 +91,25 @@ public final class ArchiveCommitter {
         }
     }
 
+    /** Returns what forbids the change although it leaves the pointer as it is. The compare-and-set checks it too. */
+    private static Optional<String> findEntryConflict(TableEntry base, TableEntry head, SnapshotChange change) {
+        if (head.definition().truncateVersion() != base.definition().truncateVersion()) {
+            return Optional.of("the table was truncated");
+        }
+        if (head.tieringPaused() && !base.tieringPaused() && (change instanceof SnapshotChange.Tiering || change instanceof SnapshotChange.Retention)) {
+            return Optional.of("tiering was paused");
+        }
+        if (change instanceof SnapshotChange.Retention
+                && !Objects.equals(
+                        head.definition().options().get(TableOption.RETENTION),
+                        base.definition().options().get(TableOption.RETENTION))) {
+            return Optional.of("the retention option was changed");
+        }
+        return Optional.empty();
+    }
+
     private void checkApplicable(TableEntry base, TableEntry head, SnapshotChange change) {
-        checkNoConflict(
-                head,
-                head.definition().truncateVersion() == base.definition().truncateVersion(),
-                "the table was truncated");
+        findEntryConflict(base, head, change).ifPresent(conflict -> checkNoConflict(head, false, conflict));
         boolean isKeyed = head.definition().isKeyed();
         switch (change) {
             case SnapshotChange.Tiering tiering -> {

@@ -1,5 +1,7 @@
 package com.sonmar.archive;
 
+import com.sonmar.metadata.CatalogEdit;
+import com.sonmar.common.schema.TableOption;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -183,6 +185,44 @@ class ArchiveCommitterTest {
         assertThat(fixture.archive.loadLedger(readHead()).sources()).containsExactly(newSource);
     }
 
+    @Test
+    void refusesRetentionAndRoundAfterPause() {
+        committer.commitChange(emptyEntry, createRound(emptyEntry, 1));
+        TableEntry base = readHead();
+        catalogStore.setTieringPaused(base.definition().id(), true);
+
+        assertConflict(() -> committer.commitChange(base, createRetention(base)), "tiering was paused");
+        assertConflict(() -> committer.commitChange(base, createRound(base, 2)), "tiering was paused");
+        assertThat(readIds()).containsExactly(1L);
+    }
+
+    @Test
+    void refusesRetentionAfterItsOptionChanges() {
+        committer.commitChange(emptyEntry, createRound(emptyEntry, 1));
+        TableEntry base = setOptions(Map.of(TableOption.RETENTION, "1 day"));
+
+        for (Map<TableOption, String> options :
+                List.<Map<TableOption, String>>of(Map.of(), Map.of(TableOption.RETENTION, "1 year"))) {
+            setOptions(options);
+            assertConflict(() -> committer.commitChange(base, createRetention(base)), "retention option was changed");
+        }
+        assertThat(readIds()).containsExactly(1L);
+
+        setOptions(Map.of(TableOption.RETENTION, "1 day", TableOption.TIERING_INTERVAL, "1h"));
+        committer.commitChange(base, createRetention(base));
+        assertThat(readIds()).isEmpty();
+    }
+
+    private TableEntry setOptions(Map<TableOption, String> options) {
+        TableEntry head = readHead();
+        catalogStore.editCatalog(_ -> List.of(CatalogEdit.forTable(head.withDefinition(head.definition().withOptions(options)))));
+        return readHead();
+    }
+
+    private SnapshotChange createRetention(TableEntry base) {
+        return new SnapshotChange.Retention(fixture.listFiles(base), List.of());
+    }
+
     /** Returns a committer whose first compare-and-set is handed to {@code fault} and reported as unknown. */
     private ArchiveCommitter createFaultyCommitter(Consumer<Runnable> fault) {
         AtomicBoolean isFirstCommit = new AtomicBoolean(true);
@@ -191,7 +231,7 @@ class ArchiveCommitterTest {
                     if (method.getName().equals("commitArchive") && isFirstCommit.getAndSet(false)) {
                         fault.accept(() -> catalogStore.commitArchive(
                                 (Long) arguments[0],
-                                (Long) arguments[1],
+                                _ -> true,
                                 (ArchivePointer) arguments[2],
                                 (ArchivePointer) arguments[3],
                                 lease,

@@ -70,6 +70,7 @@ public final class Coordinator implements AutoCloseable {
         this.archive = archive;
         catalogStore = metadata.getCatalogStore();
         cuts = new LogCutResolver(
+                metadata.getClusterInfo().clusterId(),
                 catalogStore,
                 metadata.getPinRegistry(),
                 log,
@@ -135,7 +136,7 @@ public final class Coordinator implements AutoCloseable {
             UserLimits.Usage usage,
             QueryStatistics.Call call) {
         EvaluationContext context = new EvaluationContext(
-                cut.getCut().timestampMicros(), options.timeZone(), cut.getCut().toToken());
+                cut.getCut().timestampMicros(), options.timeZone(), cuts.formatToken(cut.getCut()));
         usage.resetScannedBytes();
         // The plan has run when its stream is returned, so a slow client holds nothing on the workers.
         try (QueryExchange exchange = new QueryExchange(workers, budget)) {

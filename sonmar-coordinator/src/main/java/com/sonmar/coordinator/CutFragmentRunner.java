@@ -238,6 +238,7 @@ record CutFragmentRunner(
         if (!options.cacheEnabled()) {
             return CacheResult.of(CacheOutcome.DISABLED);
         }
+        SplitPlanner.checkCoverage(table.definition(), archive.loadCoverage(table), cut.getCut().positions());
         TableCut tableCut = TableCut.create(
                 archive,
                 table,

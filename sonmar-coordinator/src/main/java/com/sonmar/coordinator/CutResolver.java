@@ -18,10 +18,21 @@ public interface CutResolver {
     /** Pins an earlier cut. Throws SQLSTATE 72000 if it has expired and is not saved, and 22023 if this cluster cannot have issued it. */
     PinnedCut resolveCut(Cut cut);
 
-    /** Pins the cut of a token, or the saved cut of that name. An unknown name is SQLSTATE 22023. */
+    /** Returns the token that clients get for {@code cut}. */
+    default String formatToken(Cut cut) {
+        return cut.toToken();
+    }
+
+    /** Pins the cut of a token, or the saved cut of that name. An unknown name or another cluster's token is SQLSTATE 22023. */
     default PinnedCut resolveReference(String tokenOrName) {
         if (Cut.hasTokenPrefix(tokenOrName)) {
-            return resolveCut(Cut.parseToken(tokenOrName));
+            Cut cut = Cut.parseToken(tokenOrName);
+            String suffix = Cut.getClusterSuffix(tokenOrName);
+            if (!suffix.isEmpty() && !suffix.equals(Cut.getClusterSuffix(formatToken(cut)))) {
+                throw SqlState.INVALID_PARAMETER_VALUE.toException(
+                        "cut token \"%.64s\" was issued by another cluster", tokenOrName);
+            }
+            return resolveCut(cut);
         }
         try (PinnedCut fresh = resolveFreshCut()) {
             SavedCut saved = fresh.getCatalog()

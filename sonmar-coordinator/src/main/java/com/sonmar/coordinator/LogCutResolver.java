@@ -1,5 +1,6 @@
 package com.sonmar.coordinator;
 
+import java.util.concurrent.TimeUnit;
 import com.google.common.base.Ticker;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SonmarException;
@@ -32,6 +33,10 @@ import org.jspecify.annotations.Nullable;
 final class LogCutResolver implements CutResolver, AutoCloseable {
     private static final int MAX_ATTEMPT_COUNT = 100;
 
+    /** Timestamps do not follow the clock backwards by less than this. A longer step is the correction of a wrong clock. */
+    private static final long MAX_CLOCK_STEP_MICROS = TimeUnit.MINUTES.toMicros(1);
+
+    private final String clusterSuffix;
     private final CatalogStore catalogStore;
     private final PinRegistry pins;
     private final LogClient log;
@@ -46,12 +51,14 @@ final class LogCutResolver implements CutResolver, AutoCloseable {
     private volatile @Nullable CutRound lastRound;
 
     LogCutResolver(
+            String clusterId,
             CatalogStore catalogStore,
             PinRegistry pins,
             LogClient log,
             InstantSource clock,
             Duration retention,
             Duration maxQueryDelay) {
+        clusterSuffix = Cut.createClusterSuffix(clusterId);
         this.catalogStore = catalogStore;
         this.pins = pins;
         this.log = log;
@@ -118,6 +125,11 @@ final class LogCutResolver implements CutResolver, AutoCloseable {
         }
         throw SqlState.SERIALIZATION_FAILURE.toException(
                 "the catalog changed during each of %d attempts to take a cut", MAX_ATTEMPT_COUNT);
+    }
+
+    @Override
+    public String formatToken(Cut cut) {
+        return cut.toToken() + clusterSuffix;
     }
 
     @Override
@@ -265,7 +277,10 @@ final class LogCutResolver implements CutResolver, AutoCloseable {
             publish(catalog.getVersion());
             return null;
         }
-        long timestampMicros = lastTimestampMicros.accumulateAndGet(toEpochMicros(clock.instant()), Math::max);
+        long timestampMicros = lastTimestampMicros.updateAndGet(lastMicros -> {
+            long nowMicros = toEpochMicros(clock.instant());
+            return lastMicros - nowMicros > MAX_CLOCK_STEP_MICROS ? nowMicros : Math.max(lastMicros, nowMicros);
+        });
         return new OpenCut(
                 new Cut(catalog.getVersion(), round.positions(), timestampMicros),
                 catalog,

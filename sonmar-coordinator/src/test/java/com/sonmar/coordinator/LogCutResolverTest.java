@@ -33,7 +33,7 @@ class LogCutResolverTest {
     private final Set<Pin> openPins = new HashSet<>();
     private Instant now = Instant.parse("2027-01-01T00:00:00Z");
     private final LogCutResolver resolver =
-            new LogCutResolver(createCatalogStore(), createPinRegistry(), log, () -> now, RETENTION, Duration.ZERO);
+            new LogCutResolver("cluster", createCatalogStore(), createPinRegistry(), log, () -> now, RETENTION, Duration.ZERO);
 
     @AfterEach
     void checkThatNoPinLeaks() {
@@ -99,6 +99,29 @@ class LogCutResolverTest {
             assertThatThrownBy(() -> resolver.resolveCut(new Cut(0, positions, cut.timestampMicros())))
                     .hasFieldOrPropertyWithValue("state", SqlState.INVALID_PARAMETER_VALUE);
         }
+    }
+
+    @Test
+    void refusesTheTokenOfAnotherCluster() {
+        Cut cut = takeFreshCut();
+        resolver.resolveReference(cut.toToken()).close();
+        resolver.resolveReference(resolver.formatToken(cut)).close();
+        try (LogCutResolver other = new LogCutResolver(
+                "other", createCatalogStore(), createPinRegistry(), log, () -> now, RETENTION, Duration.ZERO)) {
+            assertThatThrownBy(() -> other.resolveReference(resolver.formatToken(cut)).close())
+                    .hasFieldOrPropertyWithValue("state", SqlState.INVALID_PARAMETER_VALUE)
+                    .hasMessageContaining("another cluster");
+        }
+    }
+
+    @Test
+    void timestampsRecoverFromAClockThatWasFarAhead() {
+        Cut first = takeFreshCut();
+        now = now.plus(Duration.ofDays(365));
+        takeFreshCut();
+        now = now.minus(Duration.ofDays(365)).plusSeconds(1);
+
+        assertThat(takeFreshCut().timestampMicros()).isEqualTo(first.timestampMicros() + 1_000_000);
     }
 
     private Cut takeFreshCut() {

@@ -65,8 +65,8 @@ public final class LogServer {
     private volatile double idempotencyUsage;
     private boolean isStopped;
 
-    /** Replays the write-ahead log, blocking. */
-    public LogServer(ServerEnvironment environment, Member member, ClusterInfo cluster, Settings settings)
+    /** Replays the write-ahead log, blocking. No shard opens below its position in {@code minPositions}. */
+    public LogServer(ServerEnvironment environment, Member member, ClusterInfo cluster, List<Long> minPositions, Settings settings)
             throws IOException {
         this.environment = environment;
         shardCount = cluster.shardCount();
@@ -94,6 +94,7 @@ public final class LogServer {
                 store,
                 new PeerMonitor(self, loop, environment.rpcClient(), options, shardCount),
                 options,
+                minPositions,
                 environment.meters());
         reader = new ShardReader(store);
     }

@@ -1,5 +1,6 @@
 package com.sonmar.metadata;
 
+import java.util.function.Predicate;
 import com.sonmar.common.schema.TableDefinition;
 import java.time.Instant;
 import java.util.List;
@@ -54,10 +55,10 @@ public interface CatalogStore {
     /** Creates a content version that changes no table, for a barrier that makes all earlier snapshots visible. */
     Catalog addContentVersion();
 
-    /** Atomically replaces a table's pointer if it equals {@code expectedPointer}, the table's last TRUNCATE is {@code truncateVersion} and {@code lease} is still held. */
+    /** Atomically replaces a table's pointer if it equals {@code expectedPointer}, the table's entry satisfies {@code precondition} and {@code lease} is still held. */
     CommitOutcome commitArchive(
             long tableId,
-            long truncateVersion,
+            Predicate<TableEntry> precondition,
             @Nullable ArchivePointer expectedPointer,
             ArchivePointer newPointer,
             TaskLease lease,

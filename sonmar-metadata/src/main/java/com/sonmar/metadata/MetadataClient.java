@@ -1,5 +1,6 @@
 package com.sonmar.metadata;
 
+import java.util.List;
 import java.time.InstantSource;
 
 /** A process's access to the cluster's metadata. */
@@ -11,6 +12,12 @@ public interface MetadataClient {
      * A node calls it once, before it builds state on those constants.
      */
     void joinCluster();
+
+    /** Returns an end that each shard has committed, and that no snapshot's coverage exceeds. It blocks. */
+    List<Long> readMinPositions();
+
+    /** Records that each shard has committed up to {@code committedEnds}, before the archive covers that. It blocks. */
+    void raiseMinPositions(List<Long> committedEnds);
 
     CatalogStore getCatalogStore();
 

@@ -282,18 +282,25 @@ final class TableTask implements AutoCloseable {
         }
         boolean isBehind = IntStream.range(0, positions.size())
                 .anyMatch(shard -> change.end().positions().get(shard) < positions.get(shard));
-        try {
-            committer.commitChange(
-                    head, !isBehind && target.time() instanceof Instant time ? change.withCoveredTime(time) : change);
-        } catch (SonmarException e) {
-            if (e.getState() == SqlState.SERIALIZATION_FAILURE) {
-                return RoundResult.BEHIND;
-            }
-            throw e;
+        context.metadata().raiseMinPositions(change.end().positions());
+        if (tryCommit(head, !isBehind && target.time() instanceof Instant time ? change.withCoveredTime(time) : change).isEmpty()) {
+            return RoundResult.BEHIND;
         }
 
         tieredRows.increment((double) rowCount);
         return isBehind ? RoundResult.BEHIND : RoundResult.CAUGHT_UP;
+    }
+
+    /** Returns nothing if the table has changed in a way that forbids {@code change}; the caller starts over from the new head. */
+    private Optional<Catalog> tryCommit(TableEntry head, SnapshotChange change) {
+        try {
+            return Optional.of(committer.commitChange(head, change));
+        } catch (SonmarException e) {
+            if (e.getState() == SqlState.SERIALIZATION_FAILURE) {
+                return Optional.empty();
+            }
+            throw e;
+        }
     }
 
     private void compactIncrementally() {
@@ -340,9 +347,10 @@ final class TableTask implements AutoCloseable {
 
     /** If the barrier fails here, a gateway completes it when it adopts the version. */
     private boolean runRetentionPass(TableEntry head) {
-        Optional<Catalog> catalog = retention.writeChange(head).map(change -> committer.commitChange(head, change));
-        catalog.ifPresent(committed -> Futures.getResult(context.log().writeBarrier(committed.getContentVersion())));
-        return catalog.isPresent();
+        Optional<SnapshotChange.Retention> change = retention.writeChange(head);
+        change.flatMap(removal -> tryCommit(head, removal))
+                .ifPresent(committed -> Futures.getResult(context.log().writeBarrier(committed.getContentVersion())));
+        return change.isPresent();
     }
 
     private void collectObjects() {

@@ -1,5 +1,7 @@
 package com.sonmar.union;
 
+import java.nio.charset.StandardCharsets;
+import com.google.common.hash.Hashing;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.sonmar.common.codec.Checksums;
@@ -31,11 +33,22 @@ public record Cut(long catalogVersion, List<Long> positions, long timestampMicro
         return text.startsWith(TOKEN_PREFIX);
     }
 
-    /** Parses what {@link #toToken} returned. Anything else is SQLSTATE 22023. */
+    /** Returns what follows {@link #toToken} in the tokens that the cluster with {@code clusterId} issues. */
+    public static String createClusterSuffix(String clusterId) {
+        return "." + Hashing.sha256().hashString(clusterId, StandardCharsets.UTF_8).toString().substring(0, 8);
+    }
+
+    /** Returns the token's {@link #createClusterSuffix suffix}, or an empty string if it names no cluster. */
+    public static String getClusterSuffix(String token) {
+        int index = token.indexOf('.');
+        return index < 0 ? "" : token.substring(index);
+    }
+
+    /** Parses what {@link #toToken} returned, and ignores a cluster's suffix. Anything else is SQLSTATE 22023. */
     public static Cut parseToken(String token) {
         try {
             checkArgument(token.startsWith(TOKEN_PREFIX));
-            byte[] bytes = Base64.getUrlDecoder().decode(token.substring(TOKEN_PREFIX.length()));
+            byte[] bytes = Base64.getUrlDecoder().decode(token.substring(TOKEN_PREFIX.length(), token.length() - getClusterSuffix(token).length()));
             int length = bytes.length - Integer.BYTES;
             checkArgument(
                     length > 0 && ByteBuffer.wrap(bytes).getInt(length) == Checksums.computeCrc32c(bytes, 0, length));

@@ -1,5 +1,6 @@
 package com.sonmar.union;
 
+import java.util.stream.IntStream;
 import com.sonmar.archive.Archive;
 import com.sonmar.archive.ArchiveFile;
 import com.sonmar.archive.ArchiveSnapshot;
@@ -63,7 +64,14 @@ public final class SplitPlanner {
 
     /** Returns, for each shard that holds a bucket of the table, the log from the coverage to the cut. */
     public static List<LogRange> getTailRanges(TableDefinition table, LogCoverage coverage, List<Long> positions) {
-        List<LogRange> ranges = new ArrayList<>();
+        checkCoverage(table, coverage, positions);
+        return IntStream.range(0, BucketRouter.getUsedShardCount(table, positions.size()))
+                .mapToObj(shard -> new LogRange(shard, coverage.positions().get(shard), positions.get(shard)))
+                .toList();
+    }
+
+    /** Throws SQLSTATE 22023 if the cut ends before the snapshot's coverage: the token is impossible, or the log has lost entries. */
+    public static void checkCoverage(TableDefinition table, LogCoverage coverage, List<Long> positions) {
         for (int shard = 0; shard < BucketRouter.getUsedShardCount(table, positions.size()); shard++) {
             long start = coverage.positions().get(shard);
             long end = positions.get(shard);
@@ -72,9 +80,7 @@ public final class SplitPlanner {
                         "the cut ends at position %d of shard %d, before its snapshot of table %s at %d",
                         end, shard, table.name(), start);
             }
-            ranges.add(new LogRange(shard, start, end));
         }
-        return ranges;
     }
 
     /** Returns the shards that can hold the bucket keys within {@code bounds}. */

@@ -106,7 +106,7 @@ final class SessionFunctions {
     /** Hashes the cut token and the arguments, which identify the call site and the row, so that a rerun repeats the values. */
     private static Kernel createRandomKernel(CallSite site) {
         long seed = Hashing.farmHashFingerprint64()
-                .hashUnencodedChars(site.context().cutToken())
+                .hashUnencodedChars(site.context().getRandomSeed())
                 .asLong();
         return (arguments, count) -> {
             double[] results = new double[count];

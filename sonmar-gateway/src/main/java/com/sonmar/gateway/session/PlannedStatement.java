@@ -182,7 +182,7 @@ final class PlannedStatement implements SessionStatement {
         StatementContext context = createContext(cut);
         PlanNode plan = context.bindPlan(query.plan(), context.collectParameterValues(query.parameters(), parameters));
         SessionVariables variables = session.getVariables();
-        variables.overwriteValue(SessionVariable.LAST_CUT, cut.getCut().toToken());
+        variables.overwriteValue(SessionVariable.LAST_CUT, session.getCuts().formatToken(cut));
         QueryOptions options = new QueryOptions(
                 session.getUser().name(),
                 session.getTimeZone(),

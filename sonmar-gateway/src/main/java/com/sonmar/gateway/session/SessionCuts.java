@@ -71,6 +71,10 @@ final class SessionCuts {
         }
     }
 
+    String formatToken(PinnedCut cut) {
+        return resolver.formatToken(cut.getCut());
+    }
+
     void releaseSharedCut() {
         if (sharedCut != null) {
             sharedCut.close();

@@ -68,7 +68,7 @@ enum SessionVariable {
     CUT(
             "sonmar.cut",
             "",
-            value -> Cut.hasTokenPrefix(value) ? Cut.parseToken(value).toToken() : value),
+            value -> Cut.hasTokenPrefix(value) ? Cut.parseToken(value).toToken() + Cut.getClusterSuffix(value) : value),
     IDEMPOTENCY_KEY("sonmar.idempotency_key", "", value -> value),
     LAST_CUT("sonmar.last_cut", "", null),
     STANDARD_CONFORMING_STRINGS(

@@ -1,5 +1,7 @@
 package com.sonmar.logserver.replication;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import com.sonmar.log.protocol.Replica;
 import com.sonmar.log.protocol.ShardRecord;
 import java.time.Duration;
@@ -22,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * Each step is evaluated on the latest replies, so recovery starts over if the only holder of the end is lost.
  */
 final class Recovery {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Recovery.class);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
     private final ReplicationContext context;
@@ -32,6 +35,7 @@ final class Recovery {
     private long targetEnd;
     private boolean isProposing;
     private boolean isStopped;
+    private boolean hasReportedLoss;
 
     Recovery(ReplicationContext context, ShardRecord claimedRecord) {
         this.context = context;
@@ -104,6 +108,17 @@ final class Recovery {
                 .mapToLong(PeerProtocol.FenceReply::acceptedEnd)
                 .max()
                 .orElseThrow();
+        long minPosition = context.minPositions().get(record.shard());
+        if (targetEnd < minPosition) {
+            if (!hasReportedLoss) {
+                LOGGER.error(
+                        "shard {} stays closed: its replicas end at position {}, but the archive covers it up to {}."
+                                + " Start the log nodes with their current disks, or run `sonmar restore`",
+                        record.shard(), targetEnd, minPosition);
+            }
+            hasReportedLoss = true;
+            return;
+        }
         List<Replica> holders = replies.values().stream()
                 .filter(reply -> reply.durableEnd() >= targetEnd)
                 .map(PeerProtocol.FenceReply::replica)

@@ -1,5 +1,6 @@
 package com.sonmar.logserver.replication;
 
+import java.util.List;
 import com.sonmar.log.protocol.Replica;
 import com.sonmar.log.protocol.ShardDirectory;
 import com.sonmar.log.runtime.EventLoop;
@@ -9,7 +10,11 @@ import com.sonmar.rpc.RpcClient;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.concurrent.Executor;
 
-/** What all shards on one node share. All but {@code backgroundExecutor} is confined to {@code loop}. */
+/**
+ * What all shards on one node share. All but {@code backgroundExecutor} is confined to {@code loop}.
+ *
+ * @param minPositions an end that each shard had committed before this node started
+ */
 public record ReplicationContext(
         Replica self,
         EventLoop loop,
@@ -20,4 +25,5 @@ public record ReplicationContext(
         EntryStore store,
         PeerMonitor peers,
         ReplicationOptions options,
+        List<Long> minPositions,
         MeterRegistry meters) {}

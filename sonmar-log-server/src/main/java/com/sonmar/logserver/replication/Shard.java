@@ -1,5 +1,6 @@
 package com.sonmar.logserver.replication;
 
+import com.sonmar.log.protocol.Epoch;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -41,6 +42,9 @@ public final class Shard {
     private @Nullable Recovery recovery;
     private boolean isProposing;
 
+    /** The committed end when this node last stopped leading. */
+    private long formerCommittedEnd;
+
     public Shard(ReplicationContext context, ShardRecord record) {
         this.context = context;
         this.record = record;
@@ -65,6 +69,7 @@ public final class Shard {
     }
 
     public void applyRecord(ShardRecord newRecord) {
+        checkSuccessor(newRecord);
         boolean isNewEpoch = newRecord.epoch().number() != record.epoch().number();
         record = newRecord;
         if (isNewEpoch) {
@@ -93,9 +98,25 @@ public final class Shard {
         backfill.fetchNextGap();
     }
 
+    /** Stops the node before it discards or overwrites entries on the word of a record that contradicts what it has seen. */
+    private void checkSuccessor(ShardRecord newRecord) {
+        Epoch epoch = newRecord.epoch();
+        long lastEpoch = context.store().getLastEpoch(newRecord.shard());
+        checkState(
+                epoch.number() >= lastEpoch,
+                "the metadata is older than the log: it has epoch %s of shard %s, but this node has epoch %s",
+                epoch.number(), newRecord.shard(), lastEpoch);
+        long acknowledgedEnd = leader == null ? formerCommittedEnd : leader.getCommits().getCommittedEnd();
+        checkState(
+                epoch.number() == record.epoch().number() || epoch.startPosition() >= acknowledgedEnd,
+                "epoch %s of shard %s starts at position %s, but this node has acknowledged entries up to %s",
+                epoch.number(), newRecord.shard(), epoch.startPosition(), acknowledgedEnd);
+    }
+
     /** Ends this node's leadership and recovery. */
     public void stop() {
         if (leader != null) {
+            formerCommittedEnd = leader.getCommits().getCommittedEnd();
             leader.stop();
         }
         if (keyRunWriter != null) {

@@ -62,6 +62,11 @@ public final class EntryStore {
         return epoch == null ? null : epoch.getLog(key.kind());
     }
 
+    /** Returns the highest epoch of the shard that this disk or a record has had, or 0. */
+    public long getLastEpoch(int shard) {
+        return hasEntries(shard) ? epochsByShard.get(shard).lastKey() : 0;
+    }
+
     public boolean hasEntries(int shard) {
         return !epochsByShard.get(shard).isEmpty();
     }

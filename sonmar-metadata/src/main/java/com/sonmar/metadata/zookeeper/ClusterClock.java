@@ -1,5 +1,7 @@
 package com.sonmar.metadata.zookeeper;
 
+import com.sonmar.common.error.SqlState;
+import java.util.LongSummaryStatistics;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.rpc.NodeAddress;
 import com.sonmar.rpc.RpcClient;
@@ -15,6 +17,7 @@ import java.util.concurrent.TimeUnit;
 /**
  * The median of the metadata servers' wall clocks, so that one wrong clock, here or on a server, changes neither
  * {@code now()} nor retention. Between polls, and without a majority of replies, it advances with the monotonic clock.
+ * The local clock has no vote against a server, because it may be wrong together with the server in its zone.
  */
 final class ClusterClock implements InstantSource {
     /** Returns a server's wall clock in milliseconds since 1970. */
@@ -28,7 +31,14 @@ final class ClusterClock implements InstantSource {
     private static final Duration MAX_ROUND_TRIP = Duration.ofMillis(400);
 
     private static final Duration POLL_INTERVAL = Duration.ofSeconds(5);
+    private static final Duration UNCONFIRMED_POLL_INTERVAL = Duration.ofMillis(200);
     private static final int MAX_ATTEMPT_COUNT = 10;
+
+    /** Each of these attempts doubles the permitted round trip. */
+    private static final int MAX_UNCONFIRMED_ATTEMPT_COUNT = 4;
+
+    /** Two servers whose clocks are this close confirm the time without the third. It bounds the error if one is wrong. */
+    private static final long MAX_DISAGREEMENT_MILLIS = 30_000;
 
     private final List<NodeAddress> servers;
     private final RpcClient rpcClient;
@@ -36,6 +46,9 @@ final class ClusterClock implements InstantSource {
 
     /** The cluster's time minus the monotonic clock. */
     private volatile long offsetMillis;
+
+    /** Whether the servers have ever determined {@link #offsetMillis}. */
+    private volatile boolean isConfirmed;
 
     record TimeRequest() {}
 
@@ -50,11 +63,21 @@ final class ClusterClock implements InstantSource {
     ClusterClock startPolling(ZooKeeperSession session) {
         pollServers();
         session.startTask("cluster-clock", task -> {
-            Futures.sleep(POLL_INTERVAL);
+            Futures.sleep(isConfirmed ? POLL_INTERVAL : UNCONFIRMED_POLL_INTERVAL);
             pollServers();
             task.signal();
         });
         return this;
+    }
+
+    /** Returns {@link #instant}, or throws SQLSTATE 58000 while that is only the local clock's time. */
+    Instant getConfirmedTime() {
+        if (!isConfirmed) {
+            throw SqlState.SYSTEM_ERROR.toException(
+                    "the time is unknown: a metadata node of %s does not reply, and no two clocks of the others agree within %d ms",
+                    servers, MAX_DISAGREEMENT_MILLIS);
+        }
+        return instant();
     }
 
     @Override
@@ -68,28 +91,37 @@ final class ClusterClock implements InstantSource {
 
     /** The current estimate votes in place of a server that does not reply. */
     void pollServers() {
-        for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
-            List<OptionalLong> offsets = servers.stream().map(this::measureOffset).toList().stream()
+        for (int attempt = 0; attempt < (isConfirmed ? MAX_ATTEMPT_COUNT : MAX_UNCONFIRMED_ATTEMPT_COUNT); attempt++) {
+            Duration maxRoundTrip = MAX_ROUND_TRIP.multipliedBy(isConfirmed ? 1 : 1 << attempt);
+            List<OptionalLong> offsets = servers.stream().map(server -> measureOffset(server, maxRoundTrip)).toList().stream()
                     .map(Futures::getResult)
                     .toList();
-            if (offsets.stream().filter(OptionalLong::isPresent).count() > servers.size() / 2) {
+            if (isDecisive(offsets.stream().flatMapToLong(OptionalLong::stream).summaryStatistics())) {
                 offsetMillis = offsets.stream()
                         .mapToLong(offset -> offset.orElse(offsetMillis))
                         .sorted()
                         .toArray()[servers.size() / 2];
+                isConfirmed = true;
                 return;
             }
         }
     }
 
-    private CompletableFuture<OptionalLong> measureOffset(NodeAddress server) {
+    /** Between two servers that disagree, only an estimate that the servers have confirmed may decide. */
+    private boolean isDecisive(LongSummaryStatistics replies) {
+        return replies.getCount() == servers.size()
+                || (replies.getCount() > servers.size() / 2
+                        && (isConfirmed || replies.getMax() - replies.getMin() <= MAX_DISAGREEMENT_MILLIS));
+    }
+
+    private CompletableFuture<OptionalLong> measureOffset(NodeAddress server, Duration maxRoundTrip) {
         long startMillis = getMonotonicMillis();
         return rpcClient
-                .call(server, GET_TIME, new TimeRequest(), MAX_ROUND_TRIP)
+                .call(server, GET_TIME, new TimeRequest(), maxRoundTrip)
                 .handle((serverMillis, failure) -> {
                     // A pause of this process can delay the reply past its timeout.
                     long roundTripMillis = getMonotonicMillis() - startMillis;
-                    return failure == null && roundTripMillis <= MAX_ROUND_TRIP.toMillis()
+                    return failure == null && roundTripMillis <= maxRoundTrip.toMillis()
                             ? OptionalLong.of(serverMillis - startMillis - roundTripMillis / 2)
                             : OptionalLong.empty();
                 });

@@ -26,6 +26,7 @@ final class Znodes {
     static final String LEASE_SESSIONS = ROOT + "/lease-sessions";
     static final String REGISTERS = ROOT + "/registers";
     static final String EPOCHS = ROOT + "/epochs";
+    static final String MIN_POSITIONS = ROOT + "/min-positions";
     static final String JOINED = ROOT + "/joined";
     static final String RESTORE_LOCK = ROOT + "/restore-lock";
 

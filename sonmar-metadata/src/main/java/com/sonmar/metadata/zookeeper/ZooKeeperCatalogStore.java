@@ -1,5 +1,6 @@
 package com.sonmar.metadata.zookeeper;
 
+import java.util.function.Predicate;
 import com.google.common.collect.Iterables;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.schema.CatalogObject.IdleGroup;
@@ -109,7 +110,7 @@ final class ZooKeeperCatalogStore implements CatalogStore {
     @Override
     public CommitOutcome commitArchive(
             long tableId,
-            long truncateVersion,
+            Predicate<TableEntry> precondition,
             @Nullable ArchivePointer expectedPointer,
             ArchivePointer newPointer,
             TaskLease lease,
@@ -118,7 +119,7 @@ final class ZooKeeperCatalogStore implements CatalogStore {
             TableEntry entry = catalog.findTable(tableId)
                     .orElseThrow(() -> new RefusedException(CommitOutcome.Reason.TABLE_DROPPED));
             if (!Objects.equals(entry.archive(), expectedPointer)
-                    || entry.definition().truncateVersion() != truncateVersion) {
+                    || !precondition.test(entry)) {
                 throw new RefusedException(CommitOutcome.Reason.POINTER_CHANGED);
             }
             return List.of(CatalogEdit.forTable(entry.withArchive(newPointer)));
@@ -143,6 +144,7 @@ final class ZooKeeperCatalogStore implements CatalogStore {
 
     @Override
     public Catalog advanceIdleTables(List<TableEntry> tables, List<Long> positions, Instant time) {
+        session.runUpdate("raise the shards' minimum positions", zooKeeper -> MinPositions.raisePositions(zooKeeper, positions));
         Function<Catalog, List<CatalogEdit>> createEdits = catalog -> {
             Map<Long, Long> snapshotIds = new HashMap<>();
             for (TableEntry table : tables) {

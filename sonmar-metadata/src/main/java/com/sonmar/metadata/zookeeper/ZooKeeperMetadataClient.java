@@ -63,7 +63,7 @@ public final class ZooKeeperMetadataClient implements MetadataClient, AutoClosea
         membership = new ZooKeeperMembership(session);
         clock = Suppliers.memoize(
                 () -> new ClusterClock(settings.get(MetadataSettings.SERVERS), rpcClient, InstantSource.system())
-                        .startPolling(session));
+                        .startPolling(session)::getConfirmedTime);
         pinRegistry = new ZooKeeperPinRegistry(
                 session, self, () -> clock.get().instant(), settings.get(MetadataSettings.CUT_RETENTION));
         taskLeases = new ZooKeeperTaskLeases(session, self);
@@ -138,6 +138,19 @@ public final class ZooKeeperMetadataClient implements MetadataClient, AutoClosea
     /** Returns the error that excludes this process for good, once a session has shown the metadata of another log. */
     public CompletableFuture<SonmarException> getLogMismatch() {
         return binding.getMismatch();
+    }
+
+    @Override
+    public List<Long> readMinPositions() {
+        return session.run(
+                "read the shards' minimum positions",
+                zooKeeper -> MinPositions.readPositions(zooKeeper, getClusterInfo().startPositions()));
+    }
+
+    @Override
+    public void raiseMinPositions(List<Long> committedEnds) {
+        session.runUpdate(
+                "raise the shards' minimum positions", zooKeeper -> MinPositions.raisePositions(zooKeeper, committedEnds));
     }
 
     @Override

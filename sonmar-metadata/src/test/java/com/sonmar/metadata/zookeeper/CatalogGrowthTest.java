@@ -45,7 +45,7 @@ class CatalogGrowthTest extends SingleServerTest {
                     .map(next -> CatalogEdit.forTable(catalog.getTable(tableId).withArchive(next)))
                     .toList());
             pointer = createLongPointer(lease, snapshotId);
-            assertThat(store.commitArchive(tableId, 0, batch.getLast(), pointer, lease, false))
+            assertThat(store.commitArchive(tableId, _ -> true, batch.getLast(), pointer, lease, false))
                     .isInstanceOf(CommitOutcome.Committed.class);
         }
         assertThat(client.getPinRegistry().advanceHorizon()).isEqualTo(tableId);

@@ -109,18 +109,18 @@ class CatalogStoreTest extends SingleServerTest {
         long tableId = createTable(client, "events");
         TaskLease lease = client.getTaskLeases().tryAcquire("task").orElseThrow();
 
-        assertThat(store.commitArchive(tableId, 0, null, createPointer(1), lease, false))
+        assertThat(store.commitArchive(tableId, _ -> true, null, createPointer(1), lease, false))
                 .isInstanceOf(CommitOutcome.Committed.class);
-        assertThat(store.commitArchive(tableId, 0, null, createPointer(2), lease, false))
+        assertThat(store.commitArchive(tableId, _ -> true, null, createPointer(2), lease, false))
                 .isEqualTo(new CommitOutcome.Refused(Reason.POINTER_CHANGED));
-        assertThat(store.commitArchive(tableId + 1, 0, null, createPointer(2), lease, false))
+        assertThat(store.commitArchive(tableId + 1, _ -> true, null, createPointer(2), lease, false))
                 .isEqualTo(new CommitOutcome.Refused(Reason.TABLE_DROPPED));
 
         // The node's next incarnation takes the task, and the first one cannot know.
         assertThat(ensemble.connect("tiering").getTaskLeases().tryAcquire("task"))
                 .isPresent();
         assertThat(lease.isHeld()).isTrue();
-        assertThat(store.commitArchive(tableId, 0, createPointer(1), createPointer(2), lease, false))
+        assertThat(store.commitArchive(tableId, _ -> true, createPointer(1), createPointer(2), lease, false))
                 .isEqualTo(new CommitOutcome.Refused(Reason.LEASE_LOST));
         assertThat(store.readLatest().getTable(tableId).archive()).isEqualTo(createPointer(1));
         assertThat(store.readLatest().getContentVersion()).isEqualTo(1);
@@ -139,7 +139,7 @@ class CatalogStoreTest extends SingleServerTest {
 
             TaskLease lease = client.getTaskLeases().tryAcquire("task").orElseThrow();
             proxy.dropReplyAndClose("metadata-1");
-            assertThat(client.getCatalogStore().commitArchive(tableId, 0, null, createPointer(1), lease, false))
+            assertThat(client.getCatalogStore().commitArchive(tableId, _ -> true, null, createPointer(1), lease, false))
                     .isInstanceOf(CommitOutcome.Unknown.class);
             assertThat(client.getCatalogStore().getCached().getTable(tableId).archive())
                     .isNull();
@@ -159,10 +159,10 @@ class CatalogStoreTest extends SingleServerTest {
         TaskLease lease = client.getTaskLeases().tryAcquire("task").orElseThrow();
         long keptId = createTable(client, "kept");
         long droppedId = createTable(client, "dropped");
-        store.commitArchive(keptId, 0, null, createPointer(1), lease, false);
+        store.commitArchive(keptId, _ -> true, null, createPointer(1), lease, false);
         store.dropTable(droppedId);
         long pinnedVersion = store.addContentVersion().getVersion();
-        store.commitArchive(keptId, 0, createPointer(1), createPointer(2), lease, false);
+        store.commitArchive(keptId, _ -> true, createPointer(1), createPointer(2), lease, false);
         client.getPinRegistry().acquire(pinnedVersion);
         assertThat(client.getPinRegistry().advanceHorizon()).isEqualTo(pinnedVersion);
 

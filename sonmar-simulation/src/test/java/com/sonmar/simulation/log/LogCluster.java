@@ -1,5 +1,6 @@
 package com.sonmar.simulation.log;
 
+import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sonmar.common.settings.Settings;
@@ -157,7 +158,7 @@ public final class LogCluster {
                     meters);
             Member member = new Member(name, Role.LOG, scheduler.random.nextLong(), zone, address, address);
             try {
-                server = new LogServer(environment, member, new ClusterInfo("simulation", shardCount), SETTINGS);
+                server = new LogServer(environment, member, new ClusterInfo("simulation", shardCount), Collections.nCopies(shardCount, 0L), SETTINGS);
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
