@@ -1,5 +1,6 @@
 package com.sonmar.metadata.zookeeper;
 
+import java.nio.channels.FileChannel;
 import java.io.File;
 import java.io.IOException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -54,11 +55,15 @@ final class FailStopStorage extends FileTxnSnapLog {
         runWrite(super::rollLog);
     }
 
+    /** Ignores {@code isSynced}, which ZooKeeper sets only for a leader's copy: older files are removed on the strength of each snapshot. */
     @Override
     public File save(DataTree tree, ConcurrentHashMap<Long, Integer> sessions, boolean isSynced) throws IOException {
         checkNoFailure();
         try {
-            File snapshot = super.save(tree, sessions, isSynced);
+            File snapshot = super.save(tree, sessions, true);
+            try (FileChannel snapshotDirectory = FileChannel.open(getSnapDir().toPath())) {
+                snapshotDirectory.force(true);
+            }
             removeOldFiles();
             return snapshot;
         } catch (IOException e) {
