@@ -57,6 +57,7 @@ final class TableTask implements AutoCloseable {
     private final TieringContext context;
     private final SharedRound sharedRound;
     private final long tableId;
+    private final String tableName;
     private final Map<TableOption, String> options;
     private final TaskLease lease;
     private final ObjectLocations locations;
@@ -100,6 +101,7 @@ final class TableTask implements AutoCloseable {
         this.context = context;
         this.lease = lease;
         tableId = table.id();
+        tableName = table.name();
         options = table.options();
         locations = new ObjectLocations(context.getTableLocation(tableId), lease.getId());
         committer = new ArchiveCommitter(context.archive(), context.metadata().getCatalogStore(), lease, locations);
@@ -115,7 +117,7 @@ final class TableTask implements AutoCloseable {
         lag = Gauge.builder("sonmar.tiering.lag", this::getLagSeconds)
                 .description("Age of the newest cut that the archive covers")
                 .baseUnit("seconds")
-                .tag("table", table.name())
+                .tag("table", tableName)
                 .register(context.meterRegistry());
     }
 
@@ -140,9 +142,9 @@ final class TableTask implements AutoCloseable {
                 "Expiry of table " + tableId, TieringNode.getExpiryInterval(context.settings()), this::collectObjects));
     }
 
-    /** Returns whether the task was started with the options of {@code table}. */
+    /** Returns whether the task was started with the options of {@code table}, and with its name, which labels the lag. */
     boolean hasOptionsOf(TableEntry table) {
-        return options.equals(table.definition().options());
+        return options.equals(table.definition().options()) && tableName.equals(table.definition().name());
     }
 
     boolean isRunning() {

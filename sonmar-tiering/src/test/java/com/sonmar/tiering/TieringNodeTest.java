@@ -1,5 +1,7 @@
 package com.sonmar.tiering;
 
+import com.sonmar.metadata.CatalogEdit;
+import java.util.concurrent.Callable;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -263,6 +265,34 @@ class TieringNodeTest {
             double secondsSinceStop = Duration.between(stopTime, Instant.now()).toMillis() / 1e3;
             assertThat(meters.get("sonmar.tiering.lag").gauge().value()).isGreaterThan(secondsSinceStop);
         });
+    }
+
+    @Test
+    void lagFollowsARename() {
+        fixture = new TieringFixture(directory, Map.of());
+        fixture.stopNode("tiering-1");
+        MeterRegistry meters = fixture.startTieringNode("tiering-2").meterRegistry();
+        TableDefinition table = fixture.createTable(COLUMNS, List.of(), 1);
+        Callable<List<String>> listTableTags = () -> meters.find("sonmar.tiering.lag").gauges().stream()
+                .map(gauge -> gauge.getId().getTag("table"))
+                .toList();
+        await().atMost(TIMEOUT).until(listTableTags, List.of(table.name())::equals);
+
+        fixture.metadata.getCatalogStore().editCatalog(catalog -> List.of(CatalogEdit.forTable(
+                catalog.getTable(table.id()).withDefinition(table.withIdentity(table.id(), "renamed")))));
+
+        await().atMost(TIMEOUT).until(listTableTags, List.of("renamed")::equals);
+    }
+
+    @Test
+    void roundRaisesTheMinimumPositionsToItsCoverage() {
+        fixture = new TieringFixture(directory, Map.of());
+        TableDefinition table = fixture.createTable(COLUMNS, List.of(), 1);
+        appendEvents(table, 0, 100);
+
+        fixture.tierTable(table);
+
+        assertThat(fixture.metadata.readMinPositions()).isEqualTo(fixture.getEndPositions());
     }
 
     @Test
