@@ -1,9 +1,8 @@
 package com.sonmar.archive;
 
-import com.sonmar.common.schema.TableOption;
-import java.util.Optional;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.TableOption;
 import com.sonmar.metadata.ArchivePointer;
 import com.sonmar.metadata.Catalog;
 import com.sonmar.metadata.CatalogStore;
@@ -13,6 +12,7 @@ import com.sonmar.metadata.TaskLease;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -69,7 +69,8 @@ public final class ArchiveCommitter {
     }
 
     /** Resends the same compare-and-set until it is decided. A refusal then also decides every earlier attempt. */
-    private CommitOutcome sendUntilResolved(TableEntry base, TableEntry head, ArchivePointer pointer, SnapshotChange change) {
+    private CommitOutcome sendUntilResolved(
+            TableEntry base, TableEntry head, ArchivePointer pointer, SnapshotChange change) {
         while (true) {
             CommitOutcome outcome = catalogStore.commitArchive(
                     head.definition().id(),
@@ -96,7 +97,9 @@ public final class ArchiveCommitter {
         if (head.definition().truncateVersion() != base.definition().truncateVersion()) {
             return Optional.of("the table was truncated");
         }
-        if (head.tieringPaused() && !base.tieringPaused() && (change instanceof SnapshotChange.Tiering || change instanceof SnapshotChange.Retention)) {
+        if (head.tieringPaused()
+                && !base.tieringPaused()
+                && (change instanceof SnapshotChange.Tiering || change instanceof SnapshotChange.Retention)) {
             return Optional.of("tiering was paused");
         }
         if (change instanceof SnapshotChange.Retention

@@ -1,7 +1,5 @@
 package com.sonmar.archive;
 
-import com.sonmar.metadata.CatalogEdit;
-import com.sonmar.common.schema.TableOption;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,9 +7,11 @@ import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.common.schema.TableOption;
 import com.sonmar.common.type.DataType;
 import com.sonmar.metadata.ArchivePointer;
 import com.sonmar.metadata.Catalog;
+import com.sonmar.metadata.CatalogEdit;
 import com.sonmar.metadata.CatalogStore;
 import com.sonmar.metadata.CommitOutcome;
 import com.sonmar.metadata.MetadataClient;
@@ -215,7 +215,8 @@ class ArchiveCommitterTest {
 
     private TableEntry setOptions(Map<TableOption, String> options) {
         TableEntry head = readHead();
-        catalogStore.editCatalog(_ -> List.of(CatalogEdit.forTable(head.withDefinition(head.definition().withOptions(options)))));
+        catalogStore.editCatalog(_ -> List.of(
+                CatalogEdit.forTable(head.withDefinition(head.definition().withOptions(options)))));
         return readHead();
     }
 

@@ -238,7 +238,8 @@ record CutFragmentRunner(
         if (!options.cacheEnabled()) {
             return CacheResult.of(CacheOutcome.DISABLED);
         }
-        SplitPlanner.checkCoverage(table.definition(), archive.loadCoverage(table), cut.getCut().positions());
+        SplitPlanner.checkCoverage(
+                table.definition(), archive.loadCoverage(table), cut.getCut().positions());
         TableCut tableCut = TableCut.create(
                 archive,
                 table,

@@ -1,6 +1,5 @@
 package com.sonmar.coordinator;
 
-import java.util.concurrent.TimeUnit;
 import com.google.common.base.Ticker;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SonmarException;
@@ -21,6 +20,7 @@ import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;

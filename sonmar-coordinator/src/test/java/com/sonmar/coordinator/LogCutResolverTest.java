@@ -32,8 +32,8 @@ class LogCutResolverTest {
 
     private final Set<Pin> openPins = new HashSet<>();
     private Instant now = Instant.parse("2027-01-01T00:00:00Z");
-    private final LogCutResolver resolver =
-            new LogCutResolver("cluster", createCatalogStore(), createPinRegistry(), log, () -> now, RETENTION, Duration.ZERO);
+    private final LogCutResolver resolver = new LogCutResolver(
+            "cluster", createCatalogStore(), createPinRegistry(), log, () -> now, RETENTION, Duration.ZERO);
 
     @AfterEach
     void checkThatNoPinLeaks() {
@@ -108,7 +108,8 @@ class LogCutResolverTest {
         resolver.resolveReference(resolver.formatToken(cut)).close();
         try (LogCutResolver other = new LogCutResolver(
                 "other", createCatalogStore(), createPinRegistry(), log, () -> now, RETENTION, Duration.ZERO)) {
-            assertThatThrownBy(() -> other.resolveReference(resolver.formatToken(cut)).close())
+            assertThatThrownBy(() ->
+                            other.resolveReference(resolver.formatToken(cut)).close())
                     .hasFieldOrPropertyWithValue("state", SqlState.INVALID_PARAMETER_VALUE)
                     .hasMessageContaining("another cluster");
         }

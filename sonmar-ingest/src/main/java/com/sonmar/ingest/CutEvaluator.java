@@ -80,7 +80,8 @@ final class CutEvaluator implements AutoCloseable {
     }
 
     EvaluationContext getEvaluationContext() {
-        return new EvaluationContext(getCut().timestampMicros(), timeZone, context.cuts().formatToken(getCut()));
+        return new EvaluationContext(
+                getCut().timestampMicros(), timeZone, context.cuts().formatToken(getCut()));
     }
 
     void runPlan(PlanNode plan, Consumer<Batch> consumer) {

@@ -52,7 +52,12 @@ public final class LogNode implements RoleService {
                 readExecutor,
                 memberAddresses,
                 context.meterRegistry());
-        server = new LogServer(environment, context.self(), context.metadata().getClusterInfo(), context.metadata().readMinPositions(), context.settings());
+        server = new LogServer(
+                environment,
+                context.self(),
+                context.metadata().getClusterInfo(),
+                context.metadata().readMinPositions(),
+                context.settings());
     }
 
     /** Replays the write-ahead log and starts serving. */

@@ -66,7 +66,12 @@ public final class LogServer {
     private boolean isStopped;
 
     /** Replays the write-ahead log, blocking. No shard opens below its position in {@code minPositions}. */
-    public LogServer(ServerEnvironment environment, Member member, ClusterInfo cluster, List<Long> minPositions, Settings settings)
+    public LogServer(
+            ServerEnvironment environment,
+            Member member,
+            ClusterInfo cluster,
+            List<Long> minPositions,
+            Settings settings)
             throws IOException {
         this.environment = environment;
         shardCount = cluster.shardCount();

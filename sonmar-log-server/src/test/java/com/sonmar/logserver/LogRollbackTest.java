@@ -88,8 +88,8 @@ class LogRollbackTest {
         NODE_NAMES.forEach(cluster::stopNode);
         await().atMost(TIMEOUT).until(() -> {
             int version = readRecord().version();
-            ShardRecord rolledBack = new ShardRecord(
-                    0, version + 1, 0, old.sealedEpochs(), old.epoch(), null, List.of(), old.keys());
+            ShardRecord rolledBack =
+                    new ShardRecord(0, version + 1, 0, old.sealedEpochs(), old.epoch(), null, List.of(), old.keys());
             return Futures.getResult(context.metadata().getEpochStore().compareAndSet(0, version, rolledBack.encode()));
         });
 
@@ -97,7 +97,9 @@ class LogRollbackTest {
     }
 
     private List<Node> startNodes() {
-        return NODE_NAMES.stream().map(name -> cluster.startNode(name, Role.LOG, LogNode::start)).toList();
+        return NODE_NAMES.stream()
+                .map(name -> cluster.startNode(name, Role.LOG, LogNode::start))
+                .toList();
     }
 
     private VersionedBytes readRecord() {

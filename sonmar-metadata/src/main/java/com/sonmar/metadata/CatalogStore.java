@@ -1,11 +1,11 @@
 package com.sonmar.metadata;
 
-import java.util.function.Predicate;
 import com.sonmar.common.schema.TableDefinition;
 import java.time.Instant;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**

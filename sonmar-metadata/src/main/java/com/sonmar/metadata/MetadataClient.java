@@ -1,7 +1,7 @@
 package com.sonmar.metadata;
 
-import java.util.List;
 import java.time.InstantSource;
+import java.util.List;
 
 /** A process's access to the cluster's metadata. */
 public interface MetadataClient {

@@ -144,7 +144,8 @@ final class TableTask implements AutoCloseable {
 
     /** Returns whether the task was started with the options of {@code table}, and with its name, which labels the lag. */
     boolean hasOptionsOf(TableEntry table) {
-        return options.equals(table.definition().options()) && tableName.equals(table.definition().name());
+        return options.equals(table.definition().options())
+                && tableName.equals(table.definition().name());
     }
 
     boolean isRunning() {
@@ -285,7 +286,8 @@ final class TableTask implements AutoCloseable {
         boolean isBehind = IntStream.range(0, positions.size())
                 .anyMatch(shard -> change.end().positions().get(shard) < positions.get(shard));
         context.metadata().raiseMinPositions(change.end().positions());
-        if (tryCommit(head, !isBehind && target.time() instanceof Instant time ? change.withCoveredTime(time) : change).isEmpty()) {
+        if (tryCommit(head, !isBehind && target.time() instanceof Instant time ? change.withCoveredTime(time) : change)
+                .isEmpty()) {
             return RoundResult.BEHIND;
         }
 

@@ -1,7 +1,5 @@
 package com.sonmar.tiering;
 
-import com.sonmar.metadata.CatalogEdit;
-import java.util.concurrent.Callable;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -23,6 +21,7 @@ import com.sonmar.log.ReadRequest;
 import com.sonmar.log.ReadResult;
 import com.sonmar.log.entry.BucketRouter;
 import com.sonmar.metadata.ArchivePointer;
+import com.sonmar.metadata.CatalogEdit;
 import com.sonmar.metadata.LatestPins;
 import com.sonmar.metadata.Pin;
 import com.sonmar.metadata.TableEntry;
@@ -38,6 +37,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
@@ -278,8 +278,10 @@ class TieringNodeTest {
                 .toList();
         await().atMost(TIMEOUT).until(listTableTags, List.of(table.name())::equals);
 
-        fixture.metadata.getCatalogStore().editCatalog(catalog -> List.of(CatalogEdit.forTable(
-                catalog.getTable(table.id()).withDefinition(table.withIdentity(table.id(), "renamed")))));
+        fixture.metadata
+                .getCatalogStore()
+                .editCatalog(catalog -> List.of(CatalogEdit.forTable(
+                        catalog.getTable(table.id()).withDefinition(table.withIdentity(table.id(), "renamed")))));
 
         await().atMost(TIMEOUT).until(listTableTags, List.of("renamed")::equals);
     }

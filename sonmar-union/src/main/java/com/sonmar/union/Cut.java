@@ -1,14 +1,14 @@
 package com.sonmar.union;
 
-import java.nio.charset.StandardCharsets;
-import com.google.common.hash.Hashing;
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.hash.Hashing;
 import com.sonmar.common.codec.Checksums;
 import com.sonmar.common.codec.Varints;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.CatalogObject.SavedCut;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
@@ -35,7 +35,11 @@ public record Cut(long catalogVersion, List<Long> positions, long timestampMicro
 
     /** Returns what follows {@link #toToken} in the tokens that the cluster with {@code clusterId} issues. */
     public static String createClusterSuffix(String clusterId) {
-        return "." + Hashing.sha256().hashString(clusterId, StandardCharsets.UTF_8).toString().substring(0, 8);
+        return "."
+                + Hashing.sha256()
+                        .hashString(clusterId, StandardCharsets.UTF_8)
+                        .toString()
+                        .substring(0, 8);
     }
 
     /** Returns the token's {@link #createClusterSuffix suffix}, or an empty string if it names no cluster. */
@@ -48,7 +52,10 @@ public record Cut(long catalogVersion, List<Long> positions, long timestampMicro
     public static Cut parseToken(String token) {
         try {
             checkArgument(token.startsWith(TOKEN_PREFIX));
-            byte[] bytes = Base64.getUrlDecoder().decode(token.substring(TOKEN_PREFIX.length(), token.length() - getClusterSuffix(token).length()));
+            byte[] bytes = Base64.getUrlDecoder()
+                    .decode(token.substring(
+                            TOKEN_PREFIX.length(),
+                            token.length() - getClusterSuffix(token).length()));
             int length = bytes.length - Integer.BYTES;
             checkArgument(
                     length > 0 && ByteBuffer.wrap(bytes).getInt(length) == Checksums.computeCrc32c(bytes, 0, length));

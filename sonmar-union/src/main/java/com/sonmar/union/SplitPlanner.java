@@ -1,6 +1,5 @@
 package com.sonmar.union;
 
-import java.util.stream.IntStream;
 import com.sonmar.archive.Archive;
 import com.sonmar.archive.ArchiveFile;
 import com.sonmar.archive.ArchiveSnapshot;
@@ -15,6 +14,7 @@ import com.sonmar.metadata.TableEntry;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** The union read: a table at a cut is its snapshot's files plus, in each shard, the log from that snapshot's coverage to the cut. */
 public final class SplitPlanner {

@@ -51,7 +51,10 @@ public record StorageTables(MetadataClient metadata, RpcClient rpc, Archive arch
                         DataType.TIMESTAMPTZ,
                         cut -> Instant.EPOCH.plus(cut.timestampMicros(), ChronoUnit.MICROS))
                 .addColumn("catalog_version", DataType.BIGINT, CatalogObject.SavedCut::catalogVersion)
-                .addColumn("token", DataType.TEXT, cut -> coordinator.getCutResolver().formatToken(Cut.of(cut))));
+                .addColumn(
+                        "token",
+                        DataType.TEXT,
+                        cut -> coordinator.getCutResolver().formatToken(Cut.of(cut))));
         tables.register(new SystemTable<>(
                         "sonmar.tables",
                         context ->

@@ -1,7 +1,5 @@
 package com.sonmar.logserver.replication;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import com.sonmar.log.protocol.Replica;
 import com.sonmar.log.protocol.ShardRecord;
 import java.time.Duration;
@@ -11,6 +9,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Seals an epoch under this node's claim, by polling the nodes with fence requests.
@@ -114,7 +114,9 @@ final class Recovery {
                 LOGGER.error(
                         "shard {} stays closed: its replicas end at position {}, but the archive covers it up to {}."
                                 + " Start the log nodes with their current disks, or run `sonmar restore`",
-                        record.shard(), targetEnd, minPosition);
+                        record.shard(),
+                        targetEnd,
+                        minPosition);
             }
             hasReportedLoss = true;
             return;

@@ -1,6 +1,5 @@
 package com.sonmar.logserver.replication;
 
-import java.util.List;
 import com.sonmar.log.protocol.Replica;
 import com.sonmar.log.protocol.ShardDirectory;
 import com.sonmar.log.runtime.EventLoop;
@@ -8,6 +7,7 @@ import com.sonmar.logserver.storage.EntryStore;
 import com.sonmar.logserver.wal.WriteAheadLog;
 import com.sonmar.rpc.RpcClient;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.util.List;
 import java.util.concurrent.Executor;
 
 /**

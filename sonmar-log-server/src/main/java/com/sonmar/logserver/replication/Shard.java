@@ -1,6 +1,5 @@
 package com.sonmar.logserver.replication;
 
-import com.sonmar.log.protocol.Epoch;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -8,6 +7,7 @@ import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.log.protocol.ClientProtocol;
 import com.sonmar.log.protocol.EntryCodec;
+import com.sonmar.log.protocol.Epoch;
 import com.sonmar.log.protocol.Replica;
 import com.sonmar.log.protocol.ShardRecord;
 import com.sonmar.logserver.storage.EpochLog;
@@ -105,12 +105,18 @@ public final class Shard {
         checkState(
                 epoch.number() >= lastEpoch,
                 "the metadata is older than the log: it has epoch %s of shard %s, but this node has epoch %s",
-                epoch.number(), newRecord.shard(), lastEpoch);
-        long acknowledgedEnd = leader == null ? formerCommittedEnd : leader.getCommits().getCommittedEnd();
+                epoch.number(),
+                newRecord.shard(),
+                lastEpoch);
+        long acknowledgedEnd =
+                leader == null ? formerCommittedEnd : leader.getCommits().getCommittedEnd();
         checkState(
                 epoch.number() == record.epoch().number() || epoch.startPosition() >= acknowledgedEnd,
                 "epoch %s of shard %s starts at position %s, but this node has acknowledged entries up to %s",
-                epoch.number(), newRecord.shard(), epoch.startPosition(), acknowledgedEnd);
+                epoch.number(),
+                newRecord.shard(),
+                epoch.startPosition(),
+                acknowledgedEnd);
     }
 
     /** Ends this node's leadership and recovery. */

@@ -1,8 +1,7 @@
 package com.sonmar.metadata.zookeeper;
 
-import com.sonmar.common.error.SqlState;
-import java.util.LongSummaryStatistics;
 import com.sonmar.common.concurrent.Futures;
+import com.sonmar.common.error.SqlState;
 import com.sonmar.rpc.NodeAddress;
 import com.sonmar.rpc.RpcClient;
 import com.sonmar.rpc.RpcMethod;
@@ -10,6 +9,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -93,9 +93,10 @@ final class ClusterClock implements InstantSource {
     void pollServers() {
         for (int attempt = 0; attempt < (isConfirmed ? MAX_ATTEMPT_COUNT : MAX_UNCONFIRMED_ATTEMPT_COUNT); attempt++) {
             Duration maxRoundTrip = MAX_ROUND_TRIP.multipliedBy(isConfirmed ? 1 : 1 << attempt);
-            List<OptionalLong> offsets = servers.stream().map(server -> measureOffset(server, maxRoundTrip)).toList().stream()
-                    .map(Futures::getResult)
-                    .toList();
+            List<OptionalLong> offsets =
+                    servers.stream().map(server -> measureOffset(server, maxRoundTrip)).toList().stream()
+                            .map(Futures::getResult)
+                            .toList();
             if (isDecisive(offsets.stream().flatMapToLong(OptionalLong::stream).summaryStatistics())) {
                 offsetMillis = offsets.stream()
                         .mapToLong(offset -> offset.orElse(offsetMillis))
@@ -116,15 +117,13 @@ final class ClusterClock implements InstantSource {
 
     private CompletableFuture<OptionalLong> measureOffset(NodeAddress server, Duration maxRoundTrip) {
         long startMillis = getMonotonicMillis();
-        return rpcClient
-                .call(server, GET_TIME, new TimeRequest(), maxRoundTrip)
-                .handle((serverMillis, failure) -> {
-                    // A pause of this process can delay the reply past its timeout.
-                    long roundTripMillis = getMonotonicMillis() - startMillis;
-                    return failure == null && roundTripMillis <= maxRoundTrip.toMillis()
-                            ? OptionalLong.of(serverMillis - startMillis - roundTripMillis / 2)
-                            : OptionalLong.empty();
-                });
+        return rpcClient.call(server, GET_TIME, new TimeRequest(), maxRoundTrip).handle((serverMillis, failure) -> {
+            // A pause of this process can delay the reply past its timeout.
+            long roundTripMillis = getMonotonicMillis() - startMillis;
+            return failure == null && roundTripMillis <= maxRoundTrip.toMillis()
+                    ? OptionalLong.of(serverMillis - startMillis - roundTripMillis / 2)
+                    : OptionalLong.empty();
+        });
     }
 
     private static long getMonotonicMillis() {

@@ -150,7 +150,10 @@ final class EmbeddedPeer implements AutoCloseable {
 
     boolean isServing() {
         ZooKeeperServer server = peer.getActiveServer();
-        return divergence == null && server != null && server.isRunning() && peer.getZabState() == QuorumPeer.ZabState.BROADCAST;
+        return divergence == null
+                && server != null
+                && server.isRunning()
+                && peer.getZabState() == QuorumPeer.ZabState.BROADCAST;
     }
 
     @Override

@@ -1,8 +1,8 @@
 package com.sonmar.metadata.zookeeper;
 
-import java.nio.channels.FileChannel;
 import java.io.File;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.PurgeTxnLog;

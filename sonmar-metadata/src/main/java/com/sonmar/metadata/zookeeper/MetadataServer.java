@@ -208,7 +208,8 @@ public final class MetadataServer implements AutoCloseable {
         try {
             long epoch = current.getEpoch();
             State state = epoch == 0 && !hasDatabase ? State.NON_VOTING : State.ELECTING;
-            return new PeerStatus(current.isServing() ? State.SERVING : state, epoch, diskStatus.zxid(), current.getEnsembleId());
+            return new PeerStatus(
+                    current.isServing() ? State.SERVING : state, epoch, diskStatus.zxid(), current.getEnsembleId());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -244,7 +245,8 @@ public final class MetadataServer implements AutoCloseable {
             long ensembleId = diskStatus.ensembleId();
             if (ensembleId != PeerStatus.NO_ENSEMBLE
                     && statuses.stream()
-                            .noneMatch(status -> status.state() == State.SERVING && status.ensembleId() == ensembleId)) {
+                            .noneMatch(
+                                    status -> status.state() == State.SERVING && status.ensembleId() == ensembleId)) {
                 LOG.error(
                         "This server's database is of another cluster, or from before a restore. It is now in {}",
                         disk.moveForeignDatabase());

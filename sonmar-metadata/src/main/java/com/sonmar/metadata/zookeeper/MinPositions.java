@@ -26,7 +26,8 @@ record MinPositions(List<Long> positions) {
         }
         Stat stat = new Stat();
         List<Long> stored = readStoredPositions(zooKeeper, stat);
-        List<Long> raised = Streams.zip(stored.stream(), committedEnds.stream(), Long::max).toList();
+        List<Long> raised =
+                Streams.zip(stored.stream(), committedEnds.stream(), Long::max).toList();
         if (!raised.equals(stored)) {
             zooKeeper.setData(Znodes.MIN_POSITIONS, Znodes.encode(new MinPositions(raised)), stat.getVersion());
         }

@@ -1,7 +1,7 @@
 package com.sonmar.metadata.zookeeper;
 
-import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.DataNode;
+import org.apache.zookeeper.server.DataTree;
 
 /**
  * What a metadata server tells the others, for {@link RestartGuard}.

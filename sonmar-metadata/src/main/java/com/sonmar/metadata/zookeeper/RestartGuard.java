@@ -1,7 +1,7 @@
 package com.sonmar.metadata.zookeeper;
 
-import java.util.Collections;
 import com.sonmar.metadata.zookeeper.PeerStatus.State;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;

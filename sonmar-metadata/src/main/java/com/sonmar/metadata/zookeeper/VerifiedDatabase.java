@@ -1,8 +1,8 @@
 package com.sonmar.metadata.zookeeper;
 
-import java.util.function.Consumer;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.function.Consumer;
 import org.apache.jute.InputArchive;
 import org.apache.jute.Record;
 import org.apache.zookeeper.server.DataTree;

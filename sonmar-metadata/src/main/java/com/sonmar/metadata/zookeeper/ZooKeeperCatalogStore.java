@@ -1,6 +1,5 @@
 package com.sonmar.metadata.zookeeper;
 
-import java.util.function.Predicate;
 import com.google.common.collect.Iterables;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.schema.CatalogObject.IdleGroup;
@@ -32,6 +31,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.apache.zookeeper.Op;
 import org.jspecify.annotations.Nullable;
 
@@ -118,8 +118,7 @@ final class ZooKeeperCatalogStore implements CatalogStore {
         Function<Catalog, List<CatalogEdit>> createEdits = catalog -> {
             TableEntry entry = catalog.findTable(tableId)
                     .orElseThrow(() -> new RefusedException(CommitOutcome.Reason.TABLE_DROPPED));
-            if (!Objects.equals(entry.archive(), expectedPointer)
-                    || !precondition.test(entry)) {
+            if (!Objects.equals(entry.archive(), expectedPointer) || !precondition.test(entry)) {
                 throw new RefusedException(CommitOutcome.Reason.POINTER_CHANGED);
             }
             return List.of(CatalogEdit.forTable(entry.withArchive(newPointer)));
@@ -144,7 +143,8 @@ final class ZooKeeperCatalogStore implements CatalogStore {
 
     @Override
     public Catalog advanceIdleTables(List<TableEntry> tables, List<Long> positions, Instant time) {
-        session.runUpdate("raise the shards' minimum positions", zooKeeper -> MinPositions.raisePositions(zooKeeper, positions));
+        session.runUpdate(
+                "raise the shards' minimum positions", zooKeeper -> MinPositions.raisePositions(zooKeeper, positions));
         Function<Catalog, List<CatalogEdit>> createEdits = catalog -> {
             Map<Long, Long> snapshotIds = new HashMap<>();
             for (TableEntry table : tables) {

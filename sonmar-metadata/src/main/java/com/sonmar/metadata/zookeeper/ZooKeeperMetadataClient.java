@@ -144,13 +144,15 @@ public final class ZooKeeperMetadataClient implements MetadataClient, AutoClosea
     public List<Long> readMinPositions() {
         return session.run(
                 "read the shards' minimum positions",
-                zooKeeper -> MinPositions.readPositions(zooKeeper, getClusterInfo().startPositions()));
+                zooKeeper ->
+                        MinPositions.readPositions(zooKeeper, getClusterInfo().startPositions()));
     }
 
     @Override
     public void raiseMinPositions(List<Long> committedEnds) {
         session.runUpdate(
-                "raise the shards' minimum positions", zooKeeper -> MinPositions.raisePositions(zooKeeper, committedEnds));
+                "raise the shards' minimum positions",
+                zooKeeper -> MinPositions.raisePositions(zooKeeper, committedEnds));
     }
 
     @Override

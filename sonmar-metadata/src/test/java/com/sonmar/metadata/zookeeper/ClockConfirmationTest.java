@@ -31,7 +31,8 @@ class ClockConfirmationTest {
                 public <Q, R> CompletableFuture<R> call(
                         NodeAddress address, RpcMethod<Q, R> method, Q request, Duration timeout) {
                     return clocksByHost.get(address.host()) instanceof InstantSource source
-                            ? CompletableFuture.completedFuture(method.replyType().cast(source.millis()))
+                            ? CompletableFuture.completedFuture(
+                                    method.replyType().cast(source.millis()))
                             : CompletableFuture.failedFuture(new IOException("the server is down"));
                 }
             },
@@ -68,6 +69,7 @@ class ClockConfirmationTest {
 
     private void assertTimeIsCorrectAfterPoll() {
         clock.pollServers();
-        assertThat(Duration.between(clock.getConfirmedTime(), Instant.now()).toHours()).isZero();
+        assertThat(Duration.between(clock.getConfirmedTime(), Instant.now()).toHours())
+                .isZero();
     }
 }

@@ -65,7 +65,8 @@ class EnsembleDivergenceTest {
         try (TestEnsemble ensemble = new TestEnsemble(directory, 3)) {
             ensemble.startAllServers();
             createTable(ensemble, "first");
-            // Each start begins a log file. Server 2 always starts last, so it never leads, which would write a snapshot.
+            // Each start begins a log file. Server 2 always starts last, so it never leads, which would write a
+            // snapshot.
             stopServers(ensemble, 2);
             ensemble.startAllServers();
             createTable(ensemble, "second");
@@ -116,7 +117,9 @@ class EnsembleDivergenceTest {
 
     private static List<File> listLogFiles(Path dataDirectory) {
         return Util.sortDataDir(
-                dataDirectory.resolve("version-2").toFile().listFiles((_, name) -> name.startsWith("log.")), "log", true);
+                dataDirectory.resolve("version-2").toFile().listFiles((_, name) -> name.startsWith("log.")),
+                "log",
+                true);
     }
 
     private static void createTable(TestEnsemble ensemble, String name) {
@@ -134,12 +137,14 @@ class EnsembleDivergenceTest {
     /** Returns the first answer of the server at {@code index}. Creating the session is a write, so it has caught up. */
     private static List<String> listCatalogVersions(TestEnsemble ensemble, int index) {
         String connectString = new Ensemble(List.of(ensemble.getAddress(index))).getConnectString();
-        return await().atMost(TIMEOUT).ignoreExceptions().until(
-                () -> {
-                    try (ZooKeeper zooKeeper = new ZooKeeper(connectString, 30_000, _ -> {})) {
-                        return zooKeeper.getChildren(Znodes.CATALOG, false);
-                    }
-                },
-                _ -> true);
+        return await().atMost(TIMEOUT)
+                .ignoreExceptions()
+                .until(
+                        () -> {
+                            try (ZooKeeper zooKeeper = new ZooKeeper(connectString, 30_000, _ -> {})) {
+                                return zooKeeper.getChildren(Znodes.CATALOG, false);
+                            }
+                        },
+                        _ -> true);
     }
 }

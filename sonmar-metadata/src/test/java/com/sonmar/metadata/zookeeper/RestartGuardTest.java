@@ -59,7 +59,8 @@ class RestartGuardTest {
         PeerStatus current = new PeerStatus(State.WAITING, 1, 10, 2000);
         assertThat(decideForWaiting(foreign, current, current)).containsExactly(WAIT, START, START);
         assertThat(decideForWaiting(foreign, current, EMPTY)).startsWith(WAIT, WAIT);
-        assertThat(decideForWaiting(new PeerStatus(State.ELECTING, 5, 90, 1000), current, current)).containsOnly(WAIT);
+        assertThat(decideForWaiting(new PeerStatus(State.ELECTING, 5, 90, 1000), current, current))
+                .containsOnly(WAIT);
     }
 
     private static List<Decision> decideForWaiting(PeerStatus... statuses) {

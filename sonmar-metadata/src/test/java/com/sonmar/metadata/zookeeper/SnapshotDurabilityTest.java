@@ -20,7 +20,8 @@ class SnapshotDurabilityTest {
         FailStopStorage storage = new FailStopStorage(directory.toFile());
         Path recordingFile = directory.resolve("recording.jfr");
         try (Recording recording = new Recording()) {
-            Path snapshot = storage.save(new DataTree(), new ConcurrentHashMap<>(), false).toPath();
+            Path snapshot = storage.save(new DataTree(), new ConcurrentHashMap<>(), false)
+                    .toPath();
             Path link = Files.createLink(directory.resolve("link"), snapshot);
             recording.enable("jdk.FileForce").withThreshold(Duration.ZERO);
             recording.start();

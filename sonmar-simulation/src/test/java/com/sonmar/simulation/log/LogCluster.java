@@ -1,6 +1,5 @@
 package com.sonmar.simulation.log;
 
-import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sonmar.common.settings.Settings;
@@ -28,6 +27,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
@@ -158,7 +158,12 @@ public final class LogCluster {
                     meters);
             Member member = new Member(name, Role.LOG, scheduler.random.nextLong(), zone, address, address);
             try {
-                server = new LogServer(environment, member, new ClusterInfo("simulation", shardCount), Collections.nCopies(shardCount, 0L), SETTINGS);
+                server = new LogServer(
+                        environment,
+                        member,
+                        new ClusterInfo("simulation", shardCount),
+                        Collections.nCopies(shardCount, 0L),
+                        SETTINGS);
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
