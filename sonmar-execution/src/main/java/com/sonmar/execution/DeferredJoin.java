@@ -4,6 +4,7 @@ import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BatchStream;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.collect.Transforms;
+import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Representation;
 import com.sonmar.execution.aggregate.AggregateFunction;
@@ -87,7 +88,7 @@ final class DeferredJoin {
         DeferredJoin join = new DeferredJoin(branch, output);
         return join.isSeparable()
                 ? runner.readView(new Pipeline(branch.source(), join.viewSteps, List.of(), List.of()), join.planView())
-                        .map(states -> join.joinStates(states, runner))
+                        .flatMap(states -> join.tryJoinStates(states, runner))
                 : Optional.empty();
     }
 
@@ -169,6 +170,18 @@ final class DeferredJoin {
             }
         }
         return new FragmentOutput.PartialAggregate(viewKeys, Lists.concatenate(termSums, mergedCalls), null);
+    }
+
+    /** A coefficient is also evaluated for join keys whose rows a FILTER rejects. Only the ordinary plan can tell whether its error counts. */
+    private Optional<SpillingGroupTable> tryJoinStates(List<Batch> states, PipelineRunner runner) {
+        try {
+            return Optional.of(joinStates(states, runner));
+        } catch (SonmarException e) {
+            if (ApplyExecutor.isDataError(e)) {
+                return Optional.empty();
+            }
+            throw e;
+        }
     }
 
     private SpillingGroupTable joinStates(List<Batch> states, PipelineRunner runner) {

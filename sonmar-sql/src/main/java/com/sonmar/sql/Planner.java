@@ -17,6 +17,7 @@ import com.sonmar.sql.syntax.Shape;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Binds and optimizes statements, and caches the plans of queries, updates and deletes by {@link Shape}. It is
@@ -59,10 +60,19 @@ public final class Planner {
      * @param parameterTypes the types that the client declared; a missing or UNKNOWN one is inferred
      */
     public BoundStatement plan(Statement statement, TableLookup tables, List<DataType> parameterTypes) {
+        return plan(statement, tables, parameterTypes, null);
+    }
+
+    /** Plans a statement. With a {@code literalTimeZone}, its {@code timestamptz} literals are in that zone, and the plan is not cached. */
+    public BoundStatement plan(
+            Statement statement, TableLookup tables, List<DataType> parameterTypes, @Nullable String literalTimeZone) {
         try {
             return switch (statement) {
                 case Command command -> command;
-                case DataStatement data -> planData(data, tables, parameterTypes);
+                case DataStatement data ->
+                    literalTimeZone == null
+                            ? planData(data, tables, parameterTypes)
+                            : StatementBinder.bind(data, tables, parameterTypes, literalTimeZone);
             };
         } catch (StackOverflowError error) {
             // The limits on nesting bound each query level, but inlining adds the depths of several levels.

@@ -14,13 +14,15 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Defines views, and finds what they read. */
 public final class Views {
     private Views() {}
 
     /** Binds {@code sql} and returns it as a view with the ID 0. {@code columnNames} replace the first labels. */
-    public static View defineView(String name, List<String> columnNames, String sql, TableLookup tables) {
+    public static View defineView(
+            String name, List<String> columnNames, String sql, @Nullable String timeZone, TableLookup tables) {
         RecordingLookup lookup = new RecordingLookup(tables);
         List<BoundStatement.OutputColumn> outputs = planQuery(sql, lookup).columns();
         if (columnNames.size() > outputs.size()) {
@@ -39,7 +41,7 @@ public final class Views {
                     TypeOids.isCatalogString(output.type()) ? DataType.TEXT : output.type(),
                     true));
         }
-        return new View(0, name, sql, columns, lookup.getSources());
+        return new View(0, name, sql, columns, lookup.getSources(), timeZone);
     }
 
     /** Returns the plan of all columns of a view in {@code tables}. */

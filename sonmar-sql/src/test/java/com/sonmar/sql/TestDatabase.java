@@ -153,10 +153,17 @@ final class TestDatabase implements TableLookup {
                                 table.timeColumn()));
             }
             case SchemaCommand.CreateView create -> {
-                View view = Views.defineView(create.name(), create.columnNames(), create.sql(), this);
+                View view =
+                        Views.defineView(create.name(), create.columnNames(), create.sql(), create.timeZone(), this);
                 views.put(
                         view.name(),
-                        new View(allocateRelation(), view.name(), view.sql(), view.columns(), view.sources()));
+                        new View(
+                                allocateRelation(),
+                                view.name(),
+                                view.sql(),
+                                view.columns(),
+                                view.sources(),
+                                view.timeZone()));
             }
             case SchemaCommand.Drop drop ->
                 drop.names().forEach(drop.kind() == SchemaCommand.RelationKind.VIEW ? views::remove : tables::remove);

@@ -12,19 +12,26 @@ public sealed interface CatalogObject {
     long id();
 
     /**
-     * A view. Its text is bound through {@code sources}, so renaming or adding a column does not change its result.
+     * A view. Its text is bound through {@code sources}, so renaming or adding a column changes only the value of a whole row.
      *
      * @param sources the relation that each name in {@code sql} denoted when the view was defined; system relations are
      *     left out
+     * @param timeZone the zone of the text's {@code timestamptz} literals; null in a view of a version that did not record it
      */
-    record View(long id, String name, String sql, List<Column> columns, Map<String, Source> sources)
+    record View(
+            long id,
+            String name,
+            String sql,
+            List<Column> columns,
+            Map<String, Source> sources,
+            @Nullable String timeZone)
             implements CatalogObject {
         public View withIdentity(long newId, String newName) {
-            return new View(newId, newName, sql, columns, sources);
+            return new View(newId, newName, sql, columns, sources, timeZone);
         }
 
         public View withColumns(List<Column> newColumns) {
-            return new View(id, name, sql, newColumns, sources);
+            return new View(id, name, sql, newColumns, sources, timeZone);
         }
 
         public boolean dependsOn(long relationId) {

@@ -7,7 +7,6 @@ import com.sonmar.common.batch.BinarySearch;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.TypeKind;
-import com.sonmar.common.type.Value;
 import com.sonmar.functions.resolve.TypeCoercion;
 import com.sonmar.functions.scalar.ScalarFunction.Signature;
 import com.sonmar.functions.scalar.ScalarFunction.Trait;
@@ -16,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -51,33 +51,34 @@ final class ArrayEditFunctions {
                 null,
                 row -> Stream.concat(Stream.of(row.findObject(0)), streamElements(row, 1))
                         .toList());
-        define(
+        defineSearch(
                 registry.define("array_remove"),
                 arrayAndElement,
                 null,
-                skipNullArray(row -> streamElements(row, 0)
-                        .filter(element -> !isSought(element, row))
+                type -> skipNullArray(row -> streamElements(row, 0)
+                        .filter(element -> !isSought(type, element, row))
                         .toList()));
-        define(
+        defineSearch(
                 registry.define("array_replace"),
                 List.of(ParameterKind.ARRAY, ParameterKind.ELEMENT, ParameterKind.ELEMENT),
                 null,
-                skipNullArray(row -> streamElements(row, 0)
-                        .map(element -> isSought(element, row) ? row.findObject(2) : element)
+                type -> skipNullArray(row -> streamElements(row, 0)
+                        .map(element -> isSought(type, element, row) ? row.findObject(2) : element)
                         .toList()));
-        define(
+        defineSearch(
                 registry.define("array_position"),
                 arrayAndElement,
                 INTEGER,
-                skipNullArray(row -> findPositions(row).findFirst().orElse(null)));
-        define(
+                type -> skipNullArray(
+                        row -> findPositions(type, row).findFirst().orElse(null)));
+        defineSearch(
                 registry.define("array_positions"),
                 arrayAndElement,
                 DataType.ofArray(INTEGER),
-                skipNullArray(row -> findPositions(row).toList()));
+                type -> skipNullArray(row -> findPositions(type, row).toList()));
         registry.define("width_bucket")
                 .withTypeRule(acceptCompatible(arrayAndElement.reversed(), INTEGER))
-                .implementBoxed(ArrayEditFunctions::countThresholds);
+                .implement(site -> Kernels.mapRows(INTEGER, row -> countThresholds(site.getType(0), row)));
         registry.define("array slice")
                 .withTypeRule(ArrayFunctions.acceptArrayAnd(List.of(INTEGER, INTEGER), null))
                 .implementBoxed(row -> streamElements(row, 0)
@@ -98,10 +99,19 @@ final class ArrayEditFunctions {
             List<ParameterKind> parameters,
             @Nullable DataType resultType,
             Kernels.RowFunction function) {
+        defineSearch(definition, parameters, resultType, _ -> function);
+    }
+
+    /** {@code createFunction} receives the type of the first argument. */
+    private static void defineSearch(
+            FunctionRegistry.Definition definition,
+            List<ParameterKind> parameters,
+            @Nullable DataType resultType,
+            Function<DataType, Kernels.RowFunction> createFunction) {
         definition
                 .withTypeRule(acceptCompatible(parameters, resultType))
                 .withTraits(Trait.ACCEPTS_NULL, Trait.NEVER_FAILS)
-                .implementBoxed(function);
+                .implement(site -> Kernels.mapNullableRows(site.resultType(), createFunction.apply(site.getType(0))));
     }
 
     /** Returns the rule of arrays and elements of one common type. A null {@code resultType} means that of the arrays. */
@@ -138,18 +148,20 @@ final class ArrayEditFunctions {
     }
 
     /** Returns whether {@code element} is not distinct from the second argument. */
-    private static boolean isSought(@Nullable Object element, Row row) {
-        return Comparator.nullsLast(Value::compare).compare(element, row.findObject(1)) == 0;
+    private static boolean isSought(DataType type, @Nullable Object element, Row row) {
+        return Comparator.nullsLast((left, right) -> ComparisonFunctions.compareValues(type, left, right))
+                        .compare(element, row.findObject(1))
+                == 0;
     }
 
-    private static Stream<Long> findPositions(Row row) {
+    private static Stream<Long> findPositions(DataType type, Row row) {
         List<?> elements = row.getList(0);
         return IntStream.range(0, elements.size())
-                .filter(index -> isSought(elements.get(index), row))
+                .filter(index -> isSought(type, elements.get(index), row))
                 .mapToObj(index -> index + 1L);
     }
 
-    private static long countThresholds(Row row) {
+    private static long countThresholds(DataType type, Row row) {
         if (streamElements(row, 1).anyMatch(Objects::isNull)) {
             throw SqlState.NULL_VALUE_NOT_ALLOWED.toException("thresholds array must not contain NULLs");
         }
@@ -157,6 +169,8 @@ final class ArrayEditFunctions {
         return BinarySearch.findPartitionPoint(
                 0,
                 thresholds.size(),
-                index -> Value.compare(row.getObject(0), Objects.requireNonNull(thresholds.get(index))) >= 0);
+                index -> ComparisonFunctions.compareValues(
+                                type, row.getObject(0), Objects.requireNonNull(thresholds.get(index)))
+                        >= 0);
     }
 }

@@ -70,13 +70,22 @@ final class ArrayFunctions {
         }
         registry.define("@>")
                 .withTypeRule(ArrayFunctions::deriveSetOperator)
-                .implementBoxed(row -> row.getList(1).stream().allMatch(element -> contains(row.getList(0), element)));
+                .implement(site -> Kernels.mapRows(
+                        BOOLEAN,
+                        row -> row.getList(1).stream()
+                                .allMatch(element -> contains(site.getType(0), row.getList(0), element))));
         registry.define("<@")
                 .withTypeRule(ArrayFunctions::deriveSetOperator)
-                .implementBoxed(row -> row.getList(0).stream().allMatch(element -> contains(row.getList(1), element)));
+                .implement(site -> Kernels.mapRows(
+                        BOOLEAN,
+                        row -> row.getList(0).stream()
+                                .allMatch(element -> contains(site.getType(0), row.getList(1), element))));
         registry.define("&&")
                 .withTypeRule(ArrayFunctions::deriveSetOperator)
-                .implementBoxed(row -> row.getList(0).stream().anyMatch(element -> contains(row.getList(1), element)));
+                .implement(site -> Kernels.mapRows(
+                        BOOLEAN,
+                        row -> row.getList(0).stream()
+                                .anyMatch(element -> contains(site.getType(0), row.getList(1), element))));
         for (ComparisonOperator operator : ComparisonOperator.values()) {
             registry.define(operator.getSymbol() + " any")
                     .withTypeRule(ArrayFunctions::deriveQuantified)
@@ -209,9 +218,11 @@ final class ArrayFunctions {
         return new Signature(List.of(common, DataType.ofArray(common)), BOOLEAN);
     }
 
-    private static boolean contains(List<?> elements, @Nullable Object value) {
+    private static boolean contains(DataType arrayType, List<?> elements, @Nullable Object value) {
         return value != null
-                && elements.stream().anyMatch(element -> element != null && Value.compare(element, value) == 0);
+                && elements.stream()
+                        .anyMatch(element ->
+                                element != null && ComparisonFunctions.compareValues(arrayType, element, value) == 0);
     }
 
     private static @Nullable Boolean testAny(ComparisonOperator operator, Row row) {

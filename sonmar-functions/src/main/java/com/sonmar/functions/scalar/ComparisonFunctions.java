@@ -185,7 +185,8 @@ final class ComparisonFunctions {
         return new LongVector(results, Kernels.combineNulls(arguments, count), count);
     }
 
-    private static int compareValues(DataType type, Object left, Object right) {
+    /** Compares non-null values of {@code type}, or non-null elements if that is an array type. */
+    static int compareValues(DataType type, Object left, Object right) {
         return JsonbSortKey.findKeyType(type) == null
                 ? Value.compare(left, right)
                 : Value.compare(encodeJsonb(left), encodeJsonb(right));

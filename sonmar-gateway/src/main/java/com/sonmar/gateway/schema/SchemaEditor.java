@@ -80,7 +80,8 @@ record SchemaEditor(CatalogDraft draft, Supplier<List<Long>> endPositions, Consu
     }
 
     private void createView(SchemaCommand.CreateView create) {
-        View view = Views.defineView(create.name(), create.columnNames(), create.sql(), draft.getLookup());
+        View view = Views.defineView(
+                create.name(), create.columnNames(), create.sql(), create.timeZone(), draft.getLookup());
         long id = draft.getNextVersion();
         if (create.orReplace() && draft.getCatalog().hasRelation(create.name())) {
             NamedRelation old = getRelation(create.name(), RelationKind.VIEW);

@@ -26,6 +26,7 @@ import com.sonmar.sql.statement.TableLookup;
 import com.sonmar.sql.syntax.SqlException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +40,10 @@ final class PlannedStatement implements SessionStatement {
     private List<DataType> parameterTypes = List.of();
     private @Nullable CachedPlan cachedPlan;
 
-    private record CachedPlan(Catalog catalog, BoundStatement bound) {}
+    /** The session's zone when the statement was prepared, which its {@code timestamptz} literals keep. */
+    private @Nullable String preparedTimeZone;
+
+    private record CachedPlan(Catalog catalog, @Nullable String literalTimeZone, BoundStatement bound) {}
 
     PlannedStatement(GatewaySession session, DataStatement statement, String sql) {
         this.session = session;
@@ -61,6 +65,7 @@ final class PlannedStatement implements SessionStatement {
     public Description describe(List<DataType> declaredTypes) {
         session.checkNotFailed();
         parameterTypes = declaredTypes;
+        preparedTimeZone = session.getTimeZone();
         cachedPlan = null;
         SessionCuts cuts = session.getCuts();
         try (Lease lease =
@@ -211,12 +216,17 @@ final class PlannedStatement implements SessionStatement {
 
     private BoundStatement planStatement(PinnedCut cut) {
         Catalog catalog = createContext(cut).catalog();
-        if (cachedPlan == null || !cachedPlan.catalog().equals(catalog)) {
+        String literalTimeZone = session.getTimeZone().equals(preparedTimeZone) ? null : preparedTimeZone;
+        if (cachedPlan == null
+                || !cachedPlan.catalog().equals(catalog)
+                || !Objects.equals(cachedPlan.literalTimeZone(), literalTimeZone)) {
             TableLookup tables =
                     new CatalogLookup(catalog, session.getServices().systemTables());
             try {
                 cachedPlan = new CachedPlan(
-                        catalog, session.getServices().planner().plan(statement, tables, parameterTypes));
+                        catalog,
+                        literalTimeZone,
+                        session.getServices().planner().plan(statement, tables, parameterTypes, literalTimeZone));
             } catch (SqlException e) {
                 throw new PositionedException(e, e.getPosition(sql));
             }

@@ -26,7 +26,13 @@ record SchemaStatements(GatewaySession session) {
         Transaction transaction = startStatement(command.getTag());
         transaction
                 .getSchemaChanges()
-                .addCommand(command, session.getCuts().getSharedCut(), transaction::hasWrites, this::sendNotice);
+                .addCommand(
+                        command instanceof SchemaCommand.CreateView view
+                                ? view.withTimeZone(session.getTimeZone())
+                                : command,
+                        session.getCuts().getSharedCut(),
+                        transaction::hasWrites,
+                        this::sendNotice);
         finishStatement();
     }
 

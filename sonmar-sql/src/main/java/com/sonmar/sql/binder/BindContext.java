@@ -14,6 +14,7 @@ import com.sonmar.sql.syntax.ExpressionNode.Literal;
 import com.sonmar.sql.syntax.FromItem.TableReference;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** The state that all binders of one statement share. */
 final class BindContext {
@@ -33,11 +34,21 @@ final class BindContext {
     private int copiedNodeCount;
 
     BindContext(DataStatement statement, TableLookup tables, List<DataType> parameterTypes) {
+        this(statement, tables, parameterTypes, null);
+    }
+
+    /** With a {@code literalTimeZone}, literals are bound as constants, since their values depend on it. */
+    BindContext(
+            DataStatement statement,
+            TableLookup tables,
+            List<DataType> parameterTypes,
+            @Nullable String literalTimeZone) {
         namedRelations = new NamedRelations(tables);
         parameters = new ParameterTable(parameterTypes, statement.parameterCount());
-        hasShape = statement.shape() != null;
+        hasShape = statement.shape() != null && literalTimeZone == null;
 
         coercions = new Coercions(parameters, sqlFunctions);
+        coercions.replaceLiteralTimeZone(literalTimeZone);
     }
 
     NamedRelations getNamedRelations() {

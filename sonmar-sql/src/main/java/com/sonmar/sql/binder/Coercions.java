@@ -1,5 +1,6 @@
 package com.sonmar.sql.binder;
 
+import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.Column;
 import com.sonmar.common.type.DataType;
@@ -9,14 +10,17 @@ import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expression.CastContext;
 import com.sonmar.functions.expression.Expression.Constant;
 import com.sonmar.functions.expression.Expressions;
+import com.sonmar.functions.format.TextFormat;
 import com.sonmar.functions.format.TypeOids;
 import com.sonmar.functions.resolve.FunctionResolver;
 import com.sonmar.functions.resolve.ResolvedFunction;
 import com.sonmar.functions.resolve.TypeCoercion;
 import com.sonmar.sql.syntax.SqlException;
 import java.util.List;
+import java.util.Objects;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Applies the function module's typing rules, and infers the types of parameters on the way. */
 final class Coercions {
@@ -29,9 +33,20 @@ final class Coercions {
 
     private final SqlFunctions sqlFunctions;
 
+    /** The zone of {@code timestamptz} literals, or null if it is that of the execution. */
+    private @Nullable String literalTimeZone;
+
     Coercions(ParameterTable parameters, SqlFunctions sqlFunctions) {
         this.sqlFunctions = sqlFunctions;
         this.parameters = parameters;
+    }
+
+    /** Sets {@link #literalTimeZone}, and returns its previous value. */
+    @Nullable
+    String replaceLiteralTimeZone(@Nullable String timeZone) {
+        String previous = literalTimeZone;
+        literalTimeZone = timeZone;
+        return previous;
     }
 
     static List<DataType> getTypes(List<Expression> expressions) {
@@ -142,7 +157,24 @@ final class Coercions {
         if (source.kind().isOidAlias() && isString(target)) {
             return sqlFunctions.inlineCall(source + "out", List.of(operand));
         }
-        return parameters.inferType(operand, target);
+        return parameters.inferType(convertZonedLiteral(operand, target), target);
+    }
+
+    private Expression convertZonedLiteral(Expression operand, DataType target) {
+        if (literalTimeZone == null
+                || Objects.requireNonNullElse(target.elementType(), target).kind() != TypeKind.TIMESTAMPTZ
+                || operand.type().kind() != TypeKind.UNKNOWN
+                || !(operand instanceof Constant(Value literal))
+                || literal.object() == null) {
+            return operand;
+        }
+        try {
+            return new Constant(new TextFormat(literalTimeZone)
+                    .parse(target, literal.object().toString()));
+        } catch (SonmarException e) {
+            // The execution resolves a word such as "now", and reports an invalid literal.
+            return operand;
+        }
     }
 
     private static boolean isString(DataType type) {

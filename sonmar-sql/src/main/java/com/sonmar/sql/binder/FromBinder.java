@@ -1,5 +1,6 @@
 package com.sonmar.sql.binder;
 
+import com.google.common.collect.Streams;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.HiddenColumn;
@@ -90,19 +91,25 @@ final class FromBinder {
         return result;
     }
 
-    /** Scans the table's columns and then the hidden ones. */
+    /** Scans the table's columns, the hidden ones, and then those that were added after the enclosing view was defined. */
     Source bindScan(TableDefinition table, @Nullable Alias alias) {
         int columnCount = table.columns().size();
-        List<Integer> indexes = Stream.concat(
-                        IntStream.range(0, columnCount).boxed(),
-                        Stream.of(HiddenColumn.BUCKET, HiddenColumn.OFFSET).map(HiddenColumn::getIndex))
+        TableDefinition storedTable = context.getNamedRelations().getStoredTable(table);
+        List<Integer> addedIndexes = IntStream.range(
+                        columnCount, storedTable.columns().size())
+                .boxed()
                 .toList();
-        Relation scan = context.getRelations()
-                .createLeaf(new PlanNode.Scan(context.getNamedRelations().getStoredTable(table), indexes));
+        List<Integer> indexes = Streams.concat(
+                        IntStream.range(0, columnCount).boxed(),
+                        Stream.of(HiddenColumn.BUCKET, HiddenColumn.OFFSET).map(HiddenColumn::getIndex),
+                        addedIndexes.stream())
+                .toList();
+        Relation scan = context.getRelations().createLeaf(new PlanNode.Scan(storedTable, indexes));
         List<Expression> columns = scan.getColumns();
         List<String> names = new ArrayList<>(
                 applyAlias(alias, table.columns().stream().map(Column::name).toList()));
         names.addAll(HIDDEN_COLUMN_NAMES);
+        addedIndexes.forEach(index -> names.add(Field.ADDED_COLUMN_PREFIX + index));
         List<Field> fields = IntStream.range(0, names.size())
                 .mapToObj(index -> new Field(names.get(index), columns.get(index), index >= columnCount))
                 .toList();
@@ -157,10 +164,10 @@ final class FromBinder {
         Source source =
                 query == null ? bindScan(context.getTable(reference), alias) : toSource(query, reference.name(), alias);
         List<String> rowNames = query == null
-                ? context.getTable(reference).columns().stream()
+                ? relations.getStoredTable(context.getTable(reference)).columns().stream()
                         .map(Column::name)
                         .toList()
-                : query.names();
+                : relations.findCurrentViewColumns(reference).orElse(query.names());
         return new Source(source.relation(), source.scope().withReference(reference, rowNames));
     }
 

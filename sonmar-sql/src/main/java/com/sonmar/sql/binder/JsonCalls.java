@@ -62,7 +62,7 @@ final class JsonCalls {
                 "json row",
                 Streams.zip(
                                 table.rowNames().stream(),
-                                table.fields().stream().filter(field -> !field.hidden()),
+                                table.fields().stream().filter(Scope.Field::isPartOfRow),
                                 (name, field) -> List.of(
                                         createText(name), new ColumnName(argument.offset(), tableName, field.name())))
                         .flatMap(List::stream)

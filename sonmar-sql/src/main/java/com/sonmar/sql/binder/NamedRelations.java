@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -60,12 +61,20 @@ final class NamedRelations {
         if (view == null) {
             return null;
         }
-        BoundQuery query = bindViewText(context, view.sql(), view.sources(), null);
+        BoundQuery query = bindViewText(context, view.sql(), view.sources(), view.timeZone(), null);
         List<String> names = getNames(source == null ? view.columns() : toSourceColumns(view.columns(), source));
         if (query.outputs().size() != view.columns().size()) {
             throw SqlState.UNDEFINED_COLUMN.toException("a column of view \"%s\" does not exist", view.name());
         }
         return new BoundQuery(query.input(), names, query.outputs().subList(0, names.size()));
+    }
+
+    /** Returns the current names of the columns of the view that {@code reference} names, or nothing if it is no view inside a view. */
+    Optional<List<String>> findCurrentViewColumns(TableReference reference) {
+        return Optional.ofNullable(sources.get(reference.name()))
+                .filter(_ -> reference.isInPublicSchema())
+                .flatMap(source -> tables.findViewById(source.relationId()))
+                .map(view -> getNames(view.columns()));
     }
 
     /** Inside a view, the table has the name and the columns that it had when the view was defined. */
@@ -126,7 +135,11 @@ final class NamedRelations {
     }
 
     BoundQuery bindViewText(
-            BindContext context, String sql, Map<String, Source> viewSources, @Nullable NameUses viewUses) {
+            BindContext context,
+            String sql,
+            Map<String, Source> viewSources,
+            @Nullable String timeZone,
+            @Nullable NameUses viewUses) {
         if (++viewExpansionCount > MAX_VIEW_EXPANSION_COUNT) {
             throw SqlState.STATEMENT_TOO_COMPLEX.toException(
                     "statement expands more than %d views", MAX_VIEW_EXPANSION_COUNT);
@@ -135,6 +148,7 @@ final class NamedRelations {
         NameUses outerUses = uses;
         sources = viewSources;
         uses = viewUses;
+        String outerTimeZone = context.getCoercions().replaceLiteralTimeZone(timeZone);
         context.enterNesting();
         try {
             return new QueryBinder(Environment.of(context))
@@ -146,6 +160,7 @@ final class NamedRelations {
             context.leaveNesting();
             sources = outerSources;
             uses = outerUses;
+            context.getCoercions().replaceLiteralTimeZone(outerTimeZone);
         }
     }
 

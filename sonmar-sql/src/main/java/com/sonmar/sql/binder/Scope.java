@@ -22,12 +22,19 @@ record Scope(List<Table> tables, List<Field> fields) {
     static final Scope EMPTY = new Scope(List.of(), List.of());
 
     /** A {@code hidden} field is not a part of {@code *}. */
-    record Field(String name, Expression value, boolean hidden) {}
+    record Field(String name, Expression value, boolean hidden) {
+        /** Starts the name of a hidden field for a column that is newer than the enclosing view. No identifier has it. */
+        static final String ADDED_COLUMN_PREFIX = "\0";
+
+        boolean isPartOfRow() {
+            return !hidden || name.startsWith(ADDED_COLUMN_PREFIX);
+        }
+    }
 
     /**
      * One item of FROM.
      *
-     * @param rowNames the names of the visible fields in the row as a value
+     * @param rowNames the current names of the fields in the row as a value
      * @param reference null unless the table is a relation of the catalog
      */
     record Table(

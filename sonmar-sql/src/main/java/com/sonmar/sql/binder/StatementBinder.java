@@ -21,6 +21,7 @@ import com.sonmar.sql.syntax.StatementNode.InsertNode;
 import com.sonmar.sql.syntax.StatementNode.UpdateNode;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Resolves a statement's names and types, and builds its optimized plan. */
 public final class StatementBinder {
@@ -34,7 +35,16 @@ public final class StatementBinder {
 
     /** The plan of a statement with a shape has {@link LiteralSlots} instead of the shape's literals. */
     public static BoundStatement bind(DataStatement statement, TableLookup tables, List<DataType> parameterTypes) {
-        BindContext context = new BindContext(statement, tables, parameterTypes);
+        return bind(statement, tables, parameterTypes, null);
+    }
+
+    /** Binds a statement whose {@code timestamptz} literals are in {@code literalTimeZone}, or if null in the zone of each execution. */
+    public static BoundStatement bind(
+            DataStatement statement,
+            TableLookup tables,
+            List<DataType> parameterTypes,
+            @Nullable String literalTimeZone) {
+        BindContext context = new BindContext(statement, tables, parameterTypes, literalTimeZone);
         return new StatementBinder(context, statement).bindStatement(statement.syntax());
     }
 

@@ -89,7 +89,7 @@ public final class ViewDefinition {
         try {
             BindContext context = new BindContext(SqlParser.parseViewQuery(sql), tables, List.of());
             return Optional.of(context.getNamedRelations()
-                    .bindViewText(context, sql, sources, recordedUses)
+                    .bindViewText(context, sql, sources, view.timeZone(), recordedUses)
                     .toRelation()
                     .toPlan());
         } catch (SonmarException e) {

@@ -1,7 +1,6 @@
 package com.sonmar.sql.parser;
 
 import com.google.common.collect.ImmutableRangeSet;
-import com.google.common.collect.Lists;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
@@ -15,7 +14,7 @@ import java.util.Set;
 /**
  * Finds the parts of a statement to which its cut hints apply. A hint before a query applies to all of it. One after
  * SELECT applies to that SELECT and its subqueries; after the first SELECT of a UNION, also to the other operands,
- * unless one repeats its FROM and WHERE clauses, as a comparison of two cuts would.
+ * unless one has its {@link SourceSignature}, as a comparison of two cuts would.
  */
 final class HintScopes {
     private static final Set<String> OPERAND_STARTS = Set.of("select", "values", "table");
@@ -35,7 +34,7 @@ final class HintScopes {
         private boolean hasHint;
         private boolean followsHint;
         /** The FROM and WHERE clauses: its own, or else those of its first subquery that has them. */
-        private List<String> source = List.of();
+        private SourceSignature source = SourceSignature.EMPTY;
     }
 
     private HintScopes(List<Token> tokens, NavigableSet<Integer> hintOffsets) {
@@ -52,7 +51,7 @@ final class HintScopes {
     }
 
     /** Reads the statement or the content of a pair of parentheses, and returns the source of its first operand. */
-    private List<String> readGroup() {
+    private SourceSignature readGroup() {
         int startIndex = index;
         List<Operand> operands = new ArrayList<>(List.of(readOperand()));
         boolean isUnion = true;
@@ -83,8 +82,8 @@ final class HintScopes {
             Token token = tokens.get(index);
             if (token.matches("(")) {
                 index++;
-                List<String> nestedSource = readGroup();
-                operand.source = operand.source.isEmpty() ? nestedSource : operand.source;
+                SourceSignature nestedSource = readGroup();
+                operand.source = operand.source.equals(SourceSignature.EMPTY) ? nestedSource : operand.source;
             } else if (token.isKeywordIn(OPERAND_STARTS) && !operand.hasHint) {
                 // A WITH clause belongs to all operands.
                 operand.startIndex = index;
@@ -99,7 +98,7 @@ final class HintScopes {
         }
         operand.endIndex = index;
         if (sourceStart >= 0) {
-            operand.source = Lists.transform(tokens.subList(sourceStart, Math.min(sourceEnd, index)), Token::text);
+            operand.source = SourceSignature.of(tokens.subList(sourceStart, Math.min(sourceEnd, index)));
         }
         return operand;
     }

@@ -119,7 +119,7 @@ final class SchemaCommandParser {
         if (shape.getParameterCount() > 0) {
             throw new SqlException(SqlState.UNDEFINED_PARAMETER, startOffset, "a view cannot have parameters");
         }
-        return new SchemaCommand.CreateView(name, orReplace, columnNames, tokens.getTextSince(startOffset));
+        return new SchemaCommand.CreateView(name, orReplace, columnNames, tokens.getTextSince(startOffset), null);
     }
 
     private Action parseRename() {

@@ -37,7 +37,17 @@ public sealed interface SchemaCommand extends Command {
         }
     }
 
-    record CreateView(String name, boolean orReplace, List<String> columnNames, String sql) implements SchemaCommand {
+    record CreateView(
+            String name,
+            boolean orReplace,
+            List<String> columnNames,
+            String sql,
+            @Nullable String timeZone) implements SchemaCommand {
+        /** Returns this command as a session with {@code sessionTimeZone} runs it. */
+        public CreateView withTimeZone(String sessionTimeZone) {
+            return new CreateView(name, orReplace, columnNames, sql, sessionTimeZone);
+        }
+
         @Override
         public String getTag() {
             return "CREATE VIEW";

@@ -100,6 +100,9 @@ class CutHintTest {
                 "SELECT * FROM f UNION ALL SELECT @ * FROM e",
                 "SELECT @ 'old', count(*) FROM e UNION ALL SELECT 'new', count(*) FROM E ORDER BY 1",
                 "SELECT @ count(*) FROM e WHERE id > 0 UNION ALL (SELECT count(*) FROM e WHERE id > 0)",
+                "SELECT @ count(*) FROM e a UNION ALL SELECT count(*) FROM public.e AS b WHERE true",
+                "SELECT @ count(*) FROM e a WHERE a.id > 0 AND id < 9 UNION ALL SELECT count(*) FROM e WHERE (9 > id) AND id > 0",
+                "SELECT @ count(*) FROM e JOIN f ON e.id = f.id UNION ALL SELECT count(*) FROM f x, e y WHERE x.id = y.id",
                 "(SELECT @ count(*) FROM e) UNION ALL (SELECT count(*) FROM f)"
             })
     void refusesHintForPartOfQuery(String template) throws SQLException {

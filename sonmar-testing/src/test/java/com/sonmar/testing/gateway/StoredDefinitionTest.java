@@ -1,0 +1,83 @@
+package com.sonmar.testing.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sonmar.metadata.Role;
+import com.sonmar.testing.SqlClient;
+import com.sonmar.testing.TestCluster;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A view, a prepared statement and a repeated panel give PostgreSQL 15's values on every execution. */
+class StoredDefinitionTest {
+    private static TestCluster cluster;
+
+    @BeforeAll
+    static void startCluster() throws SQLException {
+        cluster = TestCluster.start(options -> options.setNodeCount(Role.METADATA, 1));
+        cluster.execute(
+                "CREATE TABLE sales (t timestamptz, amount int) WITH (time_column = 't')",
+                "INSERT INTO sales VALUES ('2023-12-31 20:00+00', 1), ('2024-01-01 02:00+00', 10), ('2024-01-01 05:00+00', 100)");
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        cluster.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "t >= '2024-01-01'",
+                "t >= timestamptz '2024-01-01 00:00'",
+                "t BETWEEN '2024-01-01' AND 'now'",
+                "t IN ('2024-01-01', '2025-01-01')",
+                "t = ANY ('{2024-01-01}')"
+            })
+    void literalKeepsTheTimeZoneOfItsDefinition(String condition) throws SQLException {
+        String query = "SELECT sum(amount) FROM sales WHERE " + condition;
+        try (SqlClient client = new SqlClient(cluster.openConnection())) {
+            client.execute("SET TimeZone = 'America/New_York'");
+            client.execute("CREATE OR REPLACE VIEW total AS " + query);
+            client.execute("PREPARE total AS " + query);
+            client.execute("SET TimeZone = 'Asia/Tokyo'");
+            assertThat(client.queryValue("TABLE total")).isEqualTo("100");
+            assertThat(client.queryValue("EXECUTE total")).isEqualTo("100");
+            assertThat(client.queryValue(query)).isNotEqualTo("100");
+        }
+    }
+
+    @Test
+    void wholeRowInAViewFollowsAlterTable() throws SQLException {
+        cluster.execute(
+                "CREATE TABLE orders (id int PRIMARY KEY, amount int)",
+                "CREATE VIEW ids AS SELECT id FROM orders",
+                "CREATE VIEW documents AS SELECT row_to_json(o)::text, to_json(i)::text, o.* FROM orders o JOIN ids i USING (id)",
+                "ALTER TABLE orders RENAME amount TO net_amount",
+                "ALTER TABLE orders ADD COLUMN amount int",
+                "ALTER VIEW ids RENAME id TO order_id",
+                "INSERT INTO orders VALUES (1, 100, 119)");
+        assertThat(cluster.queryRows("TABLE documents"))
+                .containsExactly(
+                        List.of("{\"id\":1,\"net_amount\":100,\"amount\":119}", "{\"order_id\":1}", "1", "100"));
+    }
+
+    @Test
+    void filterGuardsTheCoefficientOfARepeatedJoin() throws SQLException {
+        cluster.execute(
+                "CREATE TABLE rates (currency text PRIMARY KEY, per_euro numeric(10,2))",
+                "INSERT INTO rates VALUES ('EUR', 1), ('POINTS', 0)",
+                "CREATE TABLE payments (currency text, amount numeric(10,2))",
+                "INSERT INTO payments SELECT CASE WHEN n % 2 = 0 THEN 'EUR' ELSE 'POINTS' END, 1 FROM generate_series(1, 30000) n");
+        for (int run = 0; run < 5; run++) {
+            assertThat(cluster.queryRows("""
+                    SELECT (sum(p.amount * (1 / r.per_euro)) FILTER (WHERE p.currency <> 'POINTS'))::int
+                    FROM payments p JOIN rates r USING (currency)""")).containsExactly(List.of("15000"));
+        }
+    }
+}
