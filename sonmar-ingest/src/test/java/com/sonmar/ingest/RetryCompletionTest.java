@@ -3,11 +3,17 @@ package com.sonmar.ingest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ImmutableList;
+import com.sonmar.common.codec.MessageCodec;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.DataType;
+import com.sonmar.common.type.Value;
+import com.sonmar.execution.plan.PlanNode;
+import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
+import com.sonmar.functions.resolve.FunctionResolver;
+import com.sonmar.log.RequestRegistration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -161,6 +167,35 @@ class RetryCompletionTest extends WriteFixture {
             assertThat(transaction.commit()).containsExactly(21L);
         }
         assertThat(readCounters().values()).hasSize(21).containsOnly(1L);
+    }
+
+    @Test
+    void retryMatchesAVersion1RegistrationOfItsRows() {
+        TableDefinition table = new TableDefinition(
+                9, "times", List.of(new Column(1, "at", DataType.TIMESTAMPTZ, false)), List.of(), 64, List.of(0), null);
+        cluster.setTables(table);
+        Expression text = new Expression.Constant(Value.ofText("2026-01-05"));
+        gateway.execute(createTimeInsert(table, text), new WriteOptions("UTC", "constant"));
+        byte[] digest =
+                cluster.findRegistration("9:constant").join().orElseThrow().digest();
+        byte[] context = MessageCodec.encode(Map.of("formatVersion", 1, "attemptId", "first"));
+        cluster.registerRequest("9:" + WITH_KEY.idempotencyKey(), new RequestRegistration(digest, context))
+                .join();
+        WriteCommand computed = createTimeInsert(table, FunctionResolver.createCall("lower", List.of(text)));
+
+        for (int attempt = 0; attempt < 2; attempt++) {
+            assertThat(gateway.execute(computed, WITH_KEY)).isOne();
+        }
+
+        assertThat(cluster.readRows(table)).hasSize(2);
+    }
+
+    private static WriteCommand createTimeInsert(TableDefinition table, Expression text) {
+        return new WriteCommand.Insert(
+                table,
+                new PlanNode.Values(
+                        table.getColumnTypes(), List.of(List.of(Expressions.cast(text, DataType.TIMESTAMPTZ)))),
+                null);
     }
 
     private void failOnShardZero(WriteCommand command) {

@@ -56,6 +56,13 @@ public final class EventProducer implements AutoCloseable {
         if (!object.startsWith("{") || !object.endsWith("}")) {
             throw new IllegalArgumentException("the event is not a JSON object: %.100s".formatted(json));
         }
+        if (object.codePoints().anyMatch(codePoint -> Character.getType(codePoint) == Character.SURROGATE)) {
+            DeliveryException failure = new DeliveryException(
+                    Outcome.INVALID,
+                    "the event has an unpaired surrogate, which UTF-8 cannot encode: %.100s".formatted(json));
+            unreportedFailure.compareAndSet(null, failure);
+            return CompletableFuture.failedFuture(failure);
+        }
         Event event = new Event(object.getBytes(StandardCharsets.UTF_8), new CompletableFuture<>());
         synchronized (this) {
             while (acceptedBytes - completedBytes >= bufferBytes) {

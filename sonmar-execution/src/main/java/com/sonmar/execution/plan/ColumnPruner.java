@@ -195,7 +195,9 @@ public final class ColumnPruner {
 
     /** Merges two projections if one of them only selects columns. */
     private static PlanNode createProject(PlanNode input, List<Expression> expressions) {
-        if (input instanceof PlanNode.Project inner && (areColumns(expressions) || areColumns(inner.expressions()))) {
+        if (input instanceof PlanNode.Project inner
+                && (areColumns(expressions) || areColumns(inner.expressions()))
+                && addCorrelatedColumns(inner, new BitSet()).isEmpty()) {
             return createProject(
                     inner.input(),
                     Plans.rewriteAll(

@@ -19,6 +19,14 @@ record EventsEndpoint(SessionServices services) {
     /** Returns the row count once every row of {@code body} is acknowledged. */
     long writeEvents(User user, String tableName, Headers headers, InputStream body) {
         long startNanos = System.nanoTime();
+        if (!headers.containsKey("Content-Length") && !headers.containsKey("Transfer-Encoding")) {
+            // The HTTP server takes the end of the stream for the end of the headers, so this may be a truncated
+            // request.
+            throw new HttpFailure(
+                    HttpURLConnection.HTTP_LENGTH_REQUIRED,
+                    SqlState.PROTOCOL_VIOLATION,
+                    "the request has neither Content-Length nor Transfer-Encoding");
+        }
         InputFormat format = getFormat(headers);
         WriteOptions options = new WriteOptions("UTC", headers.getFirst("Idempotency-Key"));
         try {

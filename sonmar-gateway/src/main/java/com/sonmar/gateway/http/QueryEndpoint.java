@@ -24,6 +24,7 @@ import java.io.InputStream;
 import java.net.HttpURLConnection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /** {@code POST /v1/query}: one statement in a session of its own. The result is buffered, so that status 200 means that it is whole. */
 record QueryEndpoint(SessionServices services, HttpApi.Limits limits) {
@@ -36,14 +37,19 @@ record QueryEndpoint(SessionServices services, HttpApi.Limits limits) {
         JsonNode request = readRequest(exchange.getRequestBody());
         String sql = getText(request, "sql");
         String cut = request.hasNonNull("cut") ? getText(request, "cut") : "";
+        String key = exchange.getRequestHeaders().getFirst("Idempotency-Key");
+        Map<String, String> settings =
+                Map.of("sonmar.cut", cut, "sonmar.idempotency_key", Objects.requireNonNullElse(key, ""));
         ByteArrayOutputStream output = new ByteArrayOutputStream();
         try (var _ = services.sessions().trackHttpStatement(user, exchange.getRemoteAddress(), sql);
-                GatewaySession session =
-                        new GatewaySession(services, user, Map.of("sonmar.cut", cut), new RequestClient());
+                GatewaySession session = new GatewaySession(services, user, settings, new RequestClient());
                 JsonGenerator json = MAPPER.createGenerator(output)) {
             session.startLogEntry(sql);
             try {
                 Statement statement = RequestStatements.parseStatement(sql, cut);
+                if (key != null) {
+                    RequestStatements.checkIdempotencyKey(statement, key);
+                }
                 json.writeStartObject();
                 switch (executeStatement(session, statement, sql, exchange)) {
                     case StatementResult.Rows rows -> writeRows(rows.columns(), rows.batches(), json, output);

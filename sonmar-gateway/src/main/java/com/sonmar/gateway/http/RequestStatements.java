@@ -32,6 +32,24 @@ final class RequestStatements {
         return statement;
     }
 
+    /** Throws if the retry of {@code statement} with {@code key} could change something twice. */
+    static void checkIdempotencyKey(Statement statement, String key) {
+        if (key.isEmpty()) {
+            throw SqlState.INVALID_PARAMETER_VALUE.toException("the header Idempotency-Key is empty");
+        }
+        boolean isRepeatable = switch (statement) {
+            case DataStatement data ->
+                data.kind() != DataStatement.Kind.CREATE_TABLE && data.kind() != DataStatement.Kind.CALL;
+            case Command.ShowSetting _, Command.ShowAll _ -> true;
+            default -> false;
+        };
+        if (!isRepeatable) {
+            throw SqlState.FEATURE_NOT_SUPPORTED.toException(
+                    "Idempotency-Key \"%s\" applies only to INSERT, UPDATE and DELETE; send this statement without it",
+                    key);
+        }
+    }
+
     /** Returns the kind of session state that {@code command} changes or needs, or null if there is none. */
     private static @Nullable String findSessionFeature(Command command) {
         return switch (command) {

@@ -19,10 +19,12 @@ final class Cursors {
     private static final int MAX_CURSOR_COUNT = 256;
 
     private final Map<String, Cursor> cursorsByName = new LinkedHashMap<>();
+    private long openedCount;
 
     private static final class Cursor {
         private final StatementResult.Rows rows;
         private final boolean withHold;
+        private final long sequence;
         private boolean isCommitted;
         private boolean isExhausted;
 
@@ -32,7 +34,8 @@ final class Cursors {
         /** The rest of the last batch that was read. */
         private @Nullable Batch remainder;
 
-        Cursor(StatementResult.Rows rows, boolean withHold) {
+        Cursor(StatementResult.Rows rows, boolean withHold, long sequence) {
+            this.sequence = sequence;
             this.rows = rows;
             this.withHold = withHold;
         }
@@ -60,7 +63,16 @@ final class Cursors {
             throw SqlState.PROGRAM_LIMIT_EXCEEDED.toException(
                     "a session can have at most %d open cursors", MAX_CURSOR_COUNT);
         }
-        cursorsByName.put(name, new Cursor(query.get(), withHold));
+        cursorsByName.put(name, new Cursor(query.get(), withHold, openedCount++));
+    }
+
+    /** Returns the number of cursors that the session has ever opened, for {@link #closeOpenedSince}. */
+    long getOpenedCount() {
+        return openedCount;
+    }
+
+    void closeOpenedSince(long earlierOpenedCount) {
+        closeCursors(cursor -> cursor.sequence >= earlierOpenedCount);
     }
 
     /** Returns whether each cursor is declared WITH HOLD, by name. */

@@ -53,6 +53,7 @@ final class Transaction {
             int statementCount,
             long rowCount,
             int schemaStepCount,
+            long cursorCount,
             SessionVariables.Changes variableChanges) {}
 
     Transaction(SessionServices services, User user, SessionVariables variables, SessionCuts cuts) {
@@ -105,6 +106,7 @@ final class Transaction {
                 tagPrefixes.size(),
                 provisionalRowCount,
                 schemaChanges.getStepCount(),
+                cursors.getOpenedCount(),
                 variables.copyChanges()));
     }
 
@@ -252,6 +254,7 @@ final class Transaction {
         tagPrefixes.subList(savepoint.statementCount(), tagPrefixes.size()).clear();
         provisionalRowCount = savepoint.rowCount();
         schemaChanges.rollBackTo(savepoint.schemaStepCount());
+        cursors.closeOpenedSince(savepoint.cursorCount());
         variables.restoreChanges(savepoint.variableChanges());
         cuts.releaseSharedCut();
     }

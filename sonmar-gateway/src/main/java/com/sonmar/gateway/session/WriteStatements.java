@@ -16,13 +16,13 @@ import com.sonmar.sql.statement.Parameters;
 import com.sonmar.sql.statement.SessionValue;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Turns INSERT, UPDATE, DELETE and COPY FROM into buffered writes of the session's transaction. */
 record WriteStatements(GatewaySession session) {
     /** Buffers the write, uses up the session's idempotency key, and returns the provisional command tag. */
     String addWrite(DataStatement statement, BoundStatement bound, List<Value> parameterValues) {
-        String key = session.getVariables().getValueIfSet(SessionVariable.IDEMPOTENCY_KEY);
-        session.getVariables().overwriteValue(SessionVariable.IDEMPOTENCY_KEY, "");
+        String key = takeIdempotencyKey();
         List<Value> values = clearNonce(bound.parameters(), parameterValues);
         WriteOptions options = new WriteOptions(
                 session.getTimeZone(),
@@ -35,11 +35,13 @@ record WriteStatements(GatewaySession session) {
                 transaction.addWrite("INSERT 0 ", createInsert(insert, values), options);
             case BoundStatement.Update update -> {
                 session.getCuts().checkNoTransactionCut("UPDATE");
+                checkTargetSource(update.source(), "UPDATE");
                 yield transaction.addWrite(
                         "UPDATE ", new WriteCommand.Update(update.table(), bindPlan(update.source(), values)), options);
             }
             case BoundStatement.Delete delete -> {
                 session.getCuts().checkNoTransactionCut("DELETE");
+                checkTargetSource(delete.source(), "DELETE");
                 yield transaction.addWrite(
                         "DELETE ", new WriteCommand.Delete(delete.table(), bindPlan(delete.source(), values)), options);
             }
@@ -50,10 +52,17 @@ record WriteStatements(GatewaySession session) {
         };
     }
 
-    /** Returns the plan of the rows of CREATE TABLE AS. */
+    /** Returns the plan of the rows of CREATE TABLE AS. It uses up the idempotency key, which a new table does not need. */
     PlanNode bindTableSource(BoundStatement.Query query, List<Value> values) {
+        takeIdempotencyKey();
         checkSource(query.plan(), "CREATE TABLE AS");
         return bindPlan(query.plan(), values);
+    }
+
+    private @Nullable String takeIdempotencyKey() {
+        String key = session.getVariables().getValueIfSet(SessionVariable.IDEMPOTENCY_KEY);
+        session.getVariables().overwriteValue(SessionVariable.IDEMPOTENCY_KEY, "");
+        return key;
     }
 
     /** The write service gives {@code random()} a nonce of its own, which a retry repeats. */
@@ -91,10 +100,21 @@ record WriteStatements(GatewaySession session) {
     private void checkSource(PlanNode source, String statementName) {
         if (!PlannedStatement.findScannedTables(source).isEmpty()) {
             session.getCuts().checkNoTransactionCut(statementName);
-            if (session.getVariables().getValueIfSet(SessionVariable.CUT) != null) {
-                throw SqlState.FEATURE_NOT_SUPPORTED.toException(
-                        "%s is not supported while sonmar.cut is set", statementName);
-            }
+            checkNoSessionCut(statementName);
+        }
+    }
+
+    /** The scan of the target always reads the newest rows. Any other scan would do so too. */
+    private void checkTargetSource(PlanNode source, String statementName) {
+        if (PlannedStatement.findScannedTables(source).size() > 1) {
+            checkNoSessionCut(statementName + " with a subquery or a join");
+        }
+    }
+
+    private void checkNoSessionCut(String statementName) {
+        if (session.getVariables().getValueIfSet(SessionVariable.CUT) != null) {
+            throw SqlState.FEATURE_NOT_SUPPORTED.toException(
+                    "%s is not supported while sonmar.cut is set", statementName);
         }
     }
 

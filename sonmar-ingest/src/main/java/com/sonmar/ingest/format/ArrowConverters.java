@@ -229,10 +229,10 @@ final class ArrowConverters {
         }
     }
 
-    /** Returns the shortest decimal that reads back as {@code value}. */
+    /** Returns the shortest decimal that reads back as {@code value}, or from 2^53 on, where that is another integer, its exact value. */
     private static BigDecimal toDecimal(double value) {
         requireExact(Double.isFinite(value));
-        return BigDecimal.valueOf(value);
+        return Math.abs(value) < 0x1p53 ? BigDecimal.valueOf(value) : new BigDecimal(value);
     }
 
     private static String formatValue(FieldVector vector, int row) {

@@ -24,13 +24,16 @@ final class CsvReader implements RowReader {
     private static final String SEPARATORS = ",;\t|";
     private static final int MAX_TITLE_LINE_COUNT = 10;
     private static final CopyOptions OPTIONS = CopyOptions.parse(Map.of("format", "csv"));
-    private static final Pattern GROUPED_THOUSANDS = Pattern.compile("\\s*-?[1-9]\\d{0,2}\\.\\d{3}\\s*");
+    private static final Pattern GROUPED_THOUSANDS = Pattern.compile("\\s*[-+]?[1-9]\\d{0,2}\\.\\d{3}\\s*");
 
     private final DelimitedTokenizer tokenizer;
     private final RowAssembler assembler;
     private final char separator;
     /** The field of each CSV column; UNKNOWN_FIELD under an empty header cell. */
     private final int[] fields;
+
+    /** Counts only the rows of an input with one column. */
+    private long rowCount;
 
     CsvReader(InputStream input, RowAssembler assembler) throws IOException {
         this.tokenizer = new DelimitedTokenizer(input, DelimitedTokenizer.Dialect.SPREADSHEET_CSV, OPTIONS);
@@ -69,9 +72,7 @@ final class CsvReader implements RowReader {
             char bestSeparator = 0;
             long bestCount = 0;
             for (char candidate : SEPARATORS.toCharArray()) {
-                long count = Arrays.stream(line.replace("\"", "").split(Pattern.quote(Character.toString(candidate))))
-                        .filter(name -> assembler.findField(name) != RowAssembler.UNKNOWN_FIELD)
-                        .count();
+                long count = findFields(line, candidate).count();
                 if (count > bestCount) {
                     bestSeparator = candidate;
                     bestCount = count;
@@ -97,6 +98,29 @@ final class CsvReader implements RowReader {
                 assembler.describeTable(), RowAssembler.quote(titleLines.getFirst()));
     }
 
+    /** Returns the field of each cell of {@code line} that names one. */
+    private IntStream findFields(String line, int delimiter) {
+        return Arrays.stream(line.replace("\"", "").split(Pattern.quote(Character.toString(delimiter))))
+                .mapToInt(assembler::findField)
+                .filter(field -> field != RowAssembler.UNKNOWN_FIELD);
+    }
+
+    /** A title that equals a column's name passes for a header of one column, and the real header for its value. */
+    private void checkNoSecondHeader() {
+        String value = tokenizer.getText(0);
+        if (!tokenizer.isQuoted(0)
+                && SEPARATORS
+                        .chars()
+                        .anyMatch(candidate ->
+                                findFields(value, candidate).distinct().count() > 1)) {
+            throw assembler.toValueError(
+                    SqlState.BAD_COPY_FILE_FORMAT,
+                    fields[0],
+                    value,
+                    "both this line and a line above it name columns; remove the title line, or quote this value");
+        }
+    }
+
     private boolean readRow() throws IOException {
         do {
             if (!tokenizer.readRecord()) {
@@ -112,6 +136,9 @@ final class CsvReader implements RowReader {
                             tokenizer.getFieldCount(),
                             fields.length,
                             separator));
+        }
+        if (fields.length == 1 && rowCount++ < MAX_TITLE_LINE_COUNT) {
+            checkNoSecondHeader();
         }
         for (int index = 0; index < fields.length; index++) {
             if (!tokenizer.isNull(index)) {
@@ -149,9 +176,13 @@ final class CsvReader implements RowReader {
     /** Locales that separate fields with semicolons write 12.5 as 12,5 and 1234 as 1.234. */
     private void checkDecimalSeparator(int index, int start, int end) {
         byte[] data = tokenizer.getBuffer();
+        int digitEnd = end;
+        while (digitEnd > start && Character.isWhitespace(data[digitEnd - 1] & 0xFF)) {
+            digitEnd--;
+        }
         boolean ambiguous = separator == ';'
-                && end - start > 4
-                && data[end - 4] == '.'
+                && digitEnd - start > 4
+                && data[digitEnd - 4] == '.'
                 && GROUPED_THOUSANDS.matcher(tokenizer.getText(index)).matches();
         for (int offset = start; offset < end; offset++) {
             ambiguous |= data[offset] == ',';

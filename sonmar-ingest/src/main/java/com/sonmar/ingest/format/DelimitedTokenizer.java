@@ -107,6 +107,10 @@ final class DelimitedTokenizer {
         return nullFields[field];
     }
 
+    boolean isQuoted(int field) {
+        return encodedFields[field];
+    }
+
     String getText(int field) {
         return Utf8.decode(buffer, starts[field], ends[field]);
     }
@@ -137,7 +141,8 @@ final class DelimitedTokenizer {
         if (position == limit) {
             return false;
         }
-        boolean isEndMarker = dialect != Dialect.SPREADSHEET_CSV
+        // In CSV, the marker is a value unless a line ending follows it.
+        boolean isEndMarker = (dialect == Dialect.COPY_TEXT || (dialect == Dialect.COPY_CSV && end < limit))
                 && end - position == 2
                 && buffer[position] == '\\'
                 && buffer[position + 1] == '.';

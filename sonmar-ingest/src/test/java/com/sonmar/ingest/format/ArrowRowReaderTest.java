@@ -3,14 +3,21 @@ package com.sonmar.ingest.format;
 import static com.sonmar.ingest.format.ReaderFixture.assertRefused;
 import static com.sonmar.ingest.format.ReaderFixture.readRows;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.Column;
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.common.type.DataType;
+import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.memory.RootAllocator;
 import org.apache.arrow.vector.BigIntVector;
@@ -28,6 +35,7 @@ import org.apache.arrow.vector.ipc.ArrowStreamWriter;
 import org.apache.arrow.vector.types.pojo.ArrowType;
 import org.apache.arrow.vector.types.pojo.DictionaryEncoding;
 import org.apache.arrow.vector.types.pojo.FieldType;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -77,6 +85,14 @@ class ArrowRowReaderTest {
     }
 
     @Test
+    void convertsBetweenLargeIntegersAndFloatsOnlyExactly() throws IOException {
+        assertThat(readFirstValue(DataType.BIGINT, createAmounts(0x1p62))).isEqualTo(1L << 62);
+        assertThat(readFirstValue(DataType.DOUBLE, createIds(1L << 62))).isEqualTo(0x1p62);
+        assertThatThrownBy(() -> readFirstValue(DataType.DOUBLE, createIds(1_234_567_890_123_456_800L)))
+                .hasMessageContaining("1234567890123456800");
+    }
+
+    @Test
     void refusesTruncatedConcatenatedAndForeignInput() throws IOException {
         byte[] stream = writeTwoBatches(createIds(7));
         for (int missingBytes : new int[] {6, 12, 40}) {
@@ -88,6 +104,21 @@ class ArrowRowReaderTest {
                 ByteBuffer.allocate(2 * stream.length).put(stream).put(stream).array(),
                 SqlState.INVALID_BINARY_REPRESENTATION);
         assertRefused(ARROW, "id,name\n1,a\n", SqlState.INVALID_BINARY_REPRESENTATION);
+    }
+
+    private @Nullable Object readFirstValue(DataType columnType, FieldVector vector) throws IOException {
+        TableDefinition table = new TableDefinition(
+                1,
+                "numbers",
+                List.of(new Column(1, vector.getName(), columnType, true)),
+                List.of(),
+                1,
+                List.of(),
+                null);
+        try (RowReader reader =
+                RowReader.open(ARROW, new ByteArrayInputStream(writeTwoBatches(vector)), table, "UTC", _ -> {})) {
+            return Objects.requireNonNull(reader.readNext()).rows().getColumn(0).getObject(0);
+        }
     }
 
     private FieldVector createIds(long first) {

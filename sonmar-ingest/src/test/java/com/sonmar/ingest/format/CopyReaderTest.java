@@ -82,6 +82,13 @@ class CopyReaderTest {
     }
 
     @Test
+    void csvEndMarkerNeedsALineEnding() throws IOException {
+        InputFormat format = new InputFormat.Copy(List.of(1), CopyOptions.parse(Map.of("format", "csv")));
+        assertThat(ReaderFixture.readRows(format, "a\n\\.")).containsExactly("name=a", "name=\\.");
+        assertThat(ReaderFixture.readRows(format, "a\n\\.\n")).containsExactly("name=a");
+    }
+
+    @Test
     void readsBinaryRowsAndRefusesTruncatedOnes() throws IOException {
         InputFormat format = new InputFormat.Copy(List.of(1), CopyOptions.parse(Map.of("format", "binary")));
         String header = CopyOptions.BINARY_SIGNATURE + "\0".repeat(8);

@@ -74,4 +74,19 @@ class CsvReaderTest {
         assertRefused(CSV, "name\ncafé\n".getBytes(StandardCharsets.ISO_8859_1), SqlState.CHARACTER_NOT_IN_REPERTOIRE);
         assertRefused(CSV, "name\n" + "x".repeat(InputRows.MAX_ROW_BYTES + 1), SqlState.PROGRAM_LIMIT_EXCEEDED);
     }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"+1.234", "1.234 ", " -1.234\t"})
+    void refusesGroupedThousandsWithASignOrPadding(String amount) {
+        assertRefused(CSV, "amount;id\n" + amount + ";1\n", SqlState.INVALID_TEXT_REPRESENTATION)
+                .hasMessageContaining("thousands");
+    }
+
+    @Test
+    void refusesAHeaderBelowATitleThatNamesAColumn() throws IOException {
+        assertRefused(CSV, "Name\nMay 2024\nname;amount\nweb;5\n", SqlState.BAD_COPY_FILE_FORMAT)
+                .hasMessageContainingAll("title", "name;amount");
+        assertThat(readRows(CSV, "name\n\"name;amount\"\nname;web\n"))
+                .containsExactly("name=name;amount", "name=name;web");
+    }
 }

@@ -3,6 +3,7 @@ package com.sonmar.sql.parser;
 import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.collect.Lists;
 import com.sonmar.common.type.DataType;
+import com.sonmar.common.type.TypeKind;
 import com.sonmar.sql.statement.Command;
 import com.sonmar.sql.statement.DataStatement;
 import com.sonmar.sql.statement.DataStatement.Kind;
@@ -165,7 +166,19 @@ public final class SqlParser {
         if (!tokens.isAtQuery() && !tokens.peek().isKeywordIn(Set.of("insert", "update", "delete"))) {
             throw tokens.createSyntaxError();
         }
-        return new Command.Prepare(name, types, (DataStatement) parseStatement(startOffset));
+        return new Command.Prepare(
+                name, types.stream().map(SqlParser::removeModifiers).toList(), (DataStatement)
+                        parseStatement(startOffset));
+    }
+
+    /** As in PostgreSQL, a parameter has no length, precision or scale. */
+    private static DataType removeModifiers(DataType type) {
+        if (type.elementType() instanceof DataType elementType) {
+            return new DataType(type.kind(), type.precision(), type.scale(), removeModifiers(elementType));
+        }
+        return type.kind() == TypeKind.NUMERIC || type.equals(DataType.ofVarchar(type.precision()))
+                ? DataType.of(type.kind())
+                : type;
     }
 
     private String parseExpressionText() {

@@ -83,6 +83,21 @@ class EventProducerTest {
                 .containsExactly(List.of("99", "99"));
     }
 
+    @Test
+    void anEventWithAnUnpairedSurrogateIsInvalid() throws Exception {
+        cluster.execute("CREATE TABLE notes (note text)");
+        String note = "a" + Character.toString(0x1F600);
+        try (EventProducer producer = new EventProducer(startProxy(_ -> false), "notes", new ProducerOptions())) {
+            CompletableFuture<Void> truncated = producer.sendEvent("{\"note\": \"" + note.substring(0, 2) + "\"}");
+            CompletableFuture<Void> whole = producer.sendEvent("{\"note\": \"" + note + "\"}");
+            assertThat(catchThrowableOfType(DeliveryException.class, producer::flushEvents))
+                    .returns(Outcome.INVALID, DeliveryException::getOutcome);
+            assertThat(truncated).isCompletedExceptionally();
+            assertThat(whole).isCompleted();
+        }
+        assertThat(cluster.queryRows("TABLE notes")).containsExactly(List.of(note));
+    }
+
     @ParameterizedTest
     @CsvSource({"pings, true, UNKNOWN", "absent, false, NOT_WRITTEN"})
     void anyOtherFailureEndsTheProducer(String table, boolean losesReplies, Outcome expectedOutcome) throws Exception {

@@ -1,11 +1,14 @@
 package com.sonmar.testing.gateway;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sonmar.testing.SqlClient;
 import com.sonmar.testing.TestCluster;
 import java.io.StringReader;
+import java.net.Socket;
+import java.net.URI;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.List;
@@ -119,6 +122,49 @@ class IdempotencyKeyTest {
         assertReuseIsRefused("UPDATE devices SET name = ?", null, "null");
         assertReuseIsRefused(
                 "DELETE FROM devices WHERE name = ANY (?)", new String[] {"a, b"}, new String[] {"a", "b"});
+    }
+
+    @Test
+    void createTableAsUsesUpTheKey() throws SQLException {
+        client.execute(SET_KEY + "CREATE TABLE copied AS SELECT 1 id");
+
+        assertThat(client.queryValue("SHOW sonmar.idempotency_key")).isEmpty();
+    }
+
+    @Test
+    void queryEndpointAppliesAWriteOnceAndRefusesTheKeyForOtherChanges() throws Exception {
+        client.execute("CREATE TABLE refunds (id integer)");
+        for (int attempt = 0; attempt < 2; attempt++) {
+            assertThat(postQuery("INSERT INTO refunds VALUES (17)")).contains("INSERT 0 1");
+        }
+        assertThat(postQuery("INSERT INTO refunds VALUES (18)")).contains("22023");
+        assertThat(postQuery("TRUNCATE refunds")).contains("0A000");
+        assertThat(postQuery("TABLE refunds")).contains("\"rows\":[[17]]");
+    }
+
+    @Test
+    void uploadThatEndsInsideItsHeadersBindsNoKey() throws Exception {
+        client.execute("CREATE TABLE uploads (id integer)");
+        String path = "/v1/tables/uploads/events";
+        URI gateway = cluster.sendGet(TestCluster.FIRST_GATEWAY, "/").uri();
+        try (Socket socket = new Socket(gateway.getHost(), gateway.getPort())) {
+            socket.getOutputStream()
+                    .write(("POST " + path + " HTTP/1.1\r\nHost: 127.0.0.1\r\nIdempotency-Key: key\r\n")
+                            .getBytes(UTF_8));
+            socket.shutdownOutput();
+            assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+                    .startsWith("HTTP/1.1 411");
+        }
+
+        assertThat(cluster.sendPost(TestCluster.FIRST_GATEWAY, path, "{\"id\": 1}", "Idempotency-Key", "key")
+                        .body())
+                .isEqualTo("{\"rows\":1}");
+    }
+
+    private static String postQuery(String sql) throws Exception {
+        return cluster.sendPost(
+                        TestCluster.FIRST_GATEWAY, "/v1/query", "{\"sql\": \"" + sql + "\"}", "Idempotency-Key", "key")
+                .body();
     }
 
     private long copyRows(String table, String rows) throws Exception {

@@ -155,6 +155,30 @@ class SessionTest {
     }
 
     @Test
+    void preparedParametersIgnoreTypeModifiers() throws SQLException {
+        first.execute("PREPARE echo (varchar(3), numeric(5, 1), numeric(5, 1)[]) AS SELECT $1, $2, $3");
+        assertThat(first.queryRows("EXECUTE echo ('abcdef', 1.26, '{1.26}')"))
+                .containsExactly(List.of("abcdef", "1.26", "{1.26}"));
+    }
+
+    @Test
+    void rollbackToSavepointClosesOnlyLaterCursors() throws SQLException {
+        first.execute("BEGIN; DECLARE earlier CURSOR FOR SELECT 1; SAVEPOINT s; DECLARE later CURSOR FOR SELECT 2");
+        first.execute("ROLLBACK TO s; DECLARE later CURSOR FOR SELECT 3");
+        assertThat(first.queryValue("FETCH earlier")).isEqualTo("1");
+        assertThat(first.queryValue("FETCH later")).isEqualTo("3");
+    }
+
+    @Test
+    void refusesSubqueriesOfWritesWhileACutIsSet() throws SQLException {
+        first.execute("CREATE TABLE rates (id integer PRIMARY KEY, rate integer); INSERT INTO rates VALUES (1, 10)");
+        first.execute("SET sonmar.cut = '" + first.queryValue("SELECT sonmar.current_cut()") + "'");
+        assertThat(first.execute("UPDATE rates SET rate = 0")).isOne();
+        first.assertFails("0A000", "UPDATE rates SET rate = (SELECT max(rate) FROM rates)");
+        first.assertFails("0A000", "DELETE FROM rates WHERE id NOT IN (SELECT id FROM rates)");
+    }
+
+    @Test
     void buffersWritesUntilCommit() throws SQLException {
         first.execute("CREATE TABLE buffered (id integer PRIMARY KEY, amount integer)");
         first.execute("BEGIN; INSERT INTO buffered VALUES (1, 1); ROLLBACK");
