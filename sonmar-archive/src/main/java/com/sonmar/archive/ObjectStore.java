@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.hash.Hashing;
 import com.google.common.io.ByteStreams;
 import com.sonmar.common.concurrent.Futures;
+import com.sonmar.common.concurrent.TaskGroup;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.settings.Settings;
@@ -16,9 +17,11 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import software.amazon.awssdk.awscore.exception.AwsServiceException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.exception.SdkServiceException;
@@ -30,7 +33,7 @@ import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
  * Every request is idempotent and is retried; a missing object gives SQLSTATE 58P01, a truncated one XX001, and any other failure 58030.
  */
 public final class ObjectStore implements AutoCloseable {
-    private static final int MAX_ATTEMPT_COUNT = 20;
+    private static final int DELETE_PARALLELISM = 32;
     private static final long MAX_BACKOFF_MILLIS = 1000;
     private static final int MAX_CONNECTION_COUNT = 256;
     private static final int MIN_CONNECTIONS_PER_ENDPOINT = 32;
@@ -84,6 +87,17 @@ public final class ObjectStore implements AutoCloseable {
         });
     }
 
+    public Optional<byte[]> readIfExists(String location) {
+        try {
+            return Optional.of(read(location));
+        } catch (SonmarException e) {
+            if (e.getState() != SqlState.UNDEFINED_FILE) {
+                throw e;
+            }
+            return Optional.empty();
+        }
+    }
+
     /** Reads {@code length} bytes from {@code offset}, all of which the object must have. */
     public byte[] readRange(String location, long offset, int length) {
         return readRange(location, offset, length, body -> readBytes(body, length));
@@ -112,6 +126,18 @@ public final class ObjectStore implements AutoCloseable {
                 () -> getEndpoint(location)
                         .getClient()
                         .deleteObject(request -> request.bucket(bucket).key(toKey(location))));
+    }
+
+    /** Deletes the objects whose locations start with {@code prefix} and match {@code filter}. */
+    public void deleteObjects(String prefix, Predicate<String> filter) {
+        try (TaskGroup deletions = new TaskGroup(DELETE_PARALLELISM)) {
+            forEachLocation(prefix, location -> {
+                if (filter.test(location)) {
+                    deletions.submit(() -> delete(location));
+                }
+            });
+            deletions.awaitCompletion();
+        }
     }
 
     /** Returns the locations that start with {@code prefix}, in no particular order. */
@@ -153,6 +179,7 @@ public final class ObjectStore implements AutoCloseable {
     /** Retries here and not in the SDK, whose retries do not cover reading a response body. */
     private <T> T send(String operation, String location, Request<T> request) {
         long deadline = System.nanoTime() + requestTimeout.toNanos();
+        long maxBackoffMillis = 2;
         for (int attempt = 1; ; attempt++) {
             try {
                 return request.send();
@@ -163,14 +190,14 @@ public final class ObjectStore implements AutoCloseable {
                         && status < 500
                         && !TRANSIENT_CLIENT_STATUSES.contains(status)
                         && !hasErrorCode(e, "RequestTimeout");
-                if (isPermanent || attempt == MAX_ATTEMPT_COUNT || System.nanoTime() - deadline > 0) {
+                if (isPermanent || System.nanoTime() - deadline > 0) {
                     throw new SonmarException(
                             hasErrorCode(e, "NoSuchBucket") ? SqlState.IO_ERROR : toSqlState(status),
                             "could not %s %s in the object store (attempts: %d): %s"
                                     .formatted(operation, location, attempt, e.getMessage()),
                             e);
                 }
-                long maxBackoffMillis = Math.min(MAX_BACKOFF_MILLIS, 2L << attempt);
+                maxBackoffMillis = Math.min(MAX_BACKOFF_MILLIS, 2 * maxBackoffMillis);
                 Futures.sleep(Duration.ofMillis(ThreadLocalRandom.current().nextLong(1, maxBackoffMillis)));
             }
         }
@@ -201,10 +228,15 @@ public final class ObjectStore implements AutoCloseable {
     }
 
     private S3Endpoint getEndpoint(String location) {
+        return endpoints.get(getEndpointIndex(location));
+    }
+
+    /** Returns the index in {@code object-store.endpoints} of the endpoint that holds {@code location}. */
+    public int getEndpointIndex(String location) {
         int hash = Hashing.murmur3_32_fixed()
                 .hashString(toKey(location), StandardCharsets.UTF_8)
                 .asInt();
-        return endpoints.get(Math.floorMod(hash, endpoints.size()));
+        return Math.floorMod(hash, endpoints.size());
     }
 
     interface BodyReader<T> {

@@ -156,7 +156,7 @@ final class S3Endpoint implements AutoCloseable {
                                 .useEnvironmentVariableValues(false)
                                 .build())
                         .httpRoutePlanner(S3Endpoint::planRoute));
-        return http.build();
+        return new UploadTimeoutClient(http.build(), SOCKET_TIMEOUT);
     }
 
     /** HttpClient reuses a connection with a client certificate only for requests of the same user token, and the SDK has no other hook to set one. */
