@@ -1,5 +1,6 @@
 package com.sonmar.metadata;
 
+import com.sonmar.common.schema.CatalogObject.IdleTables;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -37,9 +38,19 @@ public record CatalogBackup(ClusterInfo cluster, List<Version> versions) {
                 .flatMap(commit -> Stream.of(commit.versions(), commit.cutVersions()))
                 .filter(Objects::nonNull)
                 .flatMap(List::stream)
-                .forEach(change -> merged.put(change.number(), change));
+                .forEach(change -> merged.put(change.number(), dropLaterIdleTables(change)));
         versions.forEach(change -> merged.put(change.number(), change));
         return new CatalogBackup(cluster, List.copyOf(merged.values()));
+    }
+
+    /**
+     * The commits lack most later snapshots. Idle positions from after the backup would name those snapshots, whose IDs new
+     * ones reuse, and would omit the backup's. A cut needs none: the backup's snapshots and the log give the same rows.
+     */
+    private Version dropLaterIdleTables(Version change) {
+        return change.number() > getVersion() && change.edit().id() == IdleTables.ID
+                ? new Version(change.number(), change.contentVersion(), CatalogEdit.NONE)
+                : change;
     }
 
     /** Returns this backup with one more content version, whose {@code number} is above all others. */

@@ -31,11 +31,9 @@ final class CatalogRestore {
                         role.getLabel());
             }
         }
-        boolean isUsed = VersionCounter.readLatestVersion(zooKeeper, null) > 0;
-        for (String shard : zooKeeper.getChildren(Znodes.EPOCHS, false)) {
-            isUsed |= zooKeeper.getData(Znodes.getPath(Znodes.EPOCHS, shard), false, null).length > 0;
-        }
-        if (isUsed) {
+        // The other shards may have records of a restore that failed.
+        if (VersionCounter.readLatestVersion(zooKeeper, null) > 0
+                || zooKeeper.getData(Znodes.getPath(Znodes.EPOCHS, 0), false, null).length > 0) {
             throw SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.toException(
                     "cannot restore: the metadata nodes already hold a cluster; a restore needs empty data directories");
         }
@@ -60,8 +58,20 @@ final class CatalogRestore {
                 Op.setData(Znodes.HORIZON, Znodes.encode(new Horizon(version, version)), Znodes.ANY_VERSION),
                 Op.setData(Znodes.ROOT, Znodes.encode(backup.cluster()), Znodes.ANY_VERSION),
                 RestoreLock.createRelease()));
-        for (int shard = 0; shard < shardRecords.size(); shard++) {
-            operations.add(Op.setData(Znodes.getPath(Znodes.EPOCHS, shard), shardRecords.get(shard), 0));
+        // All records together may exceed a transaction. The log nodes wait for that of shard 0.
+        for (int shard = 1; shard < backup.cluster().shardCount(); shard++) {
+            String path = Znodes.getPath(Znodes.EPOCHS, shard);
+            List<Op> replacement = new ArrayList<>(List.of(
+                    Op.check(Znodes.CATALOG, 0),
+                    Op.delete(path, Znodes.ANY_VERSION),
+                    Znodes.createPersistent(path, Znodes.NO_DATA)));
+            if (!shardRecords.isEmpty()) {
+                replacement.add(Op.setData(path, Znodes.checkSize(shardRecords.get(shard)), 0));
+            }
+            zooKeeper.multi(replacement);
+        }
+        if (!shardRecords.isEmpty()) {
+            operations.add(Op.setData(Znodes.getPath(Znodes.EPOCHS, 0), shardRecords.getFirst(), 0));
         }
         Znodes.checkTransactionSize(operations);
         zooKeeper.multi(operations);
