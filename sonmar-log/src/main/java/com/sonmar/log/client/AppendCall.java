@@ -6,7 +6,10 @@ import com.sonmar.log.KeyReservation;
 import com.sonmar.log.RefusalReason;
 import com.sonmar.log.protocol.ClientProtocol;
 import com.sonmar.log.protocol.Epoch;
+import com.sonmar.log.protocol.Replica;
 import com.sonmar.log.protocol.ShardRecord;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +23,11 @@ final class AppendCall extends ShardCall<ClientProtocol.AppendReply, ClientProto
 
     /** The newest epoch in which an attempt may have been written, or 0. */
     private long unknownOutcomeEpoch;
+
+    /** The leaders of those attempts. */
+    private final List<Replica> unknownOutcomeLeaders = new ArrayList<>(0);
+
+    private List<Replica> attemptReplicas = List.of();
 
     AppendCall(
             ClientContext context,
@@ -40,6 +48,7 @@ final class AppendCall extends ShardCall<ClientProtocol.AppendReply, ClientProto
     @Override
     CompletableFuture<ClientProtocol.AppendReply> sendAttempt(ShardRecord record) {
         Epoch epoch = record.epoch();
+        attemptReplicas = epoch.replicas();
         var request = new ClientProtocol.Append(
                 shard, epoch.number(), entry, minPosition, keyHashes, unchangedSincePosition, reservation);
         return context.rpc().call(epoch.getLeader().address(), ClientProtocol.APPEND, request, ATTEMPT_TIMEOUT);
@@ -55,11 +64,12 @@ final class AppendCall extends ShardCall<ClientProtocol.AppendReply, ClientProto
     }
 
     /**
-     * A leader refuses only what is not in its log, which rules out attempts in earlier epochs. A delayed attempt in
-     * its own epoch is ruled out only by a reason that cannot cease to hold.
+     * A leader refuses only what is not in its log, which rules out an attempt in an earlier epoch if that epoch's leader took
+     * part in the seal. Otherwise the entry may be on that leader's disk, from which a restore commits it if no disk records
+     * the seal. Such an attempt, and a delayed one in the same epoch, is ruled out only by a reason that cannot cease to hold.
      */
     private boolean isFinal(RefusalReason reason) {
-        return unknownOutcomeEpoch < getAttemptEpoch()
+        return (unknownOutcomeEpoch < getAttemptEpoch() && attemptReplicas.containsAll(unknownOutcomeLeaders))
                 || reason == RefusalReason.STALE_CATALOG
                 || reason == RefusalReason.CONFLICT;
     }
@@ -67,6 +77,7 @@ final class AppendCall extends ShardCall<ClientProtocol.AppendReply, ClientProto
     @Override
     void onUnknownOutcome() {
         unknownOutcomeEpoch = getAttemptEpoch();
+        unknownOutcomeLeaders.add(attemptReplicas.getFirst());
     }
 
     @Override
