@@ -33,8 +33,17 @@ final class RestoreCommand implements Runnable {
     String clusterId;
 
     @Option(
+            names = "--log-id",
+            paramLabel = "ID",
+            description =
+                    "The log whose backup to restore. Needed without log disks if several logs of the cluster have run independently.")
+    @Nullable
+    String logId;
+
+    @Option(
             names = "--allow-data-loss",
-            description = "Continue although the running log nodes' disks may lack acknowledged writes.")
+            description =
+                    "Continue although acknowledged writes or idempotency keys may be lost, as they may without log disks.")
     boolean allowsDataLoss;
 
     @Spec
@@ -46,7 +55,7 @@ final class RestoreCommand implements Runnable {
         try (NettyTransport transport = new NettyTransport(settings);
                 ZooKeeperMetadataClient metadata = ZooKeeperMetadataClient.connectTool("restore", settings, transport);
                 ObjectStore store = new ObjectStore(settings)) {
-            ClusterRestore restore = new ClusterRestore(store, metadata, transport, clusterId);
+            ClusterRestore restore = new ClusterRestore(store, metadata, transport, clusterId, logId);
             if (!allowsDataLoss) {
                 restore.checkDisksComplete();
             }

@@ -24,6 +24,7 @@ public final class Sonmar {
             DrainCommand.class,
             ImportCommand.class,
             NodeCommand.class,
+            ReclaimCommand.class,
             RestoreCommand.class,
             SettingsCommand.class);
 

@@ -137,7 +137,7 @@ public final class GatewayNode implements RoleService {
         HttpApi.Limits httpLimits =
                 new HttpApi.Limits(maxMessageBytes, getBufferLimit(settings, GatewaySettings.MAX_HTTP_RESULT_SIZE));
         IcebergCatalog icebergCatalog =
-                new IcebergCatalog(services, archive, metadata.getClusterInfo().clusterId(), settings);
+                new IcebergCatalog(services, archive, metadata.getClusterInfo().getObjectPrefix(), settings);
         context.httpServer().setRoleHandler(new HttpApi(services, icebergCatalog, httpLimits));
     }
 

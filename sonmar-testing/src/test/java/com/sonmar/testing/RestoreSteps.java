@@ -33,13 +33,22 @@ public record RestoreSteps(Path directory, LocalCluster processes) {
 
     /** Runs {@code sonmar restore}, and returns its output and its errors. */
     public String runRestore(String... options) {
+        return runCommand("restore", options);
+    }
+
+    /** Runs {@code sonmar reclaim}, and returns its output and its errors. */
+    public String runReclaim() {
+        return runCommand("reclaim");
+    }
+
+    private String runCommand(String command, String... options) {
         StringWriter output = new StringWriter();
         PrintWriter writer = new PrintWriter(output, true);
         String configFile = directory.resolve("config/tiering-1.properties").toString();
         Sonmar.createCommandLine()
                 .setOut(writer)
                 .setErr(writer)
-                .execute(Stream.concat(Stream.of("restore", "--config", configFile), Stream.of(options))
+                .execute(Stream.concat(Stream.of(command, "--config", configFile), Stream.of(options))
                         .toArray(String[]::new));
         return output.toString();
     }

@@ -6,10 +6,13 @@ import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.CatalogObject.KafkaSource;
 import com.sonmar.common.schema.CatalogObject.SavedCut;
 import com.sonmar.log.protocol.Replica;
+import com.sonmar.log.restore.RecoveredShard;
+import com.sonmar.logoffload.OffloadStore;
 import com.sonmar.metadata.Catalog;
 import com.sonmar.metadata.CatalogBackup;
 import com.sonmar.metadata.CatalogEdit;
 import com.sonmar.metadata.ClusterInfo;
+import com.sonmar.metadata.Member;
 import com.sonmar.metadata.MetadataSettings;
 import com.sonmar.metadata.RegisterCopy;
 import com.sonmar.metadata.Role;
@@ -28,8 +31,11 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Rebuilds a cluster's metadata from the newest backup in the object store, and from the disks of the log nodes that are running.
+ * Rebuilds a cluster's metadata from a log's newest backup in the object store, and from the disks of the log nodes that are running.
  * Those hold the later entries, catalog commits and registers.
+ *
+ * <p>The result is a new log with its own key prefix. Nothing under the prefix of the source log is written or deleted, so
+ * that log may still run, and can be restored again.
  */
 public final class ClusterRestore {
     /** Far more than a catalog gains between backups, so that no version, table ID or cut token is used twice. */
@@ -37,40 +43,69 @@ public final class ClusterRestore {
 
     private final ObjectStore store;
     private final ZooKeeperMetadataClient metadata;
+    private final ClusterInfo.Ancestor source;
     private final LogDisks disks;
     private final CatalogBackup backup;
     private final Catalog catalog;
     private final RestoredLog log;
+    private final List<SavedCut> incompleteCuts = new ArrayList<>();
+    private final List<String> lostObjects;
 
     /**
      * Reads the backup and the disks, and changes nothing.
      *
      * @param metadata is connected to an unused ensemble
      * @param clusterId may be null if the store has only one cluster
+     * @param logId may be null if the disks or the store determine the log
      */
     public ClusterRestore(
-            ObjectStore store, ZooKeeperMetadataClient metadata, RpcClient rpc, @Nullable String clusterId) {
+            ObjectStore store,
+            ZooKeeperMetadataClient metadata,
+            RpcClient rpc,
+            @Nullable String clusterId,
+            @Nullable String logId) {
         this.store = store;
         this.metadata = metadata;
-        CatalogBackup stored = new BackupStore(store).readNewestBackup(clusterId);
+        BackupSelector backups = new BackupSelector(store, clusterId);
+        metadata.checkUnused();
+        List<Member> nodes = metadata.getMembership().getMembers(Role.LOG);
+        CatalogBackup stored;
+        if (logId != null) {
+            stored = backups.getBackup(logId);
+        } else if (nodes.isEmpty()) {
+            stored = backups.selectWithoutDisks();
+        } else {
+            stored = backups.selectForDisks(LogDisks.findLogIds(rpc, nodes, backups.getLogIds()));
+        }
         if (metadata.getClusterInfo().shardCount() != stored.cluster().shardCount()) {
             throw SqlState.CONFIG_FILE_ERROR.toException(
                     "the backup has %d shards; create the metadata nodes with %s=%1$d",
                     stored.cluster().shardCount(), MetadataSettings.SHARD_COUNT.key());
         }
-        metadata.checkUnused();
-        disks = LogDisks.scanDisks(rpc, metadata.getMembership().getMembers(Role.LOG), stored);
+        source = backups.readAncestor(stored);
+        disks = LogDisks.scanDisks(rpc, nodes, stored);
         backup = stored.withCommits(disks.listCommits());
         catalog = backup.buildCatalog(backup.getVersion());
         log = new RestoredLog(store, backup.cluster(), catalog, disks);
+        log.requireEntries(catalog, log.getEndPositions());
+        for (SavedCut cut : catalog.getSavedCuts()) {
+            if (isComplete(cut)) {
+                log.requireEntries(backup.buildCatalog(cut.catalogVersion()), cut.positions());
+            } else {
+                incompleteCuts.add(cut);
+            }
+        }
+        lostObjects = log.findLostObjects();
     }
 
-    /** Throws SQLSTATE 55000 if log nodes are running, but their disks may lack acknowledged entries. */
+    /** Throws SQLSTATE 55000 unless the disks prove that every acknowledged write and idempotency key is restored. */
     public void checkDisksComplete() {
-        if (!disks.inventories().isEmpty() && log.describeLoss().isPresent()) {
+        List<String> losses = listLosses();
+        if (!losses.isEmpty()) {
             throw SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.toException(
-                    "acknowledged writes may be missing from %s. Start every log node that has its disk, or pass --allow-data-loss",
-                    log.describeLoss().orElseThrow());
+                    "the restore may lose data. %s Start every log node that has its disk, and restart each that ran before"
+                            + " the metadata was lost; or pass --allow-data-loss",
+                    String.join(" ", losses));
         }
     }
 
@@ -85,24 +120,22 @@ public final class ClusterRestore {
                 backup.cluster().clusterId(),
                 backup.cluster().shardCount(),
                 UUID.randomUUID().toString(),
-                log.getEndPositions());
+                log.getEndPositions(),
+                Stream.concat(backup.cluster().ancestors().stream(), Stream.of(source))
+                        .toList());
         CatalogBackup restored = new CatalogBackup(cluster, backup.versions());
         restored = restored.withEdit(restored.getVersion() + VERSION_GAP, CatalogEdit.NONE);
-        for (SavedCut cut : catalog.getSavedCuts()) {
-            if (!isComplete(cut)) {
-                restored = restored.withEdit(restored.getVersion() + 1, CatalogEdit.forRemoval(cut.id()));
-                report.accept("Dropped the saved cut " + cut.name() + ": part of it is lost.");
-            }
+        for (SavedCut cut : incompleteCuts) {
+            restored = restored.withEdit(restored.getVersion() + 1, CatalogEdit.forRemoval(cut.id()));
+            report.accept("Dropped the saved cut " + cut.name() + ": part of it is lost.");
         }
         List<RegisterBackups.Backup> registers = recoverRegisters(isIdle, report);
 
-        // A repeated restore looks for the disks and registers under the log ID of the newest backup, so they precede
-        // it.
-        // The empty segments would make the dropped cuts look complete, so they follow it.
+        // The backup makes the new log a source of later restores, so everything that those read precedes it.
+        log.copySegments(new OffloadStore(store, cluster));
         disks.addLogId(cluster.logId());
         registers.forEach(new RegisterBackups(store, cluster)::writeBackup);
         new BackupStore(store).writeBackup(restored);
-        log.fillLostRanges();
         metadata.restoreCatalog(
                 restored,
                 registers.stream().map(RegisterBackups.Backup::register).toList(),
@@ -111,21 +144,41 @@ public final class ClusterRestore {
                         : log.getShards().stream()
                                 .map(shard -> shard.toRecord(nodes).encode())
                                 .toList());
-        report.accept(describeLog());
-        report.accept("Restored %d tables of cluster %s from catalog version %d."
-                .formatted(catalog.getTables().size(), cluster.clusterId(), backup.getVersion()));
+        if (!nodes.isEmpty()) {
+            report.accept("Recovered the log from the disks of %s."
+                    .formatted(nodes.stream().map(Replica::name).toList()));
+        }
+        List<String> losses = listLosses();
+        (losses.isEmpty() ? List.of("No acknowledged write is lost.") : losses).forEach(report);
+        report.accept("Restored %d tables of cluster %s from catalog version %d of log %s."
+                .formatted(catalog.getTables().size(), cluster.clusterId(), backup.getVersion(), source.logId()));
+        report.accept("The new log %s writes only under %s and %s."
+                .formatted(
+                        cluster.logId(),
+                        store.toLocation(cluster.getObjectPrefix() + "/"),
+                        store.toLocation(BackupName.getLogPrefix(cluster.clusterId(), cluster.logId()))));
     }
 
-    private String describeLog() {
+    /** Returns one sentence for each kind of possible loss. */
+    private List<String> listLosses() {
+        List<String> losses = new ArrayList<>();
         if (disks.inventories().isEmpty()) {
-            return "No log node is running, so only what the object store holds is restored.";
+            losses.add("No log node is running, so only what the object store holds is restored.");
+        } else {
+            log.describeLoss().ifPresent(loss -> losses.add("Acknowledged writes may be missing from " + loss + "."));
         }
-        return "Recovered the log from the disks of %s. %s."
-                .formatted(
-                        disks.listNodes().stream().map(Replica::name).toList(),
-                        log.describeLoss()
-                                .map(loss -> "Acknowledged writes may be missing from " + loss)
-                                .orElse("No acknowledged write is lost"));
+        List<Integer> shards = log.getShards().stream()
+                .filter(RecoveredShard::hasLostKeys)
+                .map(RecoveredShard::shard)
+                .toList();
+        if (!shards.isEmpty()) {
+            losses.add("Idempotency keys of shards " + shards + " are lost, so a retry may be applied again.");
+        }
+        if (!lostObjects.isEmpty()) {
+            losses.add(
+                    "Objects of the offloaded log are missing, so their tables cannot be read: " + lostObjects + ".");
+        }
+        return losses;
     }
 
     private boolean isComplete(SavedCut cut) {

@@ -21,17 +21,19 @@ final class Expiry {
         this.context = context;
     }
 
-    /** Advances the horizon, trims the log and deletes the dropped tables behind it, and backs up the catalog. */
+    /** Advances the horizon, backs up the catalog, and trims the log and deletes the dropped tables behind the horizon. */
     void expireSharedState() {
+        context.storeVerifier().verifyStore();
         long horizon = context.advanceHorizon();
         List<TableHistory> histories = context.backups().readBackedUpHistory(context.metadata());
+        // The backup precedes the steps that one shard or table can fail.
+        context.backUpLatestCatalog();
         trimLog(new LogRetention(horizon, histories, context.archive()));
         for (TableHistory history : histories) {
             if (history.retained().isEmpty() && !history.expired().isEmpty() && !hasWriter(history.tableId())) {
                 context.createCollector(history.tableId(), Optional::empty).sweepObjects();
             }
         }
-        context.backUpLatestCatalog();
     }
 
     private boolean hasWriter(long tableId) {

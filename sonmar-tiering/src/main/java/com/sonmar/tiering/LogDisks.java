@@ -5,13 +5,18 @@ import com.sonmar.common.error.SonmarException;
 import com.sonmar.log.protocol.Replica;
 import com.sonmar.log.restore.RestoreProtocol;
 import com.sonmar.log.restore.RestoreProtocol.Inventory;
+import com.sonmar.log.restore.RestoreProtocol.LogIds;
 import com.sonmar.metadata.CatalogBackup;
 import com.sonmar.metadata.CommitCopy;
 import com.sonmar.metadata.Member;
 import com.sonmar.metadata.RegisterCopy;
 import com.sonmar.rpc.RpcClient;
+import com.sonmar.rpc.RpcMethod;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
@@ -23,8 +28,22 @@ record LogDisks(RpcClient rpc, List<Inventory> inventories) {
     /** Throws unless each of {@code nodes} waits for a restore with a disk of the log of {@code backup}. */
     static LogDisks scanDisks(RpcClient rpc, List<Member> nodes, CatalogBackup backup) {
         var request = new RestoreProtocol.Scan(backup.cluster().logId(), backup.getVersion());
-        List<CompletableFuture<Inventory>> replies = nodes.stream()
-                .map(node -> rpc.call(node.rpcAddress(), RestoreProtocol.SCAN, request, TIMEOUT)
+        return new LogDisks(rpc, callNodes(rpc, nodes, RestoreProtocol.SCAN, request));
+    }
+
+    /** Returns, by node name, those of {@code candidates} that the disk of each of {@code nodes} belongs to. */
+    static Map<String, List<String>> findLogIds(RpcClient rpc, List<Member> nodes, Collection<String> candidates) {
+        List<LogIds> replies = callNodes(rpc, nodes, RestoreProtocol.FIND_LOG_IDS, new LogIds(List.copyOf(candidates)));
+        Map<String, List<String>> logIdsByNode = new TreeMap<>();
+        for (int index = 0; index < nodes.size(); index++) {
+            logIdsByNode.put(nodes.get(index).name(), replies.get(index).values());
+        }
+        return logIdsByNode;
+    }
+
+    private static <Q, R> List<R> callNodes(RpcClient rpc, List<Member> nodes, RpcMethod<Q, R> method, Q request) {
+        List<CompletableFuture<R>> replies = nodes.stream()
+                .map(node -> rpc.call(node.rpcAddress(), method, request, TIMEOUT)
                         .exceptionally(failure -> {
                             SonmarException cause = SonmarException.from(failure);
                             throw new SonmarException(
@@ -33,7 +52,7 @@ record LogDisks(RpcClient rpc, List<Inventory> inventories) {
                                     cause);
                         }))
                 .toList();
-        return new LogDisks(rpc, replies.stream().map(Futures::getResult).toList());
+        return replies.stream().map(Futures::getResult).toList();
     }
 
     List<Replica> listNodes() {

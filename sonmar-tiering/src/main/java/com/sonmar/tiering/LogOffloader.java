@@ -17,6 +17,8 @@ import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Copies old entries to the object store and then trims them, so that neither a stalled table nor {@code cut.retention}
@@ -26,6 +28,7 @@ final class LogOffloader {
     /** Also bounds the checkpoints that the log nodes write at once. */
     static final int SHARD_PARALLELISM = 4;
 
+    private static final Logger LOGGER = LoggerFactory.getLogger(LogOffloader.class);
     private static final int MAX_SEGMENT_BYTES = 16 << 20;
     private static final int MAX_READ_BYTES = 4 << 20;
 
@@ -56,6 +59,7 @@ final class LogOffloader {
         if (shards.length > 0) {
             processShards(shards, (retention, shard) -> {
                 if (copyShard(shard, ends.get(shard), retention)) {
+                    context.storeVerifier().verifyStore();
                     Futures.getResult(walClient.trim(shard, ends.get(shard)));
                 }
             });
@@ -65,16 +69,20 @@ final class LogOffloader {
 
     /** Stores the catalog, the registers and the committed entries of all shards. It trims nothing, so readers are unaffected. */
     void copyAllEntries() {
+        context.storeVerifier().verifyStore();
         // A restore uses a register only with the log up to the positions that were stored with it.
         backUpRegisters.run();
         List<Long> ends = Futures.getResult(walClient.runCutRound()).positions();
         processShards(
                 IntStream.range(0, ends.size()).toArray(),
                 (retention, shard) -> copyShard(shard, ends.get(shard), retention));
+        context.backups().verifyBackup(context.metadata(), 0);
+        context.storeVerifier().writeHeartbeat();
     }
 
     /** Runs one at a time, which bounds the memory of the segments. */
     private synchronized void processShards(int[] shards, ObjIntConsumer<LogRetention> action) {
+        context.storeVerifier().verifyStore();
         long horizon = context.advanceHorizon();
         LogRetention retention =
                 new LogRetention(horizon, context.backups().readBackedUpHistory(context.metadata()), context.archive());
@@ -95,36 +103,95 @@ final class LogOffloader {
             return false;
         }
         try {
+            repairSegments(new SegmentRange(shard, start, endPosition), retention);
             for (long position = context.offloadStore().findFirstGap(shard, start); position < endPosition; ) {
-                position = writeSegment(shard, position, endPosition, retention);
+                position = writeSegment(new SegmentRange(shard, position, endPosition), SEGMENT_BYTES, retention);
             }
             return true;
         } catch (SonmarException e) {
-            if (e.getState() != SqlState.SNAPSHOT_TOO_OLD) {
+            if (e.getState() != SqlState.SNAPSHOT_TOO_OLD
+                    && (e.getState() != SqlState.UNDEFINED_FILE
+                            || Futures.getResult(walClient.readTrimPosition(shard)) == trimPosition)) {
                 throw e;
             }
-            // Another job has trimmed the entries, so they are stored or unneeded.
+            // Another job has trimmed the entries, so they are stored or unneeded, and may have deleted their segment.
             return copyShard(shard, endPosition, retention);
         }
     }
 
-    /** Returns the end of the segment, which is at most {@code maxEnd}. */
-    private long writeSegment(int shard, long start, long maxEnd, LogRetention retention) {
+    /** Compares the segments that overlap {@code range} with the log, which is trimmed on their word. */
+    private void repairSegments(SegmentRange range, LogRetention retention) {
+        OffloadStore store = context.offloadStore();
+        List<SegmentRange> segments = listSegments(range);
+        // The deletion of an index can uncover a shorter segment with the same start.
+        while (deleteWrongIndexes(segments, range.start())) {
+            segments = listSegments(range);
+        }
+        for (SegmentRange segment :
+                store.findMissingObjects(range.shard(), segments, retention).keySet()) {
+            writeSegment(
+                    new SegmentRange(range.shard(), Math.max(range.start(), segment.start()), segment.end()),
+                    Long.MAX_VALUE,
+                    retention);
+        }
+    }
+
+    private List<SegmentRange> listSegments(SegmentRange range) {
+        return context.offloadStore().listRanges(range.shard()).stream()
+                .filter(range::overlaps)
+                .toList();
+    }
+
+    /** Deletes the indexes that lack an entry from {@code fromPosition} on, and returns whether there was one. */
+    private boolean deleteWrongIndexes(List<SegmentRange> segments, long fromPosition) {
+        List<SegmentRange> wrongSegments = segments.stream()
+                .filter(segment -> !matchesLog(segment, fromPosition))
+                .toList();
+        for (SegmentRange segment : wrongSegments) {
+            LOGGER.error("Replacing the offloaded {}, whose index does not match this log", segment);
+            context.offloadStore().deleteIndex(segment);
+        }
+        return !wrongSegments.isEmpty();
+    }
+
+    private boolean matchesLog(SegmentRange segment, long fromPosition) {
+        for (long position = Math.max(fromPosition, segment.start()); position < segment.end(); ) {
+            ReadResult result = readEntries(segment.shard(), position);
+            if (result.nextPosition() == position) {
+                // Every segment of this log ends at a committed position.
+                if (Futures.getResult(walClient.runCutRound()).positions().get(segment.shard()) < segment.end()) {
+                    return false;
+                }
+            } else if (!context.offloadStore().isIndexed(segment, result.entries())) {
+                return false;
+            }
+            position = result.nextPosition();
+        }
+        return true;
+    }
+
+    private ReadResult readEntries(int shard, long position) {
+        return Futures.getResult(
+                walClient.read(new ReadRequest(shard, position, null, MAX_READ_BYTES, Duration.ofSeconds(1))));
+    }
+
+    /** Stores a prefix of {@code maxRange} with about {@code maxBytes} at most, and returns its end. */
+    private long writeSegment(SegmentRange maxRange, long maxBytes, LogRetention retention) {
         List<DataEntry> entries = new ArrayList<>();
         long byteCount = 0;
-        long position = start;
-        while (position < maxEnd && byteCount < SEGMENT_BYTES) {
-            ReadResult result = Futures.getResult(
-                    walClient.read(new ReadRequest(shard, position, null, MAX_READ_BYTES, Duration.ofSeconds(1))));
+        long position = maxRange.start();
+        while (position < maxRange.end() && byteCount < maxBytes) {
+            ReadResult result = readEntries(maxRange.shard(), position);
             for (DataEntry entry : result.entries()) {
-                if (entry.position() < maxEnd) {
+                if (entry.position() < maxRange.end()) {
                     entries.add(entry);
                     byteCount += OffloadStore.getSizeInBytes(entry);
                 }
             }
-            position = Math.min(maxEnd, result.nextPosition());
+            position = Math.min(maxRange.end(), result.nextPosition());
         }
-        context.offloadStore().writeSegment(new SegmentRange(shard, start, position), entries, retention);
+        context.offloadStore()
+                .writeSegment(new SegmentRange(maxRange.shard(), maxRange.start(), position), entries, retention);
         context.meterRegistry().counter("sonmar.log.offloaded.bytes").increment((double) byteCount);
         return position;
     }

@@ -11,6 +11,7 @@ import com.sonmar.archive.SnapshotObjects;
 import com.sonmar.archive.SnapshotTotals;
 import com.sonmar.common.concurrent.TaskGroup;
 import com.sonmar.common.error.SonmarException;
+import com.sonmar.metadata.ClusterInfo;
 import com.sonmar.metadata.MetadataClient;
 import com.sonmar.metadata.TableEntry;
 import com.sonmar.metadata.TableHistory;
@@ -64,7 +65,7 @@ public final class ObjectCollector {
         this.tableId = tableId;
         this.awaitIdleLease = awaitIdleLease;
         tableLocation = ObjectLocations.getTableLocation(
-                archive.getStore(), metadata.getClusterInfo().clusterId(), tableId);
+                archive.getStore(), metadata.getClusterInfo().getObjectPrefix(), tableId);
     }
 
     /** Deletes what only expired snapshots refer to. It reads the manifests that their successors replaced, and no others. */
@@ -95,6 +96,7 @@ public final class ObjectCollector {
     }
 
     private boolean tryDeleteReplacedObjects(TableHistory history) {
+        List<String> ownedLocations = listOwnedLocations();
         List<TableEntry> keptEntries = listKeptEntries(history);
         List<TableEntry> expiredEntries = history.expired().values().stream()
                 .filter(entry -> entry.archive() != null)
@@ -105,7 +107,8 @@ public final class ObjectCollector {
                             expiredEntries.get(index),
                             Stream.concat(
                                     keptEntries.stream(),
-                                    expiredEntries.stream().skip(index + 1L).limit(1))));
+                                    expiredEntries.stream().skip(index + 1L).limit(1)),
+                            ownedLocations));
         } catch (SonmarException e) {
             if (!ObjectStore.isDamage(e)) {
                 throw e;
@@ -116,7 +119,7 @@ public final class ObjectCollector {
     }
 
     /** Fails for the last snapshot before a TRUNCATE or a DROP TABLE, which has no successor among {@code otherEntries}. */
-    private boolean tryDeleteSnapshot(TableEntry entry, Stream<TableEntry> otherEntries) {
+    private boolean tryDeleteSnapshot(TableEntry entry, Stream<TableEntry> otherEntries, List<String> ownedLocations) {
         NavigableMap<Long, TableEntry> entriesBySequenceNumber = new TreeMap<>();
         otherEntries
                 .filter(other -> other.definition().truncateVersion()
@@ -129,7 +132,24 @@ public final class ObjectCollector {
                         .findExclusiveLocations(
                                 predecessor == null ? null : new SnapshotObjects(archive, predecessor.getValue()),
                                 new SnapshotObjects(archive, successor.getValue()),
-                                this::deleteObjects);
+                                locations -> deleteObjects(locations.stream()
+                                        .filter(location -> ownedLocations.stream()
+                                                .anyMatch(owned -> location.startsWith(owned + "/")))
+                                        .toList()));
+    }
+
+    /** Returns the table's locations under which this log may delete: its own, and those of the ancestors that it has reclaimed. */
+    private List<String> listOwnedLocations() {
+        ClusterInfo cluster = metadata.getClusterInfo();
+        LogMarkers markers = new LogMarkers(archive.getStore(), cluster.clusterId());
+        return Stream.concat(
+                        Stream.of(tableLocation),
+                        cluster.ancestors().stream()
+                                .filter(ancestor ->
+                                        markers.readSuccessor(ancestor.logId()).equals(Optional.of(cluster.logId())))
+                                .map(ancestor -> ObjectLocations.getTableLocation(
+                                        archive.getStore(), ancestor.objectPrefix(), tableId)))
+                .toList();
     }
 
     private void deleteObjects(Collection<String> locations) {
@@ -180,15 +200,17 @@ public final class ObjectCollector {
 
         long deleteUnreferencedObjects() {
             markObjects(firstHistory);
-            archive.getStore().forEachLocation(tableLocation + "/", location -> {
-                if (!referencedLocations.mightContain(location)) {
-                    candidates.add(location);
-                }
-                if (candidates.size() == SWEEP_BATCH_SIZE) {
-                    deleteCandidates();
-                }
-            });
-            deleteCandidates();
+            for (String ownedLocation : listOwnedLocations()) {
+                archive.getStore().forEachLocation(ownedLocation + "/", location -> {
+                    if (!referencedLocations.mightContain(location)) {
+                        candidates.add(location);
+                    }
+                    if (candidates.size() == SWEEP_BATCH_SIZE) {
+                        deleteCandidates(ownedLocation);
+                    }
+                });
+                deleteCandidates(ownedLocation);
+            }
             metadata.getCatalogStore().removeExpired(firstHistory);
             return deletedCount;
         }
@@ -197,7 +219,7 @@ public final class ObjectCollector {
          * The order makes this safe. A listed object's writer has finished, or its lease is held or has ended, before the
          * history is read; so if the object is ever committed, either the history has it or it is skipped.
          */
-        private void deleteCandidates() {
+        private void deleteCandidates(String ownedLocation) {
             if (candidates.isEmpty()) {
                 return;
             }
@@ -206,7 +228,7 @@ public final class ObjectCollector {
             idleLeaseId.ifPresent(activeLeaseIds::remove);
             readHistory().ifPresent(this::markObjects);
             candidates.removeIf(location -> referencedLocations.mightContain(location)
-                    || activeLeaseIds.contains(ObjectLocations.parseLeaseId(tableLocation, location)));
+                    || activeLeaseIds.contains(ObjectLocations.parseLeaseId(ownedLocation, location)));
             deleteObjects(candidates);
             deletedCount += candidates.size();
             candidates.clear();

@@ -13,8 +13,21 @@ record PeriodicJob(String name, Duration interval, Runnable action) implements R
     /** Waits one interval before the first run. An action that takes longer than the interval runs back to back. */
     @Override
     public void run() {
-        long intervalNanos = Math.max(MIN_INTERVAL.toNanos(), interval.toNanos());
-        long dueNanos = System.nanoTime() + intervalNanos;
+        runFrom(System.nanoTime() + getIntervalNanos());
+    }
+
+    /** Like {@link #run}, but the first run is at once. */
+    void runWithoutDelay() {
+        runFrom(System.nanoTime());
+    }
+
+    private long getIntervalNanos() {
+        return Math.max(MIN_INTERVAL.toNanos(), interval.toNanos());
+    }
+
+    private void runFrom(long firstDueNanos) {
+        long intervalNanos = getIntervalNanos();
+        long dueNanos = firstDueNanos;
         while (sleepUntil(dueNanos)) {
             dueNanos = System.nanoTime() + intervalNanos;
             try {

@@ -26,6 +26,7 @@ record TieringContext(
         LogClient log,
         OffloadStore offloadStore,
         BackupStore backups,
+        StoreVerifier storeVerifier,
         Archive archive,
         ArchiveReader reader,
         SpillableMemory memory,
@@ -38,7 +39,7 @@ record TieringContext(
         MeterRegistry meterRegistry) {
     String getTableLocation(long tableId) {
         return ObjectLocations.getTableLocation(
-                archive.getStore(), metadata.getClusterInfo().clusterId(), tableId);
+                archive.getStore(), metadata.getClusterInfo().getObjectPrefix(), tableId);
     }
 
     ObjectCollector createCollector(long tableId, Supplier<Optional<String>> awaitIdleLease) {
@@ -52,7 +53,11 @@ record TieringContext(
     }
 
     void backUpLatestCatalog() {
-        backups.requireBackup(metadata, metadata.getCatalogStore().readLatest().getVersion());
+        long version = metadata.getCatalogStore().readLatest().getVersion();
+        // An unused cluster stores none, so that a restore need not choose between it and the bucket's real cluster.
+        if (version > 0) {
+            backups.verifyBackup(metadata, version);
+        }
     }
 
     DataFileWriter createWriter(ObjectLocations locations, TableDefinition table, int shard) {

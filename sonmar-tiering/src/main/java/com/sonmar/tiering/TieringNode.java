@@ -54,6 +54,9 @@ public final class TieringNode implements RoleService {
     /** A small round mostly waits for the object store. */
     private static final int MAX_FIRST_ROUND_COUNT = 48;
 
+    /** A node whose store is down becomes healthy after this time, and starts its tasks when the store is back. */
+    private static final Duration MAX_VERIFICATION_WAIT = Duration.ofSeconds(3);
+
     private final Member self;
     private final TieringContext context;
     private final SharedRound sharedRound;
@@ -61,6 +64,8 @@ public final class TieringNode implements RoleService {
     private final Runnable closeLog;
     private final Map<Long, TableTask> tasks = new ConcurrentHashMap<>();
     private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+
+    private final long startNanos = System.nanoTime();
 
     private TieringNode(NodeContext node, LogClient log, Runnable closeLog) {
         this.closeLog = closeLog;
@@ -80,6 +85,7 @@ public final class TieringNode implements RoleService {
                 new OffloadingLogClient(log, offloadStore),
                 offloadStore,
                 backups,
+                new StoreVerifier(store, node.metadata(), log, settings),
                 archive,
                 reader,
                 memory,
@@ -120,7 +126,14 @@ public final class TieringNode implements RoleService {
 
     @Override
     public boolean isReady() {
-        return !executor.isShutdown();
+        return !executor.isShutdown()
+                && (context.storeVerifier().isVerified()
+                        || System.nanoTime() - startNanos > MAX_VERIFICATION_WAIT.toNanos());
+    }
+
+    @Override
+    public CompletableFuture<SonmarException> getFatalError() {
+        return context.storeVerifier().getMismatch();
     }
 
     @Override
@@ -146,7 +159,17 @@ public final class TieringNode implements RoleService {
         node.rpcServer()
                 .register(
                         SharedRound.WRITE_PART,
-                        request -> CompletableFuture.supplyAsync(() -> sharedRound.writePart(request), executor));
+                        request -> CompletableFuture.supplyAsync(
+                                () -> {
+                                    context.storeVerifier().requireVerified();
+                                    return sharedRound.writePart(request);
+                                },
+                                executor));
+        executor.execute(
+                new PeriodicJob(
+                                "Heartbeat",
+                                getExpiryInterval(context.settings()),
+                                context.storeVerifier()::writeHeartbeat)::runWithoutDelay);
         executor.execute(new PeriodicJob("Task assignment", ASSIGNMENT_INTERVAL, this::updateTasks));
         executor.execute(new PeriodicJob("Log retention", getExpiryInterval(context.settings()), () -> {
             if (isAssignedHere(SHARED_EXPIRY_ID)) {
@@ -191,6 +214,7 @@ public final class TieringNode implements RoleService {
         Catalog catalog = context.metadata().getCatalogStore().getCached();
         tasks.forEach((tableId, task) -> {
             if (!task.isRunning()
+                    || !context.storeVerifier().isVerified()
                     || catalog.findTable(tableId).filter(task::hasOptionsOf).isEmpty()
                     || !isAssignedHere(tableId)) {
                 tasks.remove(tableId);
@@ -199,7 +223,7 @@ public final class TieringNode implements RoleService {
         });
         for (TableEntry entry : catalog.getTables()) {
             TableDefinition table = entry.definition();
-            if (!tasks.containsKey(table.id()) && isAssignedHere(table.id())) {
+            if (context.storeVerifier().isVerified() && !tasks.containsKey(table.id()) && isAssignedHere(table.id())) {
                 context.metadata()
                         .getTaskLeases()
                         .tryAcquire(TaskNames.getTieringTask(table.id()))

@@ -1,7 +1,13 @@
 package com.sonmar.logoffload;
 
 import com.github.benmanes.caffeine.cache.AsyncCache;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ImmutableRangeSet;
+import com.google.common.collect.Multimap;
+import com.google.common.collect.Multimaps;
 import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import com.google.common.primitives.Bytes;
 import com.sonmar.archive.Caches;
 import com.sonmar.archive.ObjectStore;
@@ -19,10 +25,12 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
@@ -67,7 +75,7 @@ public final class OffloadStore {
 
     public OffloadStore(ObjectStore store, ClusterInfo cluster) {
         this.store = store;
-        rootLocation = store.toLocation(cluster.clusterId() + "/log/");
+        rootLocation = store.toLocation(cluster.getObjectPrefix() + "/log/");
     }
 
     /** Returns about how much heap {@code entry} takes. */
@@ -117,23 +125,61 @@ public final class OffloadStore {
         store.write(getIndexLocation(range), ChecksummedCodec.encodeObject(new Index(List.of())));
     }
 
-    /** Returns the end of the last stored segment, or 0. */
-    public long findEnd(int shard) {
-        return listSegments(shard).values().stream()
-                .mapToLong(SegmentRange::end)
-                .max()
-                .orElse(0);
+    /** Returns the segments of {@code shard} that readers use, in order of their start. */
+    public List<SegmentRange> listRanges(int shard) {
+        return List.copyOf(listSegments(shard).values());
+    }
+
+    /** Returns the absent objects of the segments {@code ranges} of {@code shard} that {@code retention} needs, by segment. */
+    public Multimap<SegmentRange, String> findMissingObjects(
+            int shard, List<SegmentRange> ranges, SegmentRetention retention) {
+        Multimap<SegmentRange, String> missing = Multimaps.synchronizedMultimap(ArrayListMultimap.create());
+        if (!ranges.isEmpty()) {
+            Set<String> stored = Set.copyOf(store.list(rootLocation + shard + "/entries/"));
+            runRequests(
+                    ranges.stream().filter(retention::isNeeded),
+                    range -> listNeededTables(range, retention).stream()
+                            .map(tableId -> getEntriesLocation(range, tableId))
+                            .filter(location -> !stored.contains(location))
+                            .forEach(location -> missing.put(range, location)));
+        }
+        return missing;
+    }
+
+    /** Returns whether the stored index of {@code range} lists each of {@code entries} that lies in the range. */
+    public boolean isIndexed(SegmentRange range, List<DataEntry> entries) {
+        Map<Long, RangeSet<Long>> positionsByTable = new HashMap<>();
+        for (Block block : readIndex(range).blocks()) {
+            positionsByTable
+                    .computeIfAbsent(block.tableId(), _ -> TreeRangeSet.create())
+                    .add(Range.closed(block.firstPosition(), block.lastPosition()));
+        }
+        return entries.stream()
+                .filter(entry -> entry.position() < range.end())
+                .allMatch(entry -> positionsByTable
+                        .getOrDefault(entry.tableId(), ImmutableRangeSet.of())
+                        .contains(entry.position()));
+    }
+
+    public void deleteIndex(SegmentRange range) {
+        store.delete(getIndexLocation(range));
+    }
+
+    /** Copies what {@code retention} needs of the segment {@code range} to {@code target}, except {@code skippedLocations}. */
+    public void copySegment(
+            SegmentRange range, SegmentRetention retention, Collection<String> skippedLocations, OffloadStore target) {
+        for (long tableId : listNeededTables(range, retention)) {
+            String location = getEntriesLocation(range, tableId);
+            if (!skippedLocations.contains(location)) {
+                store.write(target.getEntriesLocation(range, tableId), store.read(location));
+            }
+        }
+        store.write(target.getIndexLocation(range), store.read(getIndexLocation(range)));
     }
 
     /** Returns the first position from {@code position} on that no stored segment covers. */
     public long findFirstGap(int shard, long position) {
-        long end = position;
-        for (SegmentRange range : listSegments(shard).values()) {
-            if (range.start() <= end) {
-                end = Math.max(end, range.end());
-            }
-        }
-        return end;
+        return SegmentRange.findFirstGap(listRanges(shard), position);
     }
 
     /** Reads within one segment. It throws SQLSTATE 72000 if the requested entries are not stored. */
@@ -170,10 +216,21 @@ public final class OffloadStore {
         return new SegmentRange(shard, Long.parseLong(name.group(1)), Long.parseLong(name.group(2)));
     }
 
+    private Index readIndex(SegmentRange range) {
+        String location = getIndexLocation(range);
+        return ChecksummedCodec.decodeObject(location, store.read(location), Index.class);
+    }
+
+    private List<Long> listNeededTables(SegmentRange range, SegmentRetention retention) {
+        return readIndex(range).blocks().stream()
+                .map(Block::tableId)
+                .distinct()
+                .filter(tableId -> retention.isNeeded(range, tableId))
+                .toList();
+    }
+
     private ReadResult readSegment(SegmentRange range, ReadRequest request) {
-        Index index = Futures.getResult(indexes.get(
-                getIndexLocation(range),
-                location -> ChecksummedCodec.decodeObject(location, store.read(location), Index.class)));
+        Index index = Futures.getResult(indexes.get(getIndexLocation(range), _ -> readIndex(range)));
         Map<Long, List<Block>> blocksByTable = new TreeMap<>();
         long byteCount = 0;
         long end = range.end();

@@ -18,6 +18,7 @@ import com.sonmar.node.RoleService;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -65,6 +66,8 @@ public final class RestorableLogNode implements RoleService {
         }
         context.rpcServer()
                 .register(RestoreProtocol.SCAN, request -> role.submitRequest(disk -> role.scanDisk(disk, request)));
+        context.rpcServer()
+                .register(RestoreProtocol.FIND_LOG_IDS, logIds -> role.submitRequest(disk -> findLogIds(disk, logIds)));
         context.rpcServer()
                 .register(
                         RestoreProtocol.ADD_LOG_ID,
@@ -151,6 +154,16 @@ public final class RestorableLogNode implements RoleService {
                     return accessDisk(operation);
                 },
                 executor);
+    }
+
+    private static RestoreProtocol.LogIds findLogIds(Disk disk, RestoreProtocol.LogIds candidates) throws IOException {
+        List<String> logIds = new ArrayList<>();
+        for (String logId : candidates.values()) {
+            if (!DiskIdentity.belongsToOtherLog(disk, logId)) {
+                logIds.add(logId);
+            }
+        }
+        return new RestoreProtocol.LogIds(logIds);
     }
 
     private RestoreProtocol.Inventory scanDisk(Disk disk, RestoreProtocol.Scan request) throws IOException {

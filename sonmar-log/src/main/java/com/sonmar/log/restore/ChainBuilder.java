@@ -4,6 +4,7 @@ import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
+import com.sonmar.log.protocol.KeyManifest;
 import com.sonmar.log.protocol.Replica;
 import com.sonmar.log.protocol.SealedEpoch;
 import com.sonmar.log.protocol.ShardRecord;
@@ -85,13 +86,15 @@ public final class ChainBuilder {
         long end = following == null ? neededPosition : following.upperEndpoint();
         KeyManifestBuilder keys = new KeyManifestBuilder(shard, disks, record);
         long nextEpoch = Math.max(keys.getLastEpoch(), startsByEpoch.isEmpty() ? 0 : startsByEpoch.lastKey()) + 1;
+        KeyManifest manifest = keys.buildManifest(end);
         return new RecoveredShard(
                 shard,
                 start,
                 end,
                 listEpochs(start, end),
-                keys.buildManifest(end),
+                manifest,
                 nextEpoch,
+                keys.hasLostKeys(manifest),
                 findLossReason(start, end));
     }
 
@@ -111,14 +114,22 @@ public final class ChainBuilder {
         if (record == null) {
             return "no disk records which nodes were its replicas";
         }
-        List<String> absentNames = record.epoch().replicas().stream()
-                .filter(replica -> disks.stream().noneMatch(disk -> disk.node().diskId() == replica.diskId()))
-                .map(Replica::name)
-                .sorted()
-                .toList();
+        List<String> absentNames = listAbsentNames(record.epoch().replicas().stream());
         // Any two replicas may have acknowledged an entry, and those of an inferred epoch are unknown.
         if (absentNames.size() > (inferredStarts.isEmpty() ? 1 : 0)) {
             return "the disks of " + absentNames + " are absent";
+        }
+        // One replica of a smaller epoch can seal it, and continue with any other node.
+        if (record.epoch().replicas().size() - absentNames.size() < 2) {
+            List<String> otherNames = listAbsentNames(disks.stream()
+                    .flatMap(disk -> disk.records().stream())
+                    .flatMap(stored -> stored.getHolders().stream()));
+            if (otherNames.size() > 1) {
+                return "the disks of " + otherNames + " are absent";
+            }
+            if (!otherNames.isEmpty() && disks.size() < 2) {
+                return "the disks of " + otherNames + " and of every node that joined it later are absent";
+            }
         }
         if (start > record.trimPosition()) {
             return "no disk has the committed entry at position " + (start - 1);
@@ -131,6 +142,15 @@ public final class ChainBuilder {
         return end < getLastEpochStart() || laterCopyCount + absentNames.size() >= 2
                 ? "no disk has the entry at position " + end
                 : null;
+    }
+
+    private List<String> listAbsentNames(Stream<Replica> replicas) {
+        return replicas.filter(
+                        replica -> disks.stream().noneMatch(disk -> disk.node().diskId() == replica.diskId()))
+                .map(Replica::name)
+                .distinct()
+                .sorted()
+                .toList();
     }
 
     private long getRecordedTrimPosition() {

@@ -7,6 +7,7 @@ import com.sonmar.log.protocol.ShardRecord;
 import com.sonmar.log.restore.RestoreProtocol.Inventory;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
@@ -60,6 +61,29 @@ final class KeyManifestBuilder {
             }
         }
         return manifest;
+    }
+
+    /** Returns whether {@code manifest} lacks a block that the record lists, or one that precedes a block after the record's. */
+    boolean hasLostKeys(KeyManifest manifest) {
+        if (record == null) {
+            return false;
+        }
+        List<BlockRange> recorded = record.keys().ranges();
+        long openEpoch = record.epoch().number();
+        return recorded.stream()
+                        .filter(range -> range.startIndex() < range.endIndex())
+                        .anyMatch(range -> manifest.ranges().stream()
+                                .noneMatch(kept -> kept.epoch() == range.epoch()
+                                        && kept.startIndex() <= range.startIndex()
+                                        && kept.endIndex() >= range.endIndex()))
+                || manifest.ranges().stream()
+                        .filter(kept -> kept.epoch() >= openEpoch)
+                        .anyMatch(kept -> kept.startIndex()
+                                > recorded.stream()
+                                        .filter(range -> range.epoch() == kept.epoch())
+                                        .mapToLong(BlockRange::startIndex)
+                                        .findAny()
+                                        .orElse(0));
     }
 
     /** Returns whether the record shows that the run has expired, or that a seal or an earlier restore omitted it. */

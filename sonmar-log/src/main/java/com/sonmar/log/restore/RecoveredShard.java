@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param epochs the chain from {@code trimPosition} to {@code endPosition}
  * @param nextEpoch is above every epoch on the disks
+ * @param hasLostKeys whether {@code keys} lacks unexpired idempotency keys
  * @param lossReason why acknowledged entries may be missing; null if none can be
  */
 public record RecoveredShard(
@@ -23,10 +24,19 @@ public record RecoveredShard(
         List<SealedEpoch> epochs,
         KeyManifest keys,
         long nextEpoch,
+        boolean hasLostKeys,
         @Nullable String lossReason) {
     /** Returns this shard with no entries, starting at {@code position}. */
     public RecoveredShard withoutEntries(long position, String reason) {
-        return new RecoveredShard(shard, position, position, List.of(), KeyManifest.EMPTY, nextEpoch, reason);
+        return new RecoveredShard(
+                shard,
+                position,
+                position,
+                List.of(),
+                KeyManifest.EMPTY,
+                nextEpoch,
+                hasLostKeys || keys.hasBlocks(),
+                reason);
     }
 
     /**

@@ -12,11 +12,17 @@ import java.util.List;
 public final class RestoreProtocol {
     public static final RpcMethod<Scan, Inventory> SCAN = new RpcMethod<>("log.scanDisk", Scan.class, Inventory.class);
 
+    /** Returns those of the given logs that the disk belongs to. */
+    public static final RpcMethod<LogIds, LogIds> FIND_LOG_IDS =
+            new RpcMethod<>("log.findLogIds", LogIds.class, LogIds.class);
+
     /** Makes the disk belong also to the log with the given ID. */
     public static final RpcMethod<String, Boolean> ADD_LOG_ID =
             new RpcMethod<>("log.addLogId", String.class, Boolean.class);
 
     private RestoreProtocol() {}
+
+    public record LogIds(List<String> values) {}
 
     /** Names the log and the catalog version of the backup. */
     public record Scan(String logId, long catalogVersion) {}

@@ -52,7 +52,7 @@ class KafkaRestoreTest extends KafkaFixture {
         assertLoadedOnce("idle", sendBatch("idle", BATCH_SIZE));
         cluster.execute("COMMENT ON TABLE idle IS 'changed'", "CALL sonmar.expire('busy')");
         steps.replaceMetadata();
-        assertThat(steps.runRestore())
+        assertThat(steps.runRestore("--allow-data-loss"))
                 .contains("The offsets of Kafka source idle are lost")
                 .doesNotContain("busy");
         steps.startRemainingNodes();

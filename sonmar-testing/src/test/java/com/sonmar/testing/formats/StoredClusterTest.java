@@ -65,7 +65,7 @@ class StoredClusterTest {
                 assertThat(steps.runRestore("--allow-data-loss")).contains("Restored 2 tables");
             } else {
                 steps.replaceMetadata();
-                assertThat(steps.runRestore()).contains("Restored 2 tables");
+                assertThat(steps.runRestore("--allow-data-loss")).contains("Restored 2 tables");
             }
             steps.startRemainingNodes();
 

@@ -55,7 +55,8 @@ class RestoreTest {
             assertThat(steps.runRestore()).contains("cannot restore while");
 
             steps.replaceMetadata();
-            assertThat(steps.runRestore()).contains("Dropped the saved cut incomplete", "Restored 2 tables");
+            assertThat(steps.runRestore("--allow-data-loss"))
+                    .contains("Dropped the saved cut incomplete", "Restored 2 tables");
             assertThat(steps.runRestore()).contains("already hold a cluster");
             assertThatThrownBy(() -> processes.startNode("log-1")).hasMessageContaining("belongs to another cluster");
             steps.startRemainingNodes();
@@ -96,7 +97,7 @@ class RestoreTest {
 
             RestoreSteps steps = new RestoreSteps(cluster);
             steps.replaceMetadata();
-            assertThat(steps.runRestore()).contains("No log node is running", "Restored 2 tables");
+            assertThat(steps.runRestore("--allow-data-loss")).contains("No log node is running", "Restored 2 tables");
             steps.startRemainingNodes();
 
             assertThat(cluster.queryRows(TOTALS_QUERY)).containsExactly(List.of("100", "200"), List.of("30", "30"));

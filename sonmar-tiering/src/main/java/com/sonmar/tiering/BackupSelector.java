@@ -1,0 +1,134 @@
+package com.sonmar.tiering;
+
+import com.sonmar.archive.ObjectStore;
+import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.error.SqlState;
+import com.sonmar.metadata.CatalogBackup;
+import com.sonmar.metadata.ClusterInfo;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The newest backup of each log of one cluster. A restore adds a log and removes none, so it has to select its source. */
+final class BackupSelector {
+    private final String clusterId;
+    private final LogMarkers markers;
+    private final Map<String, CatalogBackup> backupsByLogId = new TreeMap<>();
+
+    /** @param requestedClusterId may be null if only one cluster has backups */
+    BackupSelector(ObjectStore store, @Nullable String requestedClusterId) {
+        List<BackupName> names = BackupName.listNames(store, requestedClusterId);
+        List<String> clusterIds =
+                names.stream().map(BackupName::clusterId).distinct().toList();
+        String rootLocation = store.toLocation(BackupName.ROOT_PREFIX);
+        if (clusterIds.isEmpty()) {
+            throw SqlState.UNDEFINED_FILE.toException(
+                    "there is no backup under %s%s", rootLocation, Objects.toString(requestedClusterId, ""));
+        }
+        if (clusterIds.size() > 1) {
+            throw SqlState.INVALID_PARAMETER_VALUE.toException(
+                    "%s has backups of several clusters; choose one of %s with --cluster-id", rootLocation, clusterIds);
+        }
+        clusterId = clusterIds.getFirst();
+        markers = new LogMarkers(store, clusterId);
+        while (!tryReadBackups(store, names)) {
+            names = BackupName.listNames(store, clusterId);
+        }
+    }
+
+    Set<String> getLogIds() {
+        return backupsByLogId.keySet();
+    }
+
+    CatalogBackup getBackup(String logId) {
+        CatalogBackup backup = backupsByLogId.get(logId);
+        if (backup == null) {
+            throw SqlState.UNDEFINED_FILE.toException(
+                    "cluster %s has no backup of log %s, only of %s", clusterId, logId, getLogIds());
+        }
+        return backup;
+    }
+
+    /** A disk also belongs to the logs of restores that it has never served, so its own log is the oldest. */
+    CatalogBackup selectForDisks(Map<String, List<String>> logIdsByNode) {
+        return backupsByLogId.values().stream()
+                .filter(backup -> logIdsByNode.values().stream()
+                        .allMatch(logIds -> logIds.contains(backup.cluster().logId())))
+                .min(Comparator.comparingLong(CatalogBackup::getVersion))
+                .orElseThrow(() -> SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.toException(
+                        "the disks share no log that has a backup in cluster %s; they belong to %s."
+                                + " Stop each log node whose disk belongs to another log or cluster",
+                        clusterId, logIdsByNode));
+    }
+
+    /** Selects the log that ran last. It throws if a log continued after a restore from it, because either may be a rehearsal. */
+    CatalogBackup selectWithoutDisks() {
+        List<CatalogBackup> started = backupsByLogId.values().stream()
+                .filter(backup -> backup.cluster().ancestors().isEmpty()
+                        || markers.hasHeartbeat(backup.cluster().logId()))
+                .toList();
+        Set<ClusterInfo.Ancestor> restoredStates = started.stream()
+                .flatMap(backup -> backup.cluster().ancestors().stream())
+                .collect(Collectors.toSet());
+        List<CatalogBackup> candidates = (started.isEmpty() ? backupsByLogId.values() : started)
+                .stream()
+                        .filter(backup -> !restoredStates.contains(readAncestor(backup)))
+                        .toList();
+        if (candidates.size() != 1) {
+            throw SqlState.INVALID_PARAMETER_VALUE.toException(
+                    "several logs of cluster %s have run independently; choose one with --log-id: %s",
+                    clusterId, describeLogs(candidates));
+        }
+        return candidates.getFirst();
+    }
+
+    /** Returns the present state of the log of {@code backup}, as a log that is restored from it records it. */
+    ClusterInfo.Ancestor readAncestor(CatalogBackup backup) {
+        return new ClusterInfo.Ancestor(
+                backup.cluster().logId(), backup.cluster().getObjectPrefix(), markers.readActivityToken(backup));
+    }
+
+    /** Returns false if a running log has replaced one of {@code names}. */
+    private boolean tryReadBackups(ObjectStore store, List<BackupName> names) {
+        backupsByLogId.clear();
+        for (BackupName name : names.stream()
+                .sorted(Comparator.comparingLong(BackupName::version).reversed())
+                .toList()) {
+            try {
+                if (name.logId() == null || !backupsByLogId.containsKey(name.logId())) {
+                    CatalogBackup backup = name.readBackup(store);
+                    backupsByLogId.putIfAbsent(backup.cluster().logId(), backup);
+                }
+            } catch (SonmarException e) {
+                if (e.getState() != SqlState.UNDEFINED_FILE
+                        || BackupName.listNames(store, clusterId).contains(name)) {
+                    throw e;
+                }
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private static String describeLogs(Collection<CatalogBackup> backups) {
+        return backups.stream()
+                .map(backup -> "%s (catalog version %d%s)"
+                        .formatted(
+                                backup.cluster().logId(),
+                                backup.getVersion(),
+                                backup.cluster().ancestors().isEmpty()
+                                        ? ""
+                                        : ", restored from "
+                                                + backup.cluster()
+                                                        .ancestors()
+                                                        .getLast()
+                                                        .logId()))
+                .collect(Collectors.joining(", "));
+    }
+}

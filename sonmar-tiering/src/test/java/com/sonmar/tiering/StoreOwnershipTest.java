@@ -1,0 +1,232 @@
+package com.sonmar.tiering;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.sonmar.archive.ObjectStore;
+import com.sonmar.archive.maintenance.MaintenanceClient;
+import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.Column;
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.common.settings.Settings;
+import com.sonmar.common.type.DataType;
+import com.sonmar.log.AppendRequest;
+import com.sonmar.log.DataEntry;
+import com.sonmar.log.InMemoryLogClient;
+import com.sonmar.log.LogClient;
+import com.sonmar.log.ReadRequest;
+import com.sonmar.logoffload.OffloadStore;
+import com.sonmar.logoffload.SegmentRange;
+import com.sonmar.metadata.MetadataClient;
+import com.sonmar.metadata.Role;
+import com.sonmar.node.Node;
+import com.sonmar.node.NodeContext;
+import com.sonmar.nodefixture.InProcessCluster;
+import com.sonmar.objectstore.ObjectStoreNode;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A tiering node writes only to its cluster's store, and relies only on objects that hold what their names say. */
+class StoreOwnershipTest {
+    private static final Duration TIMEOUT = Duration.ofMinutes(2);
+    private static final String ENDPOINTS = "object-store.endpoints";
+    private static final int ENTRY_COUNT = 10;
+
+    private final LogClient log = new InMemoryLogClient(1);
+    private final List<String> urls = new ArrayList<>();
+    private InProcessCluster cluster;
+    private MetadataClient metadata;
+    private MaintenanceClient maintenance;
+    private ObjectStore store;
+    private OffloadStore offloadStore;
+    private TieringNode role;
+    private long tableId;
+
+    /** The progress register of a Kafka task. */
+    private record Progress(long sequence, long recordCount, String pendingBatch, long unreadSinceMillis) {}
+
+    @BeforeEach
+    void startCluster(@TempDir Path directory) {
+        cluster = InProcessCluster.start(directory, Map.of("log.shards", "1", "tiering.interval", "1h"));
+        for (String name : List.of("store-1", "store-2")) {
+            Node node = cluster.startNode(name, Role.OBJECT_STORE, ObjectStoreNode::start);
+            urls.add("http://" + node.getContext().self().httpAddress());
+        }
+        NodeContext client = cluster.startClient("client");
+        metadata = client.metadata();
+        maintenance = new MaintenanceClient(client.rpcClient(), metadata);
+        store = new ObjectStore(new Settings(Map.of(ENDPOINTS, String.join(",", urls))));
+        offloadStore = new OffloadStore(store, metadata.getClusterInfo());
+        TableDefinition table = new TableDefinition(
+                0, "events", List.of(new Column(1, "id", DataType.BIGINT, true)), List.of(), 4, List.of(0), null);
+        tableId = metadata.getCatalogStore()
+                .createTable(table, List.of(0L))
+                .getTable("events")
+                .definition()
+                .id();
+        appendEntries();
+    }
+
+    @AfterEach
+    void stopCluster() {
+        store.close();
+        cluster.close();
+    }
+
+    @Test
+    void nodeWithAnotherBucketOrEndpointListStopsAndTrimsNothing() throws Exception {
+        startTieringNode(Map.of());
+        maintenance.backUpCluster();
+        cluster.stopNode("tiering");
+
+        for (Map<String, String> wrongSetting : listWrongSettings()) {
+            assertRefused(wrongSetting, "the cluster uses bucket sonmar on " + urls);
+        }
+        assertThat(log.readTrimPosition(0).join()).isZero();
+        offloadEntries(ENTRY_COUNT);
+    }
+
+    @Test
+    void clusterWithObjectsAndWithoutMarkersAdoptsOnlyTheStoreThatHasThem() throws Exception {
+        offloadEntries(ENTRY_COUNT);
+        cluster.stopNode("tiering");
+        metadata.getRegisterStore().deleteRegister("object-store");
+
+        for (Map<String, String> wrongSetting : listWrongSettings().subList(0, 2)) {
+            assertRefused(wrongSetting, "neither a backup nor a snapshot");
+        }
+        appendEntries();
+        offloadEntries(2 * ENTRY_COUNT);
+    }
+
+    @Test
+    void emptySegmentOfAnotherLogIsReplacedBeforeTheTrim() {
+        offloadStore.writeEmptySegment(new SegmentRange(0, 2, 7));
+        offloadStore.writeEmptySegment(new SegmentRange(0, 2, 1000));
+        offloadStore.writeEmptySegment(new SegmentRange(0, 0, 2));
+
+        offloadEntries(ENTRY_COUNT);
+    }
+
+    @Test
+    void backupReplacesDeletedObjects() {
+        startTieringNode(Map.of());
+        maintenance.backUpCluster();
+        List<String> locations = listBackupAndEntries();
+        assertThat(locations).hasSize(2);
+        locations.forEach(store::delete);
+
+        maintenance.backUpCluster();
+
+        assertThat(listBackupAndEntries()).containsExactlyInAnyOrderElementsOf(locations);
+    }
+
+    @Test
+    void backupFailsOnceARestoredLogHasReclaimedTheObjects() {
+        startTieringNode(Map.of());
+        maintenance.backUpCluster();
+        new LogMarkers(store, metadata.getClusterInfo().clusterId())
+                .writeSuccessor(metadata.getClusterInfo().logId(), "restored");
+
+        assertThatThrownBy(maintenance::backUpCluster).hasMessageContaining("restored log restored has reclaimed");
+    }
+
+    @Test
+    void directoryMarkersAreIgnored() {
+        String clusterId = metadata.getClusterInfo().clusterId();
+        for (String key : List.of("backups/", "backups/" + clusterId + "/", clusterId + "/registers/")) {
+            store.write(store.toLocation(key), new byte[0]);
+        }
+        startTieringNode(Map.of());
+        maintenance.backUpCluster();
+
+        assertThat(new BackupSelector(store, null).selectWithoutDisks().getVersion())
+                .isEqualTo(tableId);
+    }
+
+    @Test
+    void registerKeepsItsPositionsUntilItsTaskLoadsABatch() {
+        RegisterBackups backups = new RegisterBackups(store, metadata.getClusterInfo());
+        metadata.getRegisterStore().createRegister("task", new Progress(1, 5, null, 0));
+        backups.backUpRegisters(metadata.getRegisterStore(), log);
+        List<Progress> updates = List.of(
+                new Progress(1, 5, null, 60_000),
+                new Progress(2, 9, "batch", 60_000),
+                new Progress(2, 9, null, 60_000));
+        List<Long> positions = new ArrayList<>();
+
+        for (int version = 0; version < updates.size(); version++) {
+            appendEntries();
+            metadata.getRegisterStore().compareAndSet("task", version, updates.get(version));
+            backups.backUpRegisters(metadata.getRegisterStore(), log);
+            RegisterBackups.Backup backup = backups.readBackups().getFirst();
+            assertThat(backup.register().version()).isEqualTo(version + 1);
+            positions.addAll(backup.positions());
+        }
+
+        assertThat(positions).containsExactly(10L, 30L, 40L);
+    }
+
+    private List<Map<String, String>> listWrongSettings() {
+        return List.of(
+                Map.of("object-store.bucket", "staging"),
+                Map.of(ENDPOINTS, String.join(",", urls.reversed())),
+                Map.of(ENDPOINTS, urls.getFirst()));
+    }
+
+    private List<String> listBackupAndEntries() {
+        return store.list(store.toLocation("")).stream()
+                .filter(location -> location.matches(".*/backups/.*/\\d+|.*/entries/.*"))
+                .toList();
+    }
+
+    private void assertRefused(Map<String, String> wrongSetting, String expectedMessage) throws Exception {
+        Map<String, String> settings = new HashMap<>(wrongSetting);
+        settings.put("tiering.offload-interval", "50ms");
+        Node node = startTieringNode(settings);
+        assertThat(role.getFatalError().get(TIMEOUT.toSeconds(), TimeUnit.SECONDS))
+                .hasFieldOrPropertyWithValue("state", SqlState.CONFIG_FILE_ERROR)
+                .hasMessageContaining(expectedMessage);
+        await().atMost(TIMEOUT).until(() -> !node.isReady());
+        cluster.stopNode("tiering");
+    }
+
+    /** Starts a node, waits until it has trimmed the log, and reads the entries from the store. */
+    private void offloadEntries(int expectedCount) {
+        startTieringNode(Map.of("tiering.offload-interval", "50ms"));
+        await().atMost(TIMEOUT).until(() -> log.readTrimPosition(0).join() == expectedCount);
+        for (long position = 0; position < expectedCount; position++) {
+            assertThat(offloadStore
+                            .readEntries(new ReadRequest(0, position, tableId, 1 << 20, Duration.ZERO))
+                            .entries())
+                    .map(DataEntry::position)
+                    .startsWith(position);
+        }
+    }
+
+    private Node startTieringNode(Map<String, String> overrides) {
+        Map<String, String> settings = new HashMap<>(Map.of(ENDPOINTS, String.join(",", urls)));
+        settings.putAll(overrides);
+        return cluster.startNode("tiering", Role.TIERING, settings, node -> {
+            role = TieringNode.startWithLog(node, log);
+            return role;
+        });
+    }
+
+    private void appendEntries() {
+        for (int index = 0; index < ENTRY_COUNT; index++) {
+            log.append(AppendRequest.of(0, tableId, Long.MAX_VALUE, new byte[100], 1))
+                    .join();
+        }
+    }
+}
