@@ -1,124 +1,146 @@
 package com.sonmar.ingest;
 
-import static java.util.Objects.requireNonNull;
-
-import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
-import com.sonmar.common.type.TypeKind;
-import com.sonmar.common.type.Value;
-import com.sonmar.execution.plan.PlanNode;
-import com.sonmar.execution.plan.Plans;
-import com.sonmar.functions.evaluate.ConstantFolder;
-import com.sonmar.functions.expression.EvaluationContext;
-import com.sonmar.functions.expression.Expression;
-import com.sonmar.functions.expression.Expressions;
-import com.sonmar.ingest.format.InputRows;
 import com.sonmar.log.entry.RowChanges;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
-/** The newest version of each key that a transaction has written to one table but not committed. */
+/**
+ * The versions of each key that a transaction has written to one table. A write is indexed only once a later statement reads
+ * the table, and is identified by its index among the transaction's writes.
+ */
 final class BufferedRows {
+    private static final long KEY_BYTES = RowKey.ESTIMATED_BYTES + 48;
+
     private final TableDefinition table;
-    /** A deleted key maps to null. */
-    private final Map<RowKey, @Nullable RowReference> rowsByKey = new LinkedHashMap<>();
+    private final WriteMemoryPool.Reservation memory;
+    private final Map<RowKey, Version> versionsByKey = new LinkedHashMap<>();
+    private final NavigableMap<Integer, BufferedWrite> unindexedWrites = new TreeMap<>();
+    private final NavigableMap<Integer, IndexedWrite> indexedWrites = new TreeMap<>();
+    private final NavigableSet<Integer> idempotentWriteIndexes = new TreeSet<>();
+    private final Set<RowKey> divergedKeys = new HashSet<>();
 
-    BufferedRows(TableDefinition table) {
+    record Version(
+            int writeIndex, KeyChange change, @Nullable Version previous) {}
+
+    private record IndexedWrite(List<RowKey> keys, WriteMemoryPool.Reservation memory) {}
+
+    BufferedRows(TableDefinition table, WriteMemoryPool.Reservation memory) {
         this.table = table;
+        this.memory = memory;
     }
 
-    void addPart(Part part, WriteMemoryPool.Reservation memory) {
-        RowChanges changes = part.getChanges();
-        memory.reserve(changes.rows().getSizeInBytes() + RowKey.ESTIMATED_BYTES * changes.getRowCount());
-        addRows(new InputRows(changes.rows(), changes.deletes()));
+    /** Returns the definition of the first write. */
+    TableDefinition getTable() {
+        return table;
     }
 
-    void addRows(InputRows changes) {
-        for (int row = 0; row < changes.rows().rowCount(); row++) {
-            rowsByKey.put(
-                    RowKey.of(table, changes.rows(), row),
-                    changes.isDelete(row) ? null : new RowReference(changes.rows(), row));
+    void addWrite(int writeIndex, BufferedWrite write) {
+        unindexedWrites.put(writeIndex, write);
+    }
+
+    void markLastWriteIdempotent() {
+        idempotentWriteIndexes.add(unindexedWrites.lastKey());
+    }
+
+    boolean hasWrites() {
+        return !unindexedWrites.isEmpty() || !indexedWrites.isEmpty();
+    }
+
+    /** Makes the rows of all added writes visible to the other methods. */
+    void indexWrites() {
+        while (!unindexedWrites.isEmpty()) {
+            int writeIndex = unindexedWrites.firstKey();
+            IndexedWrite indexed = new IndexedWrite(new ArrayList<>(), memory.createChild());
+            indexedWrites.put(writeIndex, indexed);
+            try {
+                for (Part part : unindexedWrites.firstEntry().getValue().getParts()) {
+                    indexPart(writeIndex, part.getChanges(), indexed);
+                }
+            } catch (RuntimeException e) {
+                removeVersions(writeIndex);
+                throw e;
+            }
+            unindexedWrites.pollFirstEntry();
         }
     }
 
-    boolean isEmpty() {
-        return rowsByKey.isEmpty();
+    /** Discards the writes from {@code writeIndex} on, and releases the memory of their versions. */
+    void rollBackTo(int writeIndex) {
+        unindexedWrites.tailMap(writeIndex).clear();
+        idempotentWriteIndexes.tailSet(writeIndex).clear();
+        removeVersions(writeIndex);
     }
 
-    /** Returns whether the transaction has written or deleted {@code key}. */
+    /** Returns the keys that the transaction has written or deleted. */
+    Set<RowKey> getKeys() {
+        return versionsByKey.keySet();
+    }
+
     boolean hasKey(RowKey key) {
-        return rowsByKey.containsKey(key);
+        return versionsByKey.containsKey(key);
     }
 
+    /** Returns null if {@code key} is deleted or not written. */
     @Nullable
     RowReference findRow(RowKey key) {
-        return rowsByKey.get(key);
+        Version version = versionsByKey.get(key);
+        return version == null ? null : version.change().findNewRow();
     }
 
-    /** Returns {@code plan}, which scans the table once, reading the buffered rows instead; null if none can match. */
+    /** Returns the version of {@code key} that the write at {@code writeIndex} has read, or null if it has read the table. */
     @Nullable
-    PlanNode replaceScan(PlanNode plan, EvaluationContext context) {
-        RowKey selectedKey = findSelectedKey(plan, context);
-        List<RowReference> rows = new ArrayList<>();
-        for (RowKey key : selectedKey == null ? rowsByKey.keySet() : Set.of(selectedKey)) {
-            RowReference row = rowsByKey.get(key);
-            if (row != null) {
-                rows.add(row);
+    Version findVersionBefore(RowKey key, int writeIndex) {
+        Version version = versionsByKey.get(key);
+        while (version != null && version.writeIndex() >= writeIndex) {
+            version = version.previous();
+        }
+        return version;
+    }
+
+    /** Returns the keys for which the commit may have stored another row than the version that later statements have read. */
+    Set<RowKey> getDivergedKeys() {
+        return divergedKeys;
+    }
+
+    void markKeyDiverged(RowKey key) {
+        if (hasKey(key)) {
+            divergedKeys.add(key);
+        }
+    }
+
+    /** Another attempt may store a write with an idempotency key first, and others may change its rows afterwards. */
+    void markIdempotentWritesDiverged() {
+        indexedWrites.forEach((writeIndex, write) -> {
+            if (idempotentWriteIndexes.contains(writeIndex)) {
+                divergedKeys.addAll(write.keys());
             }
-        }
-        return rows.isEmpty() ? null : substituteRows(plan, rows);
+        });
     }
 
-    private PlanNode substituteRows(PlanNode plan, List<RowReference> rows) {
-        return plan instanceof PlanNode.Scan scan && scan.table().id() == table.id()
-                ? toValues(scan, rows)
-                : Plans.rewriteNode(plan, input -> substituteRows(input, rows), expression -> expression);
+    private void indexPart(int writeIndex, RowChanges changes, IndexedWrite indexed) {
+        indexed.memory().reserve(changes.rows().getSizeInBytes() + KEY_BYTES * changes.getRowCount());
+        KeyChange.forEachChange(table, changes, (key, change) -> {
+            versionsByKey.put(key, new Version(writeIndex, change, findVersionBefore(key, writeIndex)));
+            indexed.keys().add(key);
+        });
     }
 
-    private PlanNode toValues(PlanNode.Scan scan, List<RowReference> rows) {
-        if (scan.columns().stream().anyMatch(column -> column < 0)) {
-            throw SqlState.FEATURE_NOT_SUPPORTED.toException(
-                    "cannot read hidden columns of table \"%s\", which has uncommitted writes", table.name());
+    private void removeVersions(int firstWriteIndex) {
+        Map<Integer, IndexedWrite> removed = indexedWrites.tailMap(firstWriteIndex);
+        for (IndexedWrite write : removed.values()) {
+            write.keys().forEach(key -> versionsByKey.compute(key, (_, _) -> findVersionBefore(key, firstWriteIndex)));
+            write.memory().close();
         }
-        return new PlanNode.Values(
-                scan.getOutputTypes(),
-                rows.stream()
-                        .map(row -> scan.columns().stream()
-                                .<Expression>map(column -> new Expression.Constant(new Value(
-                                        table.getColumnType(column),
-                                        row.batch().getColumn(column).getObject(row.row()))))
-                                .toList())
-                        .toList());
-    }
-
-    /** Returns the one key that the plan's filter selects, if any, so that a batch of point updates takes linear time. */
-    private @Nullable RowKey findSelectedKey(PlanNode plan, EvaluationContext context) {
-        if (plan instanceof PlanNode.Project project) {
-            return findSelectedKey(project.input(), context);
-        }
-        if (!(plan instanceof PlanNode.Filter(PlanNode.Scan scan, Expression predicate))) {
-            return null;
-        }
-        Map<Integer, Object> valuesByColumn = new HashMap<>();
-        for (Expression conjunct : Expressions.splitConjuncts(ConstantFolder.fold(predicate, context))) {
-            if (conjunct instanceof Expression.Call call
-                    && call.function().equals("=")
-                    && call.arguments().getFirst() instanceof Expression.ColumnReference column
-                    && call.arguments().getLast() instanceof Expression.Constant(Value value)
-                    && value.object() != null
-                    && column.type().kind() != TypeKind.NUMERIC) {
-                valuesByColumn.put(scan.columns().get(column.index()), value.object());
-            }
-        }
-        return valuesByColumn.keySet().containsAll(table.primaryKey())
-                ? new RowKey(table.primaryKey().stream()
-                        .map(column -> requireNonNull(valuesByColumn.get(column)))
-                        .toList())
-                : null;
+        removed.clear();
     }
 }

@@ -5,25 +5,32 @@ import static com.google.common.base.Preconditions.checkState;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
-import com.sonmar.execution.plan.PlanNode;
-import com.sonmar.execution.plan.Plans;
-import java.util.ArrayDeque;
+import com.sonmar.coordinator.PinnedCut;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Evaluates and validates each command when it is added, and appends the resulting parts at the commit. */
 final class BufferedTransaction implements WriteTransaction {
     private final WriteContext context;
     private final WriteAdmission.Permit permit;
-    private final WriteMemoryPool.Reservation memory;
+    private final WriteMemoryPool.Reservation totalMemory;
     private final WriteOutcome outcome = new WriteOutcome();
     private final List<BufferedWrite> writes = new ArrayList<>();
-    private final List<TableDefinition> writtenTables = new ArrayList<>();
-    private final Map<Long, TableWrites> writesByTableId = new HashMap<>();
+    private final Map<Long, BufferedRows> rowsByTableId = new HashMap<>();
+
+    /** By savepoint, the memory of the writes from it to the next one. */
+    private final NavigableMap<Integer, WriteMemoryPool.Reservation> memoryBySavepoint = new TreeMap<>();
+
+    /** By write index, the cuts at which a later evaluation reads tables. */
+    private final NavigableMap<Integer, CutEvaluator> retainedCuts = new TreeMap<>();
+
     private final RowListEvaluator rowLists = new RowListEvaluator();
     private boolean usable = true;
     private boolean isCommitted;
@@ -31,73 +38,91 @@ final class BufferedTransaction implements WriteTransaction {
     /** The number of writes before the last savepoint, to which no rows may be added. */
     private int sealedWriteCount;
 
-    /** A table's writes, whose rows are indexed by key only when a later statement reads them. */
-    private record TableWrites(
-            TableDefinition firstDefinition, BufferedRows indexedRows, Deque<BufferedWrite> unindexedWrites) {}
+    private boolean hasStartedCommit;
+    private int appendedWriteCount;
+
+    /** The entry of {@code memoryBySavepoint} for new writes. */
+    private WriteMemoryPool.Reservation memory;
+
+    /** Whether a statement has read the transaction's cut for more than the rows that it changes. */
+    private boolean dependsOnTransactionCut;
 
     BufferedTransaction(WriteContext context, WriteAdmission.Permit permit, WriteMemoryPool.Reservation memory) {
         this.context = context;
         this.permit = permit;
-        this.memory = memory;
+        totalMemory = memory;
+        this.memory = memory.createChild();
+        memoryBySavepoint.put(0, this.memory);
     }
 
     @Override
-    public long add(WriteCommand command, WriteOptions options) {
+    public long add(WriteCommand command, WriteOptions options, @Nullable Supplier<PinnedCut> transactionCut) {
         checkState(usable, "the transaction has failed or ended");
         usable = false;
-        try (CutEvaluator cut =
-                new CutEvaluator(context, command.table(), options.timeZone(), options.userName(), rowLists)) {
+        CutEvaluator cut = new CutEvaluator(context, command.table(), options.timeZone(), options.userName(), rowLists);
+        cut.setTransactionCut(transactionCut);
+        dependsOnTransactionCut |=
+                transactionCut != null && !command.listSourceTables().isEmpty();
+        int writeIndex = writes.size();
+        try {
             long rowCount = addCommand(command, options, cut);
             usable = true;
             return rowCount;
         } catch (SonmarException e) {
             // An earlier attempt with the key may have written, unless the data is invalid (class 2x), as it was then.
             throw e.getState().getCode().startsWith("2") ? e : outcome.translateFailure(e);
+        } finally {
+            if (!retainedCuts.containsKey(writeIndex)) {
+                cut.close();
+            }
         }
     }
 
     @Override
     public boolean hasWrites(long tableId) {
-        return writesByTableId.containsKey(tableId);
+        return rowsByTableId.get(tableId) instanceof BufferedRows rows && rows.hasWrites();
+    }
+
+    @Override
+    public void releaseCuts() {
+        retainedCuts.values().forEach(CutEvaluator::close);
     }
 
     @Override
     public int createSavepoint() {
         sealedWriteCount = writes.size();
+        memory = memoryBySavepoint.computeIfAbsent(sealedWriteCount, _ -> totalMemory.createChild());
         return sealedWriteCount;
     }
 
     @Override
     public void rollBackTo(int savepoint) {
-        List<BufferedWrite> retainedWrites = List.copyOf(writes.subList(0, savepoint));
-        List<TableDefinition> retainedTables = List.copyOf(writtenTables.subList(0, savepoint));
-        writes.clear();
-        writtenTables.clear();
-        writesByTableId.clear();
-        for (int index = 0; index < savepoint; index++) {
-            addWrite(retainedTables.get(index), retainedWrites.get(index));
-        }
-        sealedWriteCount = savepoint;
+        writes.subList(savepoint, writes.size()).clear();
+        rowsByTableId.values().forEach(rows -> rows.rollBackTo(savepoint));
+        rowsByTableId.values().removeIf(rows -> !rows.hasWrites());
+        retainedCuts.tailMap(savepoint).values().forEach(CutEvaluator::close);
+        retainedCuts.tailMap(savepoint).clear();
+        memoryBySavepoint.tailMap(savepoint).values().forEach(WriteMemoryPool.Reservation::close);
+        memoryBySavepoint.tailMap(savepoint).clear();
+        totalMemory.returnToPool();
+        createSavepoint();
         usable = true;
     }
 
     @Override
-    public void registerKeys() {
-        try {
-            writes.forEach(BufferedWrite::registerKey);
-        } catch (RuntimeException | OutOfMemoryError e) {
-            throw outcome.translateFailure(e);
-        }
-    }
-
-    @Override
     public List<Long> commit() {
-        return appendWrites(BufferedWrite.CountChange.ACCEPT);
+        return appendWrites(BufferedWrite.CountChange.ACCEPT, writes.size(), false);
     }
 
     @Override
-    public void commitReportedCounts() {
-        appendWrites(BufferedWrite.CountChange.FAIL);
+    public List<Long> commitReportedCounts() {
+        return appendWrites(getReportedCountChange(), writes.size(), false);
+    }
+
+    @Override
+    public void commitUpTo(int savepoint) {
+        appendWrites(getReportedCountChange(), savepoint, true);
+        usable = true;
     }
 
     @Override
@@ -107,26 +132,54 @@ final class BufferedTransaction implements WriteTransaction {
             writes.forEach(BufferedWrite::releaseKey);
         }
         writes.clear();
-        writesByTableId.clear();
-        memory.close();
+        rowsByTableId.clear();
+        releaseCuts();
+        totalMemory.close();
         permit.close();
     }
 
-    private List<Long> appendWrites(BufferedWrite.CountChange countChange) {
+    private BufferedWrite.CountChange getReportedCountChange() {
+        return dependsOnTransactionCut ? BufferedWrite.CountChange.FAIL_IF_ROW_CHANGED : BufferedWrite.CountChange.FAIL;
+    }
+
+    /** Appends the remaining writes before {@code endIndex}. {@code isPartial} tells that the commit has further steps. */
+    private List<Long> appendWrites(BufferedWrite.CountChange countChange, int endIndex, boolean isPartial) {
         checkState(usable, "the transaction has failed or ended");
         usable = false;
         try {
-            waitForWindow();
-            registerKeys();
+            if (!hasStartedCommit) {
+                hasStartedCommit = true;
+                startCommit(countChange, isPartial);
+            }
             List<Long> rowCounts = new ArrayList<>();
-            for (BufferedWrite write : writes) {
+            for (BufferedWrite write : ConditionalRun.mergeWrites(writes.subList(appendedWriteCount, endIndex))) {
                 rowCounts.addAll(write.append(countChange));
             }
-            isCommitted = true;
+            appendedWriteCount = endIndex;
+            isCommitted = !isPartial;
             return rowCounts;
         } catch (RuntimeException | OutOfMemoryError e) {
             throw outcome.translateFailure(e);
         }
+    }
+
+    private void startCommit(BufferedWrite.CountChange countChange, boolean isPartial) {
+        rowsByTableId.values().forEach(BufferedRows::markIdempotentWritesDiverged);
+        waitForWindow();
+        writes.forEach(BufferedWrite::registerKey);
+        List<BufferedWrite> merged = ConditionalRun.mergeWrites(writes);
+        if (countChange != BufferedWrite.CountChange.ACCEPT && (isPartial || countEntries(merged) > 1)) {
+            CommitCheck.checkWrites(merged, countChange);
+        }
+    }
+
+    private static long countEntries(List<BufferedWrite> merged) {
+        return merged.stream()
+                .mapToLong(write -> write.getParts().stream()
+                        .mapToInt(Part::shard)
+                        .distinct()
+                        .count())
+                .sum();
     }
 
     private void waitForWindow() {
@@ -159,7 +212,7 @@ final class BufferedTransaction implements WriteTransaction {
             return addRows(
                     table, output -> StatementRows.evaluateInsert((WriteCommand.Insert) bound, cut, memory, output));
         }
-        return addEvaluatedStatement(table, keyed, timeZone, cut);
+        return addEvaluatedStatement(table, keyed, cut);
     }
 
     private long addRegisteredWrite(WriteCommand command, WriteOptions options, String key, CutEvaluator cut) {
@@ -175,7 +228,9 @@ final class BufferedTransaction implements WriteTransaction {
         }
         RegisteredWrite write =
                 new RegisteredWrites(context, permit, memory, outcome).evaluateCommand(command, options, key, cut);
+        retainedCuts.put(writes.size(), cut);
         addWrite(table, write);
+        getBufferedRows(table).markLastWriteIdempotent();
         return write.getReportedRowCount();
     }
 
@@ -196,66 +251,47 @@ final class BufferedTransaction implements WriteTransaction {
     }
 
     /** Adds a statement whose rows depend on the existing ones. */
-    private long addEvaluatedStatement(TableDefinition table, KeyedStatement keyed, String timeZone, CutEvaluator cut) {
+    private long addEvaluatedStatement(TableDefinition table, KeyedStatement keyed, CutEvaluator cut) {
         PartBuilder builder = context.createPartBuilder(table, null, memory);
         cut.checkTableLayout();
         RowValidator validator = new RowValidator(table);
-        keyed.evaluateAll(cut, getBufferedRows(table), rows -> builder.add(validator.validate(rows)));
+        BufferedRows buffered = indexBufferedRows(table);
+        keyed.evaluateAll(cut, buffered, rows -> builder.add(validator.validate(rows)));
         List<Part> parts = builder.finish();
+        memory.reserve(ConditionalWrite.ESTIMATED_BYTES);
+        if (!keyed.readsOnlyOwnRows() || cut.isTransactionCut()) {
+            retainedCuts.put(writes.size(), cut);
+        }
         addWrite(
                 table,
-                new ConditionalWrite(
-                        context,
-                        table,
-                        keyed,
-                        timeZone,
-                        PartAppender.Append.createAll(parts, null, cut.getCut()),
-                        outcome));
+                new ConditionalWrite(keyed, cut, cut.getReadVersion(), buffered, writes.size(), parts, null, outcome));
         return validator.getRowCount();
     }
 
     private void addWrite(TableDefinition table, BufferedWrite write) {
+        getBufferedRows(table).addWrite(writes.size(), write);
         writes.add(write);
-        writtenTables.add(table);
-        writesByTableId
-                .computeIfAbsent(table.id(), _ -> new TableWrites(table, new BufferedRows(table), new ArrayDeque<>()))
-                .unindexedWrites()
-                .add(write);
     }
 
     private BufferedRows getBufferedRows(TableDefinition table) {
-        TableWrites tableWrites = writesByTableId.get(table.id());
-        if (tableWrites == null) {
-            return new BufferedRows(table);
-        }
-        if (!tableWrites.firstDefinition().hasSameLayout(table)) {
+        return rowsByTableId.computeIfAbsent(table.id(), _ -> new BufferedRows(table, totalMemory));
+    }
+
+    private BufferedRows indexBufferedRows(TableDefinition table) {
+        BufferedRows rows = getBufferedRows(table);
+        if (!rows.getTable().hasSameLayout(table)) {
             throw SqlState.SERIALIZATION_FAILURE.toException(
                     "relation \"%s\" was altered after this transaction wrote to it", table.name());
         }
-        while (!tableWrites.unindexedWrites().isEmpty()) {
-            tableWrites
-                    .unindexedWrites()
-                    .remove()
-                    .getParts()
-                    .forEach(part -> tableWrites.indexedRows().addPart(part, memory));
-        }
-        return tableWrites.indexedRows();
+        rows.indexWrites();
+        return rows;
     }
 
-    /** Refuses a scan of a table with buffered writes, except for the scan of an UPDATE's or DELETE's target. */
     private void checkReads(WriteCommand command) {
-        boolean mayScanTarget = !(command instanceof WriteCommand.Insert);
-        Deque<PlanNode> nodes = new ArrayDeque<>(List.of(StatementRows.getSource(command)));
-        while (!nodes.isEmpty()) {
-            PlanNode node = nodes.remove();
-            nodes.addAll(Plans.getInputs(node));
-            if (node instanceof PlanNode.Scan scan && hasWrites(scan.table().id())) {
-                if (!mayScanTarget || scan.table().id() != command.table().id()) {
-                    throw SqlState.FEATURE_NOT_SUPPORTED.toException(
-                            "cannot read table \"%s\", which has uncommitted writes in this transaction",
-                            scan.table().name());
-                }
-                mayScanTarget = false;
+        for (TableDefinition table : command.listSourceTables()) {
+            if (hasWrites(table.id())) {
+                throw SqlState.FEATURE_NOT_SUPPORTED.toException(
+                        "cannot read table \"%s\", which has uncommitted writes in this transaction", table.name());
             }
         }
     }

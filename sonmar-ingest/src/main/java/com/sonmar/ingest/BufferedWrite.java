@@ -7,7 +7,9 @@ interface BufferedWrite {
     /** What a commit does if a concurrent write changes a statement's row count. */
     enum CountChange {
         ACCEPT,
-        FAIL
+        FAIL,
+        /** Fails even if the count holds, because other statements may have read the row before the change. */
+        FAIL_IF_ROW_CHANGED
     }
 
     /** Returns the parts as they were evaluated. No rows are added after this call. */

@@ -1,19 +1,29 @@
 package com.sonmar.ingest;
 
+import com.google.common.collect.Lists;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BatchStream;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.HiddenColumn;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.coordinator.PinnedCut;
 import com.sonmar.coordinator.QueryOptions;
 import com.sonmar.execution.plan.PlanNode;
+import com.sonmar.execution.plan.Plans;
 import com.sonmar.functions.evaluate.ExpressionCompiler;
 import com.sonmar.functions.expression.EvaluationContext;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.resolve.FunctionResolver;
 import com.sonmar.union.Cut;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,17 +31,16 @@ import org.jspecify.annotations.Nullable;
  * so {@code INSERT ... VALUES} of constants costs no cut round.
  */
 final class CutEvaluator implements AutoCloseable {
+    static final List<Integer> HIDDEN_COLUMNS = List.of(HiddenColumn.BUCKET.getIndex(), HiddenColumn.OFFSET.getIndex());
+
     private final WriteContext context;
     private final TableDefinition table;
     private final String timeZone;
     private final @Nullable String userName;
     private final RowListEvaluator rowLists;
+    private @Nullable Supplier<PinnedCut> transactionCut;
     private @Nullable Cut cut;
     private @Nullable PinnedCut pinnedCut;
-
-    CutEvaluator(WriteContext context, TableDefinition table, String timeZone) {
-        this(context, table, timeZone, null, new RowListEvaluator());
-    }
 
     CutEvaluator(
             WriteContext context,
@@ -44,6 +53,32 @@ final class CutEvaluator implements AutoCloseable {
         this.context = context;
         this.table = table;
         this.timeZone = timeZone;
+    }
+
+    /** Returns an evaluator for {@link #readRows} at a fresh cut. */
+    static CutEvaluator createRowReader(WriteContext context, TableDefinition table) {
+        return new CutEvaluator(context, table, "UTC", null, new RowListEvaluator());
+    }
+
+    /** Replaces the fresh cut by one that the session keeps pinned until the transaction ends. */
+    void setTransactionCut(@Nullable Supplier<PinnedCut> supplier) {
+        transactionCut = supplier;
+    }
+
+    boolean isTransactionCut() {
+        return transactionCut != null;
+    }
+
+    WriteContext getContext() {
+        return context;
+    }
+
+    TableDefinition getTable() {
+        return table;
+    }
+
+    ReadVersion getReadVersion() {
+        return ReadVersion.of(getPinnedCut(), table);
     }
 
     /** Returns whether a plan is a list of rows that do not depend on the cut. */
@@ -64,10 +99,8 @@ final class CutEvaluator implements AutoCloseable {
 
     /** Throws unless the cut has the columns that the write was planned for; rewriting a row would lose the others. */
     void checkTableLayout() {
-        if (!WriteContext.getCurrentDefinition(getPinnedCut().getCatalog(), table)
-                .hasSameLayout(table)) {
-            throw SqlState.SERIALIZATION_FAILURE.toException(
-                    "relation \"%s\" was altered before the write was applied", table.name());
+        if (existsAtCut(table)) {
+            checkLayout(table);
         }
     }
 
@@ -75,6 +108,7 @@ final class CutEvaluator implements AutoCloseable {
     void setCut(Cut registeredCut) {
         if (!registeredCut.equals(cut)) {
             close();
+            transactionCut = null;
             cut = registeredCut;
         }
     }
@@ -89,12 +123,34 @@ final class CutEvaluator implements AutoCloseable {
             consumer.accept(evaluateRowList(plan));
             return;
         }
+        PlanNode readable = transactionCut == null ? plan : adaptScans(plan);
         try (BatchStream batches =
-                context.queries().run(plan, getPinnedCut(), new QueryOptions(userName, timeZone, false))) {
+                context.queries().run(readable, getPinnedCut(), new QueryOptions(userName, timeZone, false))) {
             for (Batch batch = batches.readNext(); batch != null; batch = batches.readNext()) {
                 consumer.accept(batch);
             }
         }
+    }
+
+    /** Returns the rows that {@code keys} have. With {@code readsHiddenColumns}, each ends with {@link #HIDDEN_COLUMNS}. */
+    Map<RowKey, RowReference> readRows(List<RowKey> keys, boolean readsHiddenColumns) {
+        Map<RowKey, RowReference> rowsByKey = new HashMap<>();
+        List<Integer> columns = new ArrayList<>(
+                IntStream.range(0, table.columns().size()).boxed().toList());
+        if (readsHiddenColumns) {
+            columns.addAll(HIDDEN_COLUMNS);
+        }
+        for (List<RowKey> readKeys : Lists.partition(keys, ConditionalAppender.MAX_KEYS_PER_READ)) {
+            Set<RowKey> requestedKeys = new HashSet<>(readKeys);
+            runPlan(RowKey.restrictPlan(new PlanNode.Scan(table, columns), table.primaryKey(), readKeys), batch -> {
+                Batch rows =
+                        RowReference.filterRows(batch, row -> requestedKeys.contains(RowKey.of(table, batch, row)));
+                for (int row = 0; row < rows.rowCount(); row++) {
+                    rowsByKey.put(RowKey.of(table, rows, row), new RowReference(rows, row));
+                }
+            });
+        }
+        return rowsByKey;
     }
 
     static Batch evaluateExpressions(List<Expression> expressions, Batch input, EvaluationContext evaluationContext) {
@@ -106,22 +162,53 @@ final class CutEvaluator implements AutoCloseable {
                 input.rowCount());
     }
 
+    /** Releases the pin. A later use pins the same cut again, unless it has expired. */
     @Override
     public void close() {
-        if (pinnedCut != null) {
+        if (pinnedCut != null && transactionCut == null) {
             pinnedCut.close();
-            pinnedCut = null;
         }
+        pinnedCut = null;
     }
 
-    private PinnedCut getPinnedCut() {
+    PinnedCut getPinnedCut() {
         if (pinnedCut == null) {
-            pinnedCut = cut == null
-                    ? context.cuts().resolveFreshCut()
-                    : context.cuts().resolveCut(cut);
+            if (transactionCut != null) {
+                pinnedCut = transactionCut.get();
+            } else {
+                pinnedCut = cut == null
+                        ? context.cuts().resolveFreshCut()
+                        : context.cuts().resolveCut(cut);
+            }
             cut = pinnedCut.getCut();
         }
         return pinnedCut;
+    }
+
+    /** A table's ID is the catalog version that created it. One that is newer than the transaction's cut is empty there. */
+    private boolean existsAtCut(TableDefinition scanned) {
+        return transactionCut == null
+                || scanned.id() <= getPinnedCut().getCatalog().getVersion();
+    }
+
+    private void checkLayout(TableDefinition planned) {
+        if (!WriteContext.getCurrentDefinition(getPinnedCut().getCatalog(), planned)
+                .hasSameLayout(planned)) {
+            throw SqlState.SERIALIZATION_FAILURE.toException(
+                    "relation \"%s\" was altered before the write was applied", planned.name());
+        }
+    }
+
+    /** A write is planned with the latest catalog, which may be newer than the transaction's cut. */
+    private PlanNode adaptScans(PlanNode plan) {
+        if (!(plan instanceof PlanNode.Scan scan)) {
+            return Plans.rewriteInputs(plan, this::adaptScans);
+        }
+        if (!existsAtCut(scan.table())) {
+            return new PlanNode.Values(scan.getOutputTypes(), List.of());
+        }
+        checkLayout(scan.table());
+        return scan;
     }
 
     /** A projection that calls {@code random()} is none, because only the executor identifies its rows. */

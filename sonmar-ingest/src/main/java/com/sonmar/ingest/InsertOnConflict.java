@@ -17,12 +17,12 @@ import com.sonmar.functions.expression.EvaluationContext;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
 import com.sonmar.functions.format.TextFormat;
+import com.sonmar.functions.resolve.FunctionResolver;
 import com.sonmar.ingest.format.InputRows;
 import com.sonmar.log.entry.BucketRouter;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +31,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** {@code INSERT ... ON CONFLICT} on a keyed table. The proposed rows are evaluated once; a retry rereads only their keys. */
 final class InsertOnConflict implements KeyedStatement {
@@ -82,64 +83,57 @@ final class InsertOnConflict implements KeyedStatement {
                         .add(new RowReference(batch, row));
             }
         });
-        resolveConflicts(cut, proposedRows.keySet(), buffered, output);
+        for (List<RowKey> keys : Iterables.partition(proposedRows.keySet(), ConditionalAppender.MAX_KEYS_PER_READ)) {
+            Map<RowKey, RowReference> storedRows = cut.readRows(
+                    keys.stream().filter(key -> !buffered.hasKey(key)).toList(), false);
+            evaluateKeys(cut, keys, key -> buffered.hasKey(key) ? buffered.findRow(key) : storedRows.get(key), output);
+        }
     }
 
     @Override
-    public void evaluateKeys(CutEvaluator cut, Set<RowKey> keys, BufferedRows buffered, Consumer<InputRows> output) {
-        resolveConflicts(cut, keys, buffered, output);
+    public void evaluateKeys(CutEvaluator cut, List<RowKey> keys, InputLookup input, Consumer<InputRows> output) {
+        Map<RowKey, RowReference> newRows = new HashMap<>();
+        List<RowReference> existing = new ArrayList<>();
+        List<RowReference> excluded = new ArrayList<>();
+        for (RowKey key : keys) {
+            RowReference current = input.apply(key);
+            List<RowReference> proposed = requireNonNull(proposedRows.get(key));
+            if (current != null) {
+                existing.addAll(Collections.nCopies(proposed.size(), current));
+                excluded.addAll(proposed);
+            } else if (proposed.size() > 1 && action instanceof ConflictAction.DoUpdate) {
+                throw toRepeatedKeyError(table, proposed.getFirst());
+            } else {
+                newRows.put(key, proposed.getFirst());
+            }
+        }
+        if (action instanceof ConflictAction.DoUpdate update && !existing.isEmpty()) {
+            Batch updated = applyUpdate(update, existing, excluded, cut.getEvaluationContext());
+            for (int row = 0; row < updated.rowCount(); row++) {
+                newRows.put(RowKey.of(table, updated, row), new RowReference(updated, row));
+            }
+        }
+        // Inserted and updated rows keep the statement's order.
+        List<RowReference> rows =
+                keys.stream().map(newRows::get).filter(Objects::nonNull).toList();
+        output.accept(new InputRows(RowReference.gatherRows(table.getColumnTypes(), rows), null));
+    }
+
+    @Override
+    public Set<RowKey> findCandidateKeys() {
+        return proposedRows.keySet();
     }
 
     @Override
     public boolean readsOnlyOwnRows() {
-        return true;
+        return !(action instanceof ConflictAction.DoUpdate update)
+                || Stream.concat(Stream.ofNullable(update.condition()), update.newRow().stream())
+                        .noneMatch(FunctionResolver::isVolatile);
     }
 
-    private void resolveConflicts(
-            CutEvaluator cut, Set<RowKey> allKeys, BufferedRows buffered, Consumer<InputRows> output) {
-        for (List<RowKey> keys : Iterables.partition(allKeys, ConditionalWrite.MAX_KEYS_PER_READ)) {
-            Map<RowKey, RowReference> currentRows =
-                    keys.stream().allMatch(buffered::hasKey) ? Map.of() : readRows(cut, keys);
-            Map<RowKey, RowReference> newRows = new HashMap<>();
-            List<RowReference> existing = new ArrayList<>();
-            List<RowReference> excluded = new ArrayList<>();
-            for (RowKey key : keys) {
-                RowReference current = buffered.hasKey(key) ? buffered.findRow(key) : currentRows.get(key);
-                List<RowReference> proposed = requireNonNull(proposedRows.get(key));
-                if (current != null) {
-                    existing.addAll(Collections.nCopies(proposed.size(), current));
-                    excluded.addAll(proposed);
-                } else if (proposed.size() > 1 && action instanceof ConflictAction.DoUpdate) {
-                    throw toRepeatedKeyError(table, proposed.getFirst());
-                } else {
-                    newRows.put(key, proposed.getFirst());
-                }
-            }
-            if (action instanceof ConflictAction.DoUpdate update && !existing.isEmpty()) {
-                Batch updated = applyUpdate(update, existing, excluded, cut.getEvaluationContext());
-                for (int row = 0; row < updated.rowCount(); row++) {
-                    newRows.put(RowKey.of(table, updated, row), new RowReference(updated, row));
-                }
-            }
-            // Inserted and updated rows keep the statement's order.
-            List<RowReference> rows =
-                    keys.stream().map(newRows::get).filter(Objects::nonNull).toList();
-            output.accept(new InputRows(RowReference.gatherRows(table.getColumnTypes(), rows), null));
-        }
-    }
-
-    private Map<RowKey, RowReference> readRows(CutEvaluator cut, List<RowKey> keys) {
-        PlanNode scan = new PlanNode.Scan(
-                table, IntStream.range(0, table.columns().size()).boxed().toList());
-        Set<RowKey> requestedKeys = new HashSet<>(keys);
-        Map<RowKey, RowReference> rowsByKey = new HashMap<>();
-        cut.runPlan(RowKey.restrictPlan(scan, table.primaryKey(), keys), batch -> {
-            Batch rows = RowReference.filterRows(batch, row -> requestedKeys.contains(RowKey.of(table, batch, row)));
-            for (int row = 0; row < rows.rowCount(); row++) {
-                rowsByKey.put(RowKey.of(table, rows, row), new RowReference(rows, row));
-            }
-        });
-        return rowsByKey;
+    @Override
+    public boolean readsHiddenColumns() {
+        return false;
     }
 
     private Batch applyUpdate(

@@ -11,6 +11,7 @@ import com.sonmar.log.AppendResult;
 import com.sonmar.log.IdempotentPart;
 import com.sonmar.log.KeyReservation;
 import com.sonmar.log.RefusalReason;
+import com.sonmar.metadata.Catalog;
 import com.sonmar.union.Cut;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -38,11 +39,16 @@ final class PartAppender {
     private final TableDefinition table;
     private final WriteOutcome outcome;
     private final boolean isConditional;
+
+    /** Null unless the appends are conditional, in which case they share it. */
+    private final @Nullable ReadVersion readVersion;
+
     private final BlockingQueue<Completion> completions = new LinkedBlockingQueue<>();
     private final Map<Integer, Deque<Append>> waitingByShard = new HashMap<>();
     private final List<Append> conflicts = new ArrayList<>();
     private long catalogVersion;
     private int unchangedCatalogCount;
+    private boolean hasArchiveChanged;
     private int inFlightCount;
     private long committedRowCount;
 
@@ -50,15 +56,15 @@ final class PartAppender {
      * A part and the terms of its append.
      *
      * @param identity null unless the write has an idempotency key
-     * @param evaluatedAt if not null, the append is refused if one of the part's keys changed after this cut
+     * @param evaluatedAt if not null, the append is refused if one of the part's keys changed after this version
      */
     record Append(
             Part part,
             @Nullable IdempotentPart identity,
-            @Nullable Cut evaluatedAt,
+            @Nullable ReadVersion evaluatedAt,
             @Nullable KeyReservation reservation) {
         static List<Append> createAll(
-                List<Part> parts, @Nullable IdempotentRequest request, @Nullable Cut evaluatedAt) {
+                List<Part> parts, @Nullable IdempotentRequest request, @Nullable ReadVersion evaluatedAt) {
             return IntStream.range(0, parts.size())
                     .mapToObj(index -> new Append(
                             parts.get(index),
@@ -73,12 +79,20 @@ final class PartAppender {
 
     private record Completion(Append append, long catalogVersion, AppendResult result) {}
 
-    private PartAppender(WriteContext context, TableDefinition table, WriteOutcome outcome, boolean isConditional) {
+    private PartAppender(
+            WriteContext context,
+            TableDefinition table,
+            WriteOutcome outcome,
+            boolean isConditional,
+            @Nullable ReadVersion readVersion) {
         this.isConditional = isConditional;
+        this.readVersion = readVersion;
         this.context = context;
         this.table = table;
         this.outcome = outcome;
-        this.catalogVersion = context.getCatalogVersion(table, isConditional);
+        this.catalogVersion = readVersion == null
+                ? context.getCatalogVersion(table, isConditional)
+                : readVersion.cut().catalogVersion();
     }
 
     static Result appendAll(WriteContext context, TableDefinition table, List<Append> appends, WriteOutcome outcome) {
@@ -93,7 +107,12 @@ final class PartAppender {
             List<Append> appends,
             boolean isConditional,
             WriteOutcome outcome) {
-        PartAppender appender = new PartAppender(context, table, outcome, isConditional);
+        PartAppender appender = new PartAppender(
+                context,
+                table,
+                outcome,
+                isConditional,
+                appends.isEmpty() ? null : appends.getFirst().evaluatedAt());
         try {
             return appender.sendAll(appends);
         } finally {
@@ -133,10 +152,14 @@ final class PartAppender {
             conflicts.add(append);
         } else if (refused.reason() == RefusalReason.STALE_CATALOG
                 && unchangedCatalogCount < MAX_UNCHANGED_CATALOG_COUNT) {
-            if (completion.catalogVersion() == catalogVersion) {
+            if (completion.catalogVersion() == catalogVersion && !hasArchiveChanged) {
                 refreshCatalog();
             }
-            requireNonNull(waitingByShard.get(append.part().shard())).addFirst(append);
+            if (hasArchiveChanged) {
+                conflicts.add(append);
+            } else {
+                requireNonNull(waitingByShard.get(append.part().shard())).addFirst(append);
+            }
         } else {
             throw refused.reason()
                     .getState()
@@ -147,7 +170,12 @@ final class PartAppender {
 
     private void refreshCatalog() {
         long staleVersion = catalogVersion;
-        catalogVersion = context.refreshCatalogVersion(table, isConditional);
+        Catalog catalog = context.refreshCatalog(table, isConditional);
+        if (readVersion != null && !readVersion.hasSameArchive(catalog, table)) {
+            hasArchiveChanged = true;
+            return;
+        }
+        catalogVersion = catalog.getVersion();
         if (catalogVersion == staleVersion) {
             // The leader has accepted a barrier that is not committed yet.
             unchangedCatalogCount++;
@@ -170,7 +198,7 @@ final class PartAppender {
 
     private CompletableFuture<AppendResult> sendPart(Append append) {
         Part part = append.part();
-        Cut cut = append.evaluatedAt();
+        Cut cut = readVersion == null ? null : readVersion.cut();
         if (part instanceof Part.Unencoded small && append.identity() == null && cut == null) {
             return context.coalescer().append(table, catalogVersion, small);
         }

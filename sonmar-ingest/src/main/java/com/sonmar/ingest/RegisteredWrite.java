@@ -134,7 +134,7 @@ final class RegisteredWrite implements BufferedWrite {
         // A retry completes the write even if its row count changes. Otherwise every retry would fail alike.
         long rowCount = remainder.storedRowCount()
                 + appendRemainder(registered, request.isOwn(registered) ? countChange : CountChange.ACCEPT);
-        if (countChange == CountChange.FAIL && rowCount != reportedRowCount) {
+        if (countChange != CountChange.ACCEPT && rowCount != reportedRowCount) {
             throw SqlState.STATEMENT_COMPLETION_UNKNOWN.toException(
                     "the write with idempotency key \"%s\" affected %d rows, not the %d that it reported; retry the transaction",
                     request.getClientKey(), rowCount, reportedRowCount);

@@ -27,7 +27,7 @@ record RegisteredWrites(
         } else {
             // At a fresh cut a retry could fail, or report another row count.
             earlier = request.findRegistration();
-            source = new RepeatableStatement(context, command, options, request, memory, outcome);
+            source = new RepeatableStatement(context, command, options, request, cut, memory, outcome);
         }
         return new RegisteredWrite(
                 context, table, request, source, earlier, statement != null && statement.followsTruncate(), outcome);

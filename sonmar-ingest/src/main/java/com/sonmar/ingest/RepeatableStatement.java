@@ -40,6 +40,10 @@ final class RepeatableStatement implements RepeatableSource {
     private final WriteCommand command;
     private final WriteOptions options;
     private final IdempotentRequest request;
+
+    /** The cut of a first attempt, which the transaction closes. */
+    private final CutEvaluator ownCut;
+
     private final WriteMemoryPool.Reservation memory;
     private final WriteOutcome outcome;
     private final TableDefinition table;
@@ -50,12 +54,14 @@ final class RepeatableStatement implements RepeatableSource {
             WriteCommand command,
             WriteOptions options,
             IdempotentRequest request,
+            CutEvaluator ownCut,
             WriteMemoryPool.Reservation memory,
             WriteOutcome outcome) {
         this.context = context;
         this.command = command;
         this.options = options;
         this.request = request;
+        this.ownCut = ownCut;
         this.memory = memory;
         this.outcome = outcome;
         this.table = command.table();
@@ -64,7 +70,7 @@ final class RepeatableStatement implements RepeatableSource {
 
     @Override
     public Evaluation evaluateFirstAttempt() {
-        return evaluateCommand(bindNonce(request.getAttemptId()), null);
+        return evaluateAtCut(bindNonce(request.getAttemptId()), ownCut);
     }
 
     @Override
@@ -135,7 +141,7 @@ final class RepeatableStatement implements RepeatableSource {
             }
             bound = new WriteCommand.Insert(
                     table, evaluateProposedRows(insert.source(), firstCut), insert.onConflict());
-        } else if (!keyed.readsOnlyOwnRows()) {
+        } else if (!TargetScan.findScan(StatementRows.getSource(command)).readsOnlyOwnRows()) {
             throw failure;
         }
         return groupByShard(evaluateCommand(bound, null), layout.shards());
@@ -148,28 +154,27 @@ final class RepeatableStatement implements RepeatableSource {
     /** Evaluates at a fresh cut if {@code registeredCut} is null. */
     private Evaluation evaluateCommand(WriteCommand bound, @Nullable Cut registeredCut) {
         try (CutEvaluator cut = createEvaluator(registeredCut)) {
-            PartBuilder builder = context.createPartBuilder(table, request, memory);
-            KeyedStatement keyed = StatementRows.createKeyedStatement(bound, memory);
-            if (keyed == null) {
-                StatementRows.evaluateInsert((WriteCommand.Insert) bound, cut, memory, builder::add);
-                return new Evaluation(builder.finish(), builder.getRoutingHash(), cut.getCut(), null);
-            }
-            cut.checkTableLayout();
-            RowValidator validator = new RowValidator(table);
-            keyed.evaluateAll(cut, new BufferedRows(table), rows -> builder.add(validator.validate(rows)));
-            Cut evaluatedAt = cut.getCut();
-            return new Evaluation(
-                    builder.finish(),
-                    builder.getRoutingHash(),
-                    evaluatedAt,
-                    parts -> new ConditionalWrite(
-                            context,
-                            table,
-                            keyed,
-                            options.timeZone(),
-                            PartAppender.Append.createAll(parts, request, evaluatedAt),
-                            outcome));
+            return evaluateAtCut(bound, cut);
         }
+    }
+
+    private Evaluation evaluateAtCut(WriteCommand bound, CutEvaluator cut) {
+        PartBuilder builder = context.createPartBuilder(table, request, memory);
+        KeyedStatement keyed = StatementRows.createKeyedStatement(bound, memory);
+        if (keyed == null) {
+            StatementRows.evaluateInsert((WriteCommand.Insert) bound, cut, memory, builder::add);
+            return new Evaluation(builder.finish(), builder.getRoutingHash(), cut.getCut(), null);
+        }
+        cut.checkTableLayout();
+        RowValidator validator = new RowValidator(table);
+        BufferedRows noRows = new BufferedRows(table, memory);
+        keyed.evaluateAll(cut, noRows, rows -> builder.add(validator.validate(rows)));
+        ReadVersion version = cut.getReadVersion();
+        return new Evaluation(
+                builder.finish(),
+                builder.getRoutingHash(),
+                version.cut(),
+                parts -> new ConditionalWrite(keyed, cut, version, noRows, 0, parts, request, outcome));
     }
 
     private CutEvaluator createEvaluator(@Nullable Cut registeredCut) {

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** A row of a batch. */
 record RowReference(Batch batch, int row) {
@@ -20,12 +21,27 @@ record RowReference(Batch batch, int row) {
     static Batch gatherRows(List<DataType> types, List<RowReference> rows) {
         List<Vector> columns = new ArrayList<>();
         for (int column = 0; column < types.size(); column++) {
-            VectorBuilder builder = new VectorBuilder(types.get(column), rows.size());
-            for (RowReference reference : rows) {
-                builder.appendRow(reference.batch.getColumn(column), reference.row);
-            }
-            columns.add(builder.build());
+            columns.add(gatherColumn(types.get(column), column, rows));
         }
         return new Batch(columns, rows.size());
+    }
+
+    static Vector gatherColumn(DataType type, int column, List<RowReference> rows) {
+        VectorBuilder builder = new VectorBuilder(type, rows.size());
+        for (RowReference reference : rows) {
+            builder.appendRow(reference.batch.getColumn(column), reference.row);
+        }
+        return builder.build();
+    }
+
+    /** Null stands for a key without a row. */
+    static boolean haveEqualValues(@Nullable RowReference left, @Nullable RowReference right) {
+        return left == null || right == null ? left == right : left.getValues().equals(right.getValues());
+    }
+
+    private List<@Nullable Object> getValues() {
+        List<@Nullable Object> values = new ArrayList<>();
+        batch.columns().forEach(column -> values.add(column.getObject(row)));
+        return values;
     }
 }

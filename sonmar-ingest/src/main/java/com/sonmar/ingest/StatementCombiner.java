@@ -5,15 +5,12 @@ import static java.util.Objects.requireNonNull;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.schema.TableDefinition;
-import com.sonmar.ingest.format.InputRows;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
+import java.util.concurrent.ExecutionException;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -25,15 +22,10 @@ final class StatementCombiner {
     /** The statements that wait for each key with an append in flight. */
     private final Map<Target, List<Member>> waitingMembers = new HashMap<>();
 
-    record Target(TableDefinition table, String timeZone, RowKey key) {}
-
-    /** Evaluates a statement on the target's key and appends the result, until that commits. */
-    interface GroupAppender {
-        void appendStatement(KeyedStatement statement, WriteOutcome outcome);
-    }
+    private record Target(TableDefinition table, int shard, RowKey key) {}
 
     private static final class Member {
-        final KeyedStatement statement;
+        final ConditionalWrite write;
         final CompletableFuture<Long> result = new CompletableFuture<>();
 
         /** The outcome of the last evaluation. */
@@ -42,33 +34,34 @@ final class StatementCombiner {
         @Nullable
         SonmarException failure;
 
-        Member(KeyedStatement statement) {
-            this.statement = statement;
+        Member(ConditionalWrite write) {
+            this.write = write;
         }
     }
 
-    /** Returns the row count of {@code statement}, which {@code appendAlone} appends unless the key is busy. */
-    long runStatement(
-            Target target,
-            KeyedStatement statement,
-            WriteOutcome outcome,
-            LongSupplier appendAlone,
-            GroupAppender appender) {
-        Member member = new Member(statement);
+    /** Returns the row count of {@code write}, which changes only {@code key}. {@code appendAlone} appends it unless the key is busy. */
+    long runStatement(PendingKey key, ConditionalWrite write, LongSupplier appendAlone) {
+        Target target = new Target(write.getTable(), key.getShard(), key.getKey());
+        Member member = new Member(write);
         if (enqueueIfBusy(target, member)) {
+            write.buffered().markKeyDiverged(key.getKey());
             try {
-                return Futures.getResult(member.result.copy());
-            } finally {
-                // The group runs on after a cancellation, and translates its own failures.
-                if (!member.result.isCompletedExceptionally()) {
-                    outcome.markPossiblyWritten();
-                }
+                long rowCount = member.result.get();
+                write.outcome().markPossiblyWritten();
+                return rowCount;
+            } catch (InterruptedException e) {
+                // The group runs on after a cancellation.
+                write.outcome().markPossiblyWritten();
+                throw Futures.toCancellation(e);
+            } catch (ExecutionException e) {
+                // The group translates its own failures.
+                throw SonmarException.from(requireNonNull(e.getCause()));
             }
         }
         try {
             return appendAlone.getAsLong();
         } finally {
-            startNextGroup(target, List.of(), appender);
+            startNextGroup(target, List.of());
         }
     }
 
@@ -77,19 +70,19 @@ final class StatementCombiner {
         return waiting != null && waiting.add(member);
     }
 
-    private synchronized void startNextGroup(Target target, List<Member> postponed, GroupAppender appender) {
+    private synchronized void startNextGroup(Target target, List<Member> postponed) {
         List<Member> members = requireNonNull(waitingMembers.remove(target));
         members.addAll(0, postponed);
         if (!members.isEmpty()) {
             waitingMembers.put(target, new ArrayList<>());
-            Thread.startVirtualThread(() -> appendGroup(new Group(target, members), appender));
+            Thread.startVirtualThread(() -> appendGroup(new Group(target, members)));
         }
     }
 
-    private void appendGroup(Group group, GroupAppender appender) {
+    private void appendGroup(Group group) {
         WriteOutcome outcome = new WriteOutcome();
         try {
-            appender.appendStatement(group, outcome);
+            group.appendUntilCommitted(outcome);
             for (Member member : group.getIncludedMembers()) {
                 if (member.failure == null) {
                     member.result.complete(member.rowCount);
@@ -101,12 +94,12 @@ final class StatementCombiner {
             group.getIncludedMembers()
                     .forEach(member -> member.result.completeExceptionally(outcome.translateFailure(e)));
         } finally {
-            startNextGroup(group.target, group.members.subList(group.includedCount, group.members.size()), appender);
+            startNextGroup(group.target, group.members.subList(group.includedCount, group.members.size()));
         }
     }
 
-    /** Outputs the change of each member in order, until they fill an entry. A member that fails changes nothing. */
-    private static final class Group implements KeyedStatement {
+    /** Appends the change of each member in order, until they fill an entry. A member that fails changes nothing. */
+    private static final class Group {
         private static final long MAX_BYTES = 1 << 20;
 
         final Target target;
@@ -123,37 +116,33 @@ final class StatementCombiner {
             return members.subList(0, includedCount);
         }
 
-        @Override
-        public void evaluateAll(CutEvaluator cut, BufferedRows buffered, Consumer<InputRows> output) {
-            evaluateKeys(cut, Set.of(target.key()), buffered, output);
+        void appendUntilCommitted(WriteOutcome outcome) {
+            ConditionalWrite first = members.getFirst().write;
+            WriteContext context = first.cut().getContext();
+            ConditionalAppender appender = new ConditionalAppender(
+                    context, target.table(), outcome, (cut, keys) -> evaluateMembers(cut, keys.getFirst()));
+            appender.addStaleKeys(target.shard(), () -> List.of(new PendingKey(target.key(), target.shard(), 0)));
+            context.keyLocks().runLocked(target.table().id(), first.parts(), appender::appendUntilCommitted);
         }
 
-        @Override
-        public void evaluateKeys(
-                CutEvaluator cut, Set<RowKey> keys, BufferedRows buffered, Consumer<InputRows> output) {
+        private void evaluateMembers(CutEvaluator cut, PendingKey key) {
+            key.restartFrom(cut.readRows(List.of(target.key()), false).get(target.key()));
+            List<KeyChange> changes = new ArrayList<>();
+            key.setChanges(changes);
             long byteCount = 0;
             for (includedCount = 0; includedCount < members.size() && byteCount < MAX_BYTES; ) {
-                for (InputRows rows : evaluateMember(members.get(includedCount++), cut, keys, buffered)) {
-                    byteCount +=
-                            Arrays.stream(RowValidator.getRowSizes(rows.rows())).sum();
-                    buffered.addRows(rows);
-                    output.accept(rows);
+                for (KeyChange change : evaluateMember(members.get(includedCount++), key.findOutputRow())) {
+                    byteCount += RowValidator.getRowSizes(change.batch())[change.row()];
+                    changes.add(change);
                 }
             }
         }
 
-        @Override
-        public boolean readsOnlyOwnRows() {
-            return true;
-        }
-
-        private List<InputRows> evaluateMember(
-                Member member, CutEvaluator cut, Set<RowKey> keys, BufferedRows buffered) {
-            RowValidator validator = new RowValidator(target.table());
-            List<InputRows> changes = new ArrayList<>();
+        private List<KeyChange> evaluateMember(Member member, @Nullable RowReference row) {
+            List<KeyChange> changes = new ArrayList<>();
             try {
-                member.statement.evaluateKeys(cut, keys, buffered, rows -> changes.add(validator.validate(rows)));
-                member.rowCount = validator.getRowCount();
+                member.write.evaluateKeys(List.of(target.key()), _ -> row, (_, change) -> changes.add(change));
+                member.rowCount = changes.size();
                 member.failure = null;
                 return changes;
             } catch (SonmarException e) {

@@ -1,5 +1,7 @@
 package com.sonmar.ingest;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Suppliers;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
@@ -73,9 +75,7 @@ final class StatementRows {
             throw SqlState.INVALID_COLUMN_REFERENCE.toException(
                     "table \"%s\" has no primary key matching the ON CONFLICT specification", table.name());
         }
-        return action == null || !table.isKeyed() || InsertOnConflict.replacesWholeRow(table, action)
-                ? null
-                : new InsertOnConflict(table, source, action, memory);
+        return command.readsTargetRows() ? new InsertOnConflict(table, source, requireNonNull(action), memory) : null;
     }
 
     /** Evaluates an INSERT for which {@link #createKeyedStatement} returns null. */

@@ -1,8 +1,10 @@
 package com.sonmar.ingest;
 
+import com.google.common.collect.Iterables;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.batch.VectorBuilder;
+import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.Value;
@@ -14,17 +16,19 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** UPDATE or DELETE, whose plan finds the rows. */
 final class UpdateOrDelete implements KeyedStatement {
     private final TableDefinition table;
     private final PlanNode source;
+    private final TargetScan target;
     private final boolean deletes;
     private final WriteMemoryPool.Reservation memory;
+    private @Nullable Set<RowKey> candidateKeys;
 
     UpdateOrDelete(WriteCommand command, PlanNode source, WriteMemoryPool.Reservation memory) {
         this.table = command.table();
@@ -36,51 +40,73 @@ final class UpdateOrDelete implements KeyedStatement {
                     "cannot %s table \"%s\": it is append-only, because it has no primary key",
                     deletes ? "delete from" : "update", table.name());
         }
+        target = TargetScan.findScan(source);
     }
 
     @Override
     public void evaluateAll(CutEvaluator cut, BufferedRows buffered, Consumer<InputRows> output) {
-        if (buffered.isEmpty()) {
+        RowKey selectedKey = target.findSelectedKey(cut.getEvaluationContext());
+        candidateKeys = selectedKey == null ? null : Set.of(selectedKey);
+        Set<RowKey> hiddenKeys = RunReplay.intersectKeys(buffered.getKeys(), candidateKeys);
+        if (hiddenKeys.isEmpty()) {
             runSource(cut, source, null, output);
-            return;
+        } else if (selectedKey == null) {
+            runOverStoredRows(cut, hiddenKeys, output);
         }
-        runSource(cut, source, key -> !buffered.hasKey(key), output);
-        runOverBufferedRows(cut, buffered, null, output);
+        for (List<RowKey> keys : Iterables.partition(hiddenKeys, ConditionalAppender.MAX_KEYS_PER_READ)) {
+            evaluateKeys(cut, keys, buffered::findRow, output);
+        }
     }
 
     @Override
-    public void evaluateKeys(CutEvaluator cut, Set<RowKey> keys, BufferedRows buffered, Consumer<InputRows> output) {
-        List<Integer> keyColumns =
-                deletes ? IntStream.range(0, table.primaryKey().size()).boxed().toList() : table.primaryKey();
-        if (!keys.stream().allMatch(buffered::hasKey)) {
-            runSource(
-                    cut,
-                    RowKey.restrictPlan(source, keyColumns, keys),
-                    key -> keys.contains(key) && !buffered.hasKey(key),
-                    output);
+    public void evaluateKeys(CutEvaluator cut, List<RowKey> keys, InputLookup input, Consumer<InputRows> output) {
+        List<RowReference> rows = new ArrayList<>();
+        for (RowKey key : keys) {
+            if (input.apply(key) instanceof RowReference row) {
+                rows.add(row);
+            }
         }
-        if (!buffered.isEmpty()) {
-            runOverBufferedRows(cut, buffered, keys::contains, output);
+        if (rows.isEmpty()) {
+            return;
         }
+        if (target.isRowFunction()) {
+            Batch result = target.applyRowFunction(rows, cut.getEvaluationContext());
+            output.accept(toChanges(deletes ? expandKeys(result) : result));
+        } else {
+            runSource(cut, target.replaceScan(rows), null, output);
+        }
+    }
+
+    @Override
+    public @Nullable Set<RowKey> findCandidateKeys() {
+        return candidateKeys;
     }
 
     @Override
     public boolean readsOnlyOwnRows() {
-        return !Plans.containsNode(source, node -> switch (node) {
-            case PlanNode.Scan scan -> scan.columns().stream().anyMatch(column -> column < 0);
-            case PlanNode.Project _, PlanNode.Filter _ -> false;
-            default -> true;
-        });
+        return target.isRowFunction() && !target.readsHiddenColumns();
     }
 
-    private void runOverBufferedRows(
-            CutEvaluator cut,
-            BufferedRows buffered,
-            @Nullable Predicate<RowKey> keyFilter,
-            Consumer<InputRows> output) {
-        PlanNode plan = buffered.replaceScan(source, cut.getEvaluationContext());
-        if (plan != null) {
-            runSource(cut, plan, keyFilter, output);
+    @Override
+    public boolean readsHiddenColumns() {
+        return target.readsHiddenColumns();
+    }
+
+    /** The plan prunes files but also evaluates the hidden rows. Only if it fails on a value does a slower one omit them. */
+    private void runOverStoredRows(CutEvaluator cut, Set<RowKey> hiddenKeys, Consumer<InputRows> output) {
+        AtomicBoolean hasOutput = new AtomicBoolean();
+        try {
+            runSource(cut, source, key -> !hiddenKeys.contains(key), rows -> {
+                if (rows.rows().rowCount() > 0) {
+                    hasOutput.set(true);
+                    output.accept(rows);
+                }
+            });
+        } catch (SonmarException e) {
+            if (hasOutput.get() || !e.getState().getCode().startsWith("2")) {
+                throw e;
+            }
+            runSource(cut, target.excludeKeys(hiddenKeys), null, output);
         }
     }
 
@@ -88,7 +114,7 @@ final class UpdateOrDelete implements KeyedStatement {
             CutEvaluator cut, PlanNode plan, @Nullable Predicate<RowKey> keyFilter, Consumer<InputRows> output) {
         // With FROM or USING, a join can match a row several times. As in PostgreSQL, one match applies.
         boolean mayRepeatKeys = Plans.containsNode(
-                plan,
+                source,
                 node -> node instanceof PlanNode.Join
                         || node instanceof PlanNode.Apply
                         || node instanceof PlanNode.Expansion);
@@ -102,14 +128,18 @@ final class UpdateOrDelete implements KeyedStatement {
                         return (keyFilter == null || keyFilter.test(key)) && (!mayRepeatKeys || seenKeys.add(key));
                     });
             memory.reserve(mayRepeatKeys ? RowKey.ESTIMATED_BYTES * rows.rowCount() : 0);
-            boolean[] deleteFlags = null;
-            if (deletes) {
-                deleteFlags = new boolean[rows.rowCount()];
-                Arrays.fill(deleteFlags, true);
-            }
-            output.accept(new InputRows(rows, deleteFlags));
+            output.accept(toChanges(rows));
         });
         memory.release(RowKey.ESTIMATED_BYTES * seenKeys.size());
+    }
+
+    private InputRows toChanges(Batch rows) {
+        boolean[] deleteFlags = null;
+        if (deletes) {
+            deleteFlags = new boolean[rows.rowCount()];
+            Arrays.fill(deleteFlags, true);
+        }
+        return new InputRows(rows, deleteFlags);
     }
 
     private Batch expandKeys(Batch keys) {

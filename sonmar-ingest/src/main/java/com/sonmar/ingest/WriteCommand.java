@@ -2,13 +2,31 @@ package com.sonmar.ingest;
 
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.execution.plan.PlanNode;
+import com.sonmar.execution.plan.Plans;
 import com.sonmar.ingest.format.InputFormat;
 import java.io.InputStream;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One write to one table. Plans and expressions have no parameters. */
 public sealed interface WriteCommand {
     TableDefinition table();
+
+    /** Returns the table of each scan, except for the scan of an UPDATE's or DELETE's target. */
+    default List<TableDefinition> listSourceTables() {
+        if (this instanceof Load) {
+            return List.of();
+        }
+        List<TableDefinition> tables = Plans.listScannedTables(StatementRows.getSource(this));
+        return this instanceof Insert ? tables : tables.subList(1, tables.size());
+    }
+
+    /** Returns whether the write depends on the rows that its keys have. */
+    default boolean readsTargetRows() {
+        return this instanceof Insert(TableDefinition table, PlanNode _, ConflictAction action)
+                ? action != null && table.isKeyed() && !InsertOnConflict.replacesWholeRow(table, action)
+                : !(this instanceof Load);
+    }
 
     /** Rows in an external format. {@code input} is read to its end, unless it is invalid, and is not closed. */
     record Load(TableDefinition table, InputFormat format, InputStream input) implements WriteCommand {}

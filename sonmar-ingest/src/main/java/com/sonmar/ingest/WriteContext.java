@@ -38,21 +38,27 @@ record WriteContext(
                         .filter(entry -> entry.definition().equals(table))
                         .isPresent()
                 ? catalog.getVersion()
-                : refreshCatalogVersion(table, isConditional);
+                : refreshCatalog(table, isConditional).getVersion();
     }
 
     /**
      * Rows of an earlier definition remain valid after every kind of ALTER TABLE. A TRUNCATE changes keys without a log
      * entry for them, so it invalidates the rows of a conditional append.
      */
-    long refreshCatalogVersion(TableDefinition table, boolean isConditional) {
+    Catalog refreshCatalog(TableDefinition table, boolean isConditional) {
         try (PinnedCut cut = cuts.resolveFreshCut()) {
-            if (getCurrentDefinition(cut.getCatalog(), table).truncateVersion() != table.truncateVersion()
-                    && isConditional) {
-                throw SqlState.SERIALIZATION_FAILURE.toException(
-                        "relation \"%s\" was truncated before the write was applied", table.name());
+            getCurrentDefinition(cut.getCatalog(), table);
+            if (isConditional) {
+                checkNotTruncated(cut.getCatalog(), table);
             }
-            return cut.getCatalog().getVersion();
+            return cut.getCatalog();
+        }
+    }
+
+    static void checkNotTruncated(Catalog catalog, TableDefinition table) {
+        if (getCurrentDefinition(catalog, table).truncateVersion() != table.truncateVersion()) {
+            throw SqlState.SERIALIZATION_FAILURE.toException(
+                    "relation \"%s\" was truncated before the write was applied", table.name());
         }
     }
 

@@ -33,20 +33,31 @@ final class WriteMemoryPool {
     }
 
     Reservation createReservation(WriteAdmission.Permit permit) {
-        return new Reservation(permit);
+        return new Reservation(permit, null);
     }
 
-    /** The memory of one request. */
+    /** The memory of one request, or a part of it that can be released by itself. */
     final class Reservation implements AutoCloseable {
         private final WriteAdmission.Permit permit;
+        private final @Nullable Reservation parent;
         private long heldBytes;
 
-        private Reservation(WriteAdmission.Permit permit) {
+        private Reservation(WriteAdmission.Permit permit, @Nullable Reservation parent) {
             this.permit = permit;
+            this.parent = parent;
+        }
+
+        Reservation createChild() {
+            return new Reservation(permit, this);
         }
 
         /** Blocks until the memory is available. */
         void reserve(long bytes) {
+            if (parent != null) {
+                parent.reserve(bytes);
+                heldBytes += bytes;
+                return;
+            }
             if (bytes > maxRequestBytes - heldBytes) {
                 throw SqlState.PROGRAM_LIMIT_EXCEEDED.toException(
                         "the write needs more than %d bytes of memory (%s, or half of the heap); split it into smaller writes",
@@ -63,6 +74,11 @@ final class WriteMemoryPool {
         }
 
         void release(long bytes) {
+            if (parent != null) {
+                parent.release(bytes);
+                heldBytes -= bytes;
+                return;
+            }
             lock.lock();
             try {
                 usedPoolBytes -= largeRequest == this ? 0 : bytes;
@@ -71,6 +87,20 @@ final class WriteMemoryPool {
                     largeRequest = null;
                 }
                 released.signalAll();
+            } finally {
+                lock.unlock();
+            }
+        }
+
+        /** Lets another request become the large one, if this one fits in the shared pool again. */
+        void returnToPool() {
+            lock.lock();
+            try {
+                if (largeRequest == this && usedPoolBytes + heldBytes <= poolBytes - poolBytes / 8) {
+                    largeRequest = null;
+                    usedPoolBytes += heldBytes;
+                    released.signalAll();
+                }
             } finally {
                 lock.unlock();
             }

@@ -1,6 +1,9 @@
 package com.sonmar.ingest;
 
+import com.sonmar.coordinator.PinnedCut;
 import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes that are validated when they are added and appended, in order, when they are committed. Consecutive inserts
@@ -11,7 +14,15 @@ public interface WriteTransaction extends AutoCloseable {
      * Evaluates and validates a write, and returns its provisional row count. UPDATE, DELETE and ON CONFLICT see the
      * buffered rows of their target; any other read of a table with buffered writes is SQLSTATE 0A000.
      */
-    long add(WriteCommand command, WriteOptions options);
+    default long add(WriteCommand command, WriteOptions options) {
+        return add(command, options, null);
+    }
+
+    /** @param transactionCut if not null, returns the cut that replaces a fresh one, and which stays pinned until {@link #close} */
+    long add(WriteCommand command, WriteOptions options, @Nullable Supplier<PinnedCut> transactionCut);
+
+    /** Releases the pins of the statements' cuts, for a transaction that becomes idle. The commit takes them again. */
+    void releaseCuts();
 
     boolean hasWrites(long tableId);
 
@@ -20,9 +31,6 @@ public interface WriteTransaction extends AutoCloseable {
 
     /** Discards the writes after {@code savepoint}, also one whose {@link #add} failed, and accepts writes again. */
     void rollBackTo(int savepoint);
-
-    /** Registers the idempotency keys, which a commit otherwise does. A reused key is SQLSTATE 22023. */
-    void registerKeys();
 
     /**
      * Appends the writes and returns the final row count of each, which differs from the provisional one if a
@@ -34,7 +42,10 @@ public interface WriteTransaction extends AutoCloseable {
      * Commits writes whose provisional row counts the client has already received. If a count no longer holds, the
      * error is SQLSTATE 40001, or 40003 once a part of the transaction is written.
      */
-    void commitReportedCounts();
+    List<Long> commitReportedCounts();
+
+    /** Commits the writes before {@code savepoint} like {@link #commitReportedCounts}. It registers all idempotency keys. Only a further commit may follow. */
+    void commitUpTo(int savepoint);
 
     /** Discards what is not committed and releases its memory. */
     @Override

@@ -16,6 +16,7 @@ import java.util.Map;
  *
  * <p>From the first completion tag of a write group, all output is held. If the group is not acknowledged, the held
  * output is dropped, so the client sees the error at the group's first statement and none of the group as complete.
+ * Only before COPY, or beyond a limit, are tags sent ahead of the commit, as PostgreSQL always does.
  */
 final class QueryHandler implements AutoCloseable {
     private static final int MAX_PORTAL_COUNT = 256;
@@ -202,9 +203,14 @@ final class QueryHandler implements AutoCloseable {
 
     /** Executes a statement, and writes its completion unless it has a result set. */
     private StatementResult executeStatement(SessionStatement statement, List<Value> parameters) {
-        if (session.hasWriteGroup()
-                && (writer.getBufferedBytes() > MAX_HELD_OUTPUT_BYTES || !statement.canJoinWriteGroup())) {
-            commitWriteGroup();
+        if (session.hasWriteGroup()) {
+            if (!statement.canJoinWriteGroup()) {
+                commitWriteGroup();
+            } else if (statement.readsCopyData() || writer.getBufferedBytes() > MAX_HELD_OUTPUT_BYTES) {
+                session.reportWriteGroup();
+                releaseHeldOutput();
+                writer.flush();
+            }
         }
         boolean wasInBlock = session.getTransactionStatus() != TransactionStatus.IDLE;
         StatementResult result = statement.execute(parameters);

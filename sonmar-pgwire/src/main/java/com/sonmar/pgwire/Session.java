@@ -22,7 +22,10 @@ public interface Session extends AutoCloseable {
 
     boolean hasWriteGroup();
 
-    /** Appends the write group and returns, once it is acknowledged, the final tag of each write. */
+    /** Called when the connection must send the group's provisional tags. The commit then fails unless they hold. */
+    void reportWriteGroup();
+
+    /** Appends the write group and returns, once it is acknowledged, the final tag of each write that is not reported yet. */
     List<String> commitWriteGroup();
 
     /** Marks a Sync message or the end of a simple query. There is no write group at this point. */

@@ -16,6 +16,11 @@ public interface SessionStatement {
     /** Returns false if the session's write group must be committed before this statement is executed. */
     boolean canJoinWriteGroup();
 
+    /** Returns whether the statement waits for the client, which must therefore receive all earlier output. */
+    default boolean readsCopyData() {
+        return false;
+    }
+
     StatementResult execute(List<Value> parameters);
 
     /** A statement's parameter types and result columns; {@code columns} is null if it has no result set. */

@@ -47,6 +47,7 @@ final class FakeSession implements Session {
     private final Store store;
     private final Client client;
     private final List<Long> bufferedValues = new ArrayList<>();
+    private int reportedCount;
     private Map<String, String> settings;
     private TransactionStatus status = TransactionStatus.IDLE;
 
@@ -92,6 +93,11 @@ final class FakeSession implements Session {
         return !bufferedValues.isEmpty();
     }
 
+    @Override
+    public void reportWriteGroup() {
+        reportedCount = bufferedValues.size();
+    }
+
     /** The final count of a write is its value, and the provisional count is 1. */
     @Override
     public List<String> commitWriteGroup() {
@@ -101,7 +107,9 @@ final class FakeSession implements Session {
         }
         store.committedGroups.add(values);
         bufferedValues.clear();
-        return values.stream().map(value -> "INSERT 0 " + value).toList();
+        List<Long> unreported = values.subList(reportedCount, values.size());
+        reportedCount = 0;
+        return unreported.stream().map(value -> "INSERT 0 " + value).toList();
     }
 
     @Override
@@ -111,6 +119,7 @@ final class FakeSession implements Session {
 
     @Override
     public void abort(SonmarException error) {
+        reportedCount = 0;
         bufferedValues.clear();
     }
 

@@ -4,6 +4,7 @@ import com.google.common.collect.Iterables;
 import com.sonmar.common.collect.Transforms;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.Value;
 import com.sonmar.execution.memory.Cancellation;
 import com.sonmar.functions.expression.Expression;
@@ -59,6 +60,15 @@ public final class Plans {
     /** Returns whether any node of {@code plan} satisfies {@code predicate}. */
     public static boolean containsNode(PlanNode plan, Predicate<PlanNode> predicate) {
         return predicate.test(plan) || Iterables.any(getInputs(plan), input -> containsNode(input, predicate));
+    }
+
+    /** Returns the table of each scan in {@code plan}, with those of a node's first input first. */
+    public static List<TableDefinition> listScannedTables(PlanNode plan) {
+        return plan instanceof PlanNode.Scan scan
+                ? List.of(scan.table())
+                : getInputs(plan).stream()
+                        .flatMap(input -> listScannedTables(input).stream())
+                        .toList();
     }
 
     /** Replaces each {@link Expression.Parameter} by the value at its index. */

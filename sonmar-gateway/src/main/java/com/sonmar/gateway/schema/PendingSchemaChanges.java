@@ -17,6 +17,8 @@ import com.sonmar.metadata.CatalogStore;
 import com.sonmar.metadata.TableEntry;
 import com.sonmar.sql.statement.SchemaCommand;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -27,6 +29,7 @@ import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -34,7 +37,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The DDL of one transaction. Its commands are replayed on each cut's catalog for the session's own statements, and on
- * the latest catalog at the commit, which is one compare-and-set.
+ * the latest catalog at the commit, which is one compare-and-set unless a write must come between two commands.
  *
  * <p>A write needs its table's ID. So a new table is created at once, under a staging name, and the transaction's
  * command renames it. A rollback drops it.
@@ -51,8 +54,22 @@ public final class PendingSchemaChanges {
     /**
      * @param stagingName the table that the command renames, if the step creates one
      * @param changedTables the committed definitions of the tables that the command changed when it first ran
+     * @param newLayoutTableIds the tables that the command drops or truncates, or whose columns it changes
      */
-    private record Step(SchemaCommand command, @Nullable String stagingName, List<TableDefinition> changedTables) {}
+    private record Step(
+            SchemaCommand command,
+            @Nullable String stagingName,
+            List<TableDefinition> changedTables,
+            Set<Long> newLayoutTableIds) {
+        /** Returns this step after the transaction's earlier steps have resulted in {@code catalog}. */
+        Step withCommittedTables(Catalog catalog) {
+            List<TableDefinition> tables = changedTables.stream()
+                    .flatMap(table -> catalog.findTable(table.id()).stream())
+                    .map(TableEntry::definition)
+                    .toList();
+            return new Step(command, stagingName, tables, newLayoutTableIds);
+        }
+    }
 
     public PendingSchemaChanges(CatalogStore store, CutResolver cuts, SystemTables systemTables, User user) {
         this.user = user;
@@ -65,49 +82,74 @@ public final class PendingSchemaChanges {
         return steps.size();
     }
 
-    /** Returns whether all of {@code writtenTableIds} are staging tables that only get their names at the commit. */
-    public boolean canFollowWrites(Set<Long> writtenTableIds) {
+    /** Returns whether all of {@code tableIds} are staging tables that only get their names at the commit. */
+    public boolean areStagingTables(Set<Long> tableIds) {
         Catalog catalog = store.getCached();
-        return writtenTableIds.stream()
-                        .allMatch(id -> catalog.findTable(id)
-                                .filter(table -> StagingNames.isStagingName(
-                                        table.definition().name()))
-                                .isPresent())
-                && steps.stream()
-                        .noneMatch(step -> !isRename(step.command())
-                                && step.changedTables().stream()
-                                        .anyMatch(table -> writtenTableIds.contains(table.id())));
+        return tableIds.stream()
+                .allMatch(id -> catalog.findTable(id)
+                        .filter(table ->
+                                StagingNames.isStagingName(table.definition().name()))
+                        .isPresent());
     }
 
-    private static boolean isRename(SchemaCommand command) {
-        return command instanceof SchemaCommand.Alter alter
-                && alter.actions().getFirst() instanceof SchemaCommand.RenameRelation;
+    /** Returns the index of the first step that drops, truncates or changes the columns of one of {@code tableIds}, or -1. */
+    public int findFirstLayoutChange(Set<Long> tableIds) {
+        return listLayoutChanges(tableIds).min().orElse(-1);
+    }
+
+    /** Like {@link #findFirstLayoutChange}, for the last such step. */
+    public int findLastLayoutChange(Set<Long> tableIds) {
+        return listLayoutChanges(tableIds).max().orElse(-1);
+    }
+
+    private IntStream listLayoutChanges(Set<Long> tableIds) {
+        return IntStream.range(0, steps.size())
+                .filter(index -> !Collections.disjoint(steps.get(index).newLayoutTableIds(), tableIds));
     }
 
     /** Returns the catalog of {@code cut} as the transaction sees it. */
     public Catalog getCatalog(PinnedCut cut) {
-        return steps.isEmpty()
-                ? cut.getCatalog()
-                : replaySteps(cut.getCatalog(), cut.getCut()::positions).getCatalog();
+        if (steps.isEmpty()) {
+            return cut.getCatalog();
+        }
+        // The cut of a REPEATABLE READ transaction may precede its staging tables.
+        Catalog base = cut.getCatalog();
+        List<CatalogEdit> newerTables = steps.stream()
+                .map(Step::stagingName)
+                .filter(name -> name != null && !base.hasRelation(name))
+                .map(name -> CatalogEdit.forTable(store.getCached().getTable(name)))
+                .toList();
+        long version = newerTables.stream().mapToLong(CatalogEdit::id).reduce(base.getVersion(), Math::max);
+        return replaySteps(
+                        steps,
+                        newerTables.isEmpty() ? base : base.withEdits(version, version, newerTables),
+                        cut.getCut()::positions)
+                .getCatalog();
     }
 
     /** Checks and records a command. {@code hasWrites} tells by ID whether the transaction has buffered writes to a table. */
     public void addCommand(SchemaCommand command, PinnedCut cut, LongPredicate hasWrites, Consumer<String> notices) {
-        CatalogDraft draft = new CatalogDraft(getCatalog(cut), systemTables);
+        Catalog previous = getCatalog(cut);
+        CatalogDraft draft = new CatalogDraft(previous, systemTables);
         new SchemaEditor(draft, cut.getCut()::positions, notices).applyCommand(command);
         checkPrivileges(draft.getEdits(), store.getCached());
         List<TableDefinition> changedTables = new ArrayList<>();
+        Set<Long> newLayoutTableIds = new HashSet<>();
         for (CatalogEdit edit : draft.getEdits()) {
-            // Writes are appended after the DDL, so they would outlive a TRUNCATE and fail after a DROP.
+            // Writes may be appended after the DDL, so they would outlive a TRUNCATE and fail after a DROP.
             if (hasWrites.test(edit.id()) && (edit.entry() == null || command instanceof SchemaCommand.Truncate)) {
                 throw SqlState.FEATURE_NOT_SUPPORTED.toException(
                         "%s is not supported while this transaction has buffered writes to the table; COMMIT first",
                         command.getTag());
             }
             cut.getCatalog().findTable(edit.id()).ifPresent(entry -> changedTables.add(entry.definition()));
+            previous.findTable(edit.id())
+                    .filter(table ->
+                            edit.entry() == null || !edit.entry().definition().hasSameLayout(table.definition()))
+                    .ifPresent(_ -> newLayoutTableIds.add(edit.id()));
         }
         if (!draft.getEdits().isEmpty()) {
-            steps.add(new Step(command, null, changedTables));
+            steps.add(new Step(command, null, changedTables, newLayoutTableIds));
         }
     }
 
@@ -124,7 +166,8 @@ public final class PendingSchemaChanges {
                         false,
                         List.of(new SchemaCommand.RenameRelation(table.name()))),
                 stagingName,
-                List.of()));
+                List.of(),
+                Set.of()));
         Catalog catalog = store.createTable(
                 table.withIdentity(0, stagingName), cut.getCut().positions());
         cuts.publish(catalog.getContentVersion());
@@ -132,22 +175,30 @@ public final class PendingSchemaChanges {
         return table.withIdentity(catalog.getTable(stagingName).definition().id(), table.name());
     }
 
-    /** Applies all steps atomically, and returns when every gateway's next cut shows them. */
-    public void commitChanges(boolean hasWrites) {
-        if (steps.isEmpty()) {
-            return;
-        }
-        Catalog catalog = store.editCatalog(latest -> {
-            if (hasWrites) {
-                checkNoConcurrentChange(latest);
-            }
-            List<CatalogEdit> edits = replaySteps(latest, Suppliers.memoize(this::readEndPositions))
-                    .getEdits();
-            checkPrivileges(edits, latest);
-            return edits.isEmpty() ? List.of(CatalogEdit.NONE) : edits;
-        });
-        steps.clear();
+    /** Throws the error that a commit of all steps would give now, for a transaction that has writes. */
+    public void checkChanges() {
+        createEdits(steps, store.readLatest(), true, Suppliers.memoize(this::readEndPositions));
+    }
+
+    /** Applies the first {@code stepCount} steps atomically, and returns when every gateway's next cut shows them. */
+    public void commitSteps(int stepCount, boolean hasWrites) {
+        List<Step> committed = steps.subList(0, stepCount);
+        Catalog catalog = store.editCatalog(
+                latest -> createEdits(committed, latest, hasWrites, Suppliers.memoize(this::readEndPositions)));
+        committed.clear();
+        steps.replaceAll(step -> step.withCommittedTables(catalog));
         publishChange(cuts, catalog);
+    }
+
+    private List<CatalogEdit> createEdits(
+            List<Step> appliedSteps, Catalog latest, boolean hasWrites, Supplier<List<Long>> endPositions) {
+        if (hasWrites) {
+            checkNoConcurrentChange(latest);
+        }
+        List<CatalogEdit> edits =
+                replaySteps(appliedSteps, latest, endPositions).getEdits();
+        checkPrivileges(edits, latest);
+        return edits.isEmpty() ? List.of(CatalogEdit.NONE) : edits;
     }
 
     /** Writes the barrier of a committed change. */
@@ -159,7 +210,7 @@ public final class PendingSchemaChanges {
         }
     }
 
-    public static SonmarException toUnknownOutcome(SonmarException cause) {
+    private static SonmarException toUnknownOutcome(SonmarException cause) {
         return new SonmarException(
                 SqlState.STATEMENT_COMPLETION_UNKNOWN,
                 "the catalog was changed, but the statement did not finish: " + cause.getMessage(),
@@ -217,10 +268,10 @@ public final class PendingSchemaChanges {
         }
     }
 
-    private CatalogDraft replaySteps(Catalog base, Supplier<List<Long>> endPositions) {
+    private CatalogDraft replaySteps(List<Step> appliedSteps, Catalog base, Supplier<List<Long>> endPositions) {
         CatalogDraft draft = new CatalogDraft(base, systemTables);
         SchemaEditor editor = new SchemaEditor(draft, endPositions, _ -> {});
-        steps.forEach(step -> editor.applyCommand(step.command()));
+        appliedSteps.forEach(step -> editor.applyCommand(step.command()));
         return draft;
     }
 

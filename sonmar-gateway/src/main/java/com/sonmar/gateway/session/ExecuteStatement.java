@@ -23,7 +23,18 @@ record ExecuteStatement(GatewaySession session, Command.Execute command) impleme
     /** Its arguments are evaluated by a query, which must see the earlier writes. */
     @Override
     public boolean canJoinWriteGroup() {
-        return false;
+        PreparedStatements.Prepared prepared = getPrepared();
+        List<DataType> types = prepared.description().parameterTypes();
+        return prepared.statement() instanceof PlannedStatement write
+                && write.canJoinWriteGroup()
+                && (types.isEmpty()
+                        || types.size() != command.arguments().size()
+                        || !createArgumentQuery(types).readsBufferedWrites());
+    }
+
+    @Override
+    public boolean readsCopyData() {
+        return getPrepared().statement() instanceof PlannedStatement write && write.readsCopyData();
     }
 
     @Override
@@ -45,12 +56,16 @@ record ExecuteStatement(GatewaySession session, Command.Execute command) impleme
         return session.getClient().getPreparedStatements().getStatement(command.name());
     }
 
-    private List<Value> evaluateArguments(List<DataType> types) {
+    private PlannedStatement createArgumentQuery(List<DataType> types) {
         String sql = Streams.zip(command.arguments().stream(), types.stream(), "CAST(%s AS %s)"::formatted)
                 .collect(Collectors.joining(", ", "SELECT ", ""));
+        return (PlannedStatement) session.parse(sql).getFirst();
+    }
+
+    private List<Value> evaluateArguments(List<DataType> types) {
         Batch row = Batch.concatenate(
                 types,
-                ((StatementResult.Rows) session.parse(sql).getFirst().execute(List.of()))
+                ((StatementResult.Rows) createArgumentQuery(types).execute(List.of()))
                         .batches()
                         .readAll());
         return Streams.zip(

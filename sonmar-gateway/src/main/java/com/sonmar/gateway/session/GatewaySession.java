@@ -8,6 +8,7 @@ import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.execution.plan.PlanNode;
+import com.sonmar.execution.plan.Plans;
 import com.sonmar.gateway.security.Permissions;
 import com.sonmar.gateway.security.User;
 import com.sonmar.pgwire.Client;
@@ -104,6 +105,11 @@ public final class GatewaySession implements Session {
     }
 
     @Override
+    public void reportWriteGroup() {
+        transaction.reportWriteGroup();
+    }
+
+    @Override
     public List<String> commitWriteGroup() {
         // The group's last write is logged with the time and the failure of the commit.
         QueryLog.Entry entry = requireNonNull(lastExecutedEntry);
@@ -120,7 +126,9 @@ public final class GatewaySession implements Session {
     public void endImplicitTransaction() {
         logEntry = null;
         loadTicket.endQuery();
-        if (!transaction.isInBlock()) {
+        if (transaction.isInBlock()) {
+            transaction.releaseStatementCuts();
+        } else {
             checkState(!hasWriteGroup(), "the write group is not committed");
             transaction.commit();
         }
@@ -180,7 +188,7 @@ public final class GatewaySession implements Session {
     public List<String> listLastScannedTables() {
         return lastQueryPlan == null
                 ? List.of()
-                : PlannedStatement.findScannedTables(lastQueryPlan).stream()
+                : Plans.listScannedTables(lastQueryPlan).stream()
                         .map(TableDefinition::name)
                         .distinct()
                         .toList();

@@ -12,6 +12,7 @@ import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.execution.plan.Plans;
 import com.sonmar.gateway.schema.CatalogLookup;
 import com.sonmar.gateway.session.SessionCuts.Lease;
+import com.sonmar.ingest.WriteCommand;
 import com.sonmar.metadata.Catalog;
 import com.sonmar.pgwire.PositionedException;
 import com.sonmar.pgwire.ResultColumn;
@@ -52,15 +53,6 @@ final class PlannedStatement implements SessionStatement {
         shapeHash = isRead() ? QueryAdmission.hashShape(sql) : 0;
     }
 
-    /** Returns the table of each scan in {@code plan}. */
-    static List<TableDefinition> findScannedTables(PlanNode plan) {
-        return plan instanceof PlanNode.Scan scan
-                ? List.of(scan.table())
-                : Plans.getInputs(plan).stream()
-                        .flatMap(input -> findScannedTables(input).stream())
-                        .toList();
-    }
-
     @Override
     public Description describe(List<DataType> declaredTypes) {
         session.checkNotFailed();
@@ -80,21 +72,33 @@ final class PlannedStatement implements SessionStatement {
         }
     }
 
-    /** A write may join unless it reads tables other than through the target of its UPDATE or DELETE. */
+    /** A write may join unless it must read the group's rows other than as the target of its UPDATE or DELETE. */
     @Override
     public boolean canJoinWriteGroup() {
-        if (statement.kind() != Kind.INSERT && statement.kind() != Kind.UPDATE && statement.kind() != Kind.DELETE) {
-            return false;
-        }
-        return switch (planStatement(session.getCuts().getSharedCut())) {
-            case BoundStatement.Insert insert ->
-                findScannedTables(insert.source()).isEmpty();
-            case BoundStatement.Update update ->
-                findScannedTables(update.source()).size() <= 1;
-            case BoundStatement.Delete delete ->
-                findScannedTables(delete.source()).size() <= 1;
+        return switch (statement.kind()) {
+            case COPY_FROM -> true;
+            case INSERT, UPDATE, DELETE -> !readsBufferedWrites();
             default -> false;
         };
+    }
+
+    @Override
+    public boolean readsCopyData() {
+        return statement.kind() == Kind.COPY_FROM;
+    }
+
+    /** Returns whether the statement scans a table with buffered writes, apart from its target. */
+    boolean readsBufferedWrites() {
+        List<TableDefinition> tables = switch (planStatement(session.getCuts().getSharedCut())) {
+            case BoundStatement.Query query -> Plans.listScannedTables(query.plan());
+            case BoundStatement.Insert insert -> Plans.listScannedTables(insert.source());
+            case BoundStatement.Update update ->
+                new WriteCommand.Update(update.table(), update.source()).listSourceTables();
+            case BoundStatement.Delete delete ->
+                new WriteCommand.Delete(delete.table(), delete.source()).listSourceTables();
+            default -> List.of();
+        };
+        return tables.stream().anyMatch(table -> session.getTransaction().hasWrites(table.id()));
     }
 
     @Override

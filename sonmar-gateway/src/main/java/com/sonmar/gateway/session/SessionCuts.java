@@ -17,6 +17,7 @@ final class SessionCuts {
     private final CutResolver resolver;
     private @Nullable PinnedCut sharedCut;
     private @Nullable PinnedCut transactionCut;
+    private boolean hasShownTransactionCut;
 
     /** A cut for one statement. Closing it releases the pin if the statement is its {@code owner}. */
     record Lease(PinnedCut pinnedCut, boolean owner) implements AutoCloseable {
@@ -57,6 +58,12 @@ final class SessionCuts {
 
     /** Returns the cut that the transaction holds, which its first call takes. */
     PinnedCut getTransactionCut() {
+        hasShownTransactionCut = true;
+        return getTransactionCutForWrite();
+    }
+
+    /** Like {@link #getTransactionCut}, for a statement that shows the client no rows. */
+    PinnedCut getTransactionCutForWrite() {
         if (transactionCut == null) {
             transactionCut = takeFreshCut();
         }
@@ -65,7 +72,7 @@ final class SessionCuts {
 
     /** A change applies to the newest rows and catalog, which would contradict a cut that the transaction has shown. */
     void checkNoTransactionCut(String statementName) {
-        if (transactionCut != null) {
+        if (hasShownTransactionCut) {
             throw SqlState.FEATURE_NOT_SUPPORTED.toException(
                     "%s is not supported after a query in a REPEATABLE READ transaction", statementName);
         }
@@ -84,6 +91,7 @@ final class SessionCuts {
 
     void releaseAll() {
         releaseSharedCut();
+        hasShownTransactionCut = false;
         if (transactionCut != null) {
             transactionCut.close();
             transactionCut = null;

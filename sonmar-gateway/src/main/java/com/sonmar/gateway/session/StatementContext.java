@@ -1,7 +1,5 @@
 package com.sonmar.gateway.session;
 
-import com.sonmar.common.error.SqlState;
-import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Value;
 import com.sonmar.coordinator.PinnedCut;
@@ -49,18 +47,22 @@ record StatementContext(GatewaySession session, PinnedCut cut, Catalog catalog) 
 
     /** Returns {@code plan} with {@code values} for its parameters and rows for its system tables. */
     PlanNode bindPlan(PlanNode plan, List<Value> values) {
-        if (session.getTransaction().getSchemaChanges().getStepCount() > 0) {
-            for (TableDefinition table : PlannedStatement.findScannedTables(plan)) {
-                if (!table.hasSameLayout(cut.getCatalog().getTable(table.id()).definition())) {
-                    throw SqlState.FEATURE_NOT_SUPPORTED.toException(
-                            "cannot read table \"%s\" while this transaction has truncated it or changed its columns; COMMIT first",
-                            table.name());
-                }
-            }
+        PlanNode bound = values.isEmpty() ? plan : Plans.bindParameters(plan, values);
+        if (!catalog.equals(cut.getCatalog())) {
+            bound = adaptScans(bound);
         }
-        return session.getServices()
-                .systemTables()
-                .inlineRows(values.isEmpty() ? plan : Plans.bindParameters(plan, values), this);
+        return session.getServices().systemTables().inlineRows(bound, this);
+    }
+
+    /** A table that the transaction has created after its cut has no rows there. */
+    private PlanNode adaptScans(PlanNode plan) {
+        if (!(plan instanceof PlanNode.Scan scan)) {
+            return Plans.rewriteInputs(plan, this::adaptScans);
+        }
+        session.getTransaction().checkLayoutUnchanged(scan.table());
+        return cut.getCatalog().findTable(scan.table().id()).isPresent()
+                ? scan
+                : new PlanNode.Values(scan.getOutputTypes(), List.of());
     }
 
     @Override

@@ -3,6 +3,7 @@ package com.sonmar.gateway.session;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.security.Privilege;
 import com.sonmar.execution.plan.PlanNode;
+import com.sonmar.execution.plan.Plans;
 import com.sonmar.gateway.security.Permissions;
 import com.sonmar.sql.statement.BoundStatement;
 import com.sonmar.sql.statement.Command;
@@ -67,6 +68,6 @@ final class StatementPrivileges {
     }
 
     private static void checkReads(PlanNode plan, Permissions permissions) {
-        PlannedStatement.findScannedTables(plan).forEach(table -> permissions.checkPrivilege(table, Privilege.READ));
+        Plans.listScannedTables(plan).forEach(table -> permissions.checkPrivilege(table, Privilege.READ));
     }
 }

@@ -2,10 +2,10 @@ package com.sonmar.gateway.session;
 
 import static java.util.Objects.requireNonNull;
 
-import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.execution.plan.PlanNode;
+import com.sonmar.execution.plan.Plans;
 import com.sonmar.gateway.schema.PendingSchemaChanges;
 import com.sonmar.gateway.security.User;
 import com.sonmar.ingest.WriteCommand;
@@ -37,13 +37,18 @@ final class Transaction {
     /** The command tag of each buffered write, without its row count. */
     private final List<String> tagPrefixes = new ArrayList<>();
 
-    private final Set<Long> writtenTableIds = new HashSet<>();
+    private final Set<Long> readTableIds = new HashSet<>();
     private final PendingSchemaChanges schemaChanges;
+    private final CommitOrder commitOrder;
     private final Cursors cursors = new Cursors();
     private final List<Savepoint> savepoints = new ArrayList<>();
 
     private @Nullable WriteTransaction writes;
     private long provisionalRowCount;
+
+    /** The number of the write group's tags that the client has received. */
+    private int reportedTagCount;
+
     private TransactionStatus status = TransactionStatus.IDLE;
     private boolean hasRunQuery;
 
@@ -59,6 +64,7 @@ final class Transaction {
     Transaction(SessionServices services, User user, SessionVariables variables, SessionCuts cuts) {
         schemaChanges = new PendingSchemaChanges(
                 services.catalogStore(), services.cutResolver(), services.systemTables(), user);
+        commitOrder = new CommitOrder(schemaChanges);
         this.services = services;
         this.variables = variables;
         this.cuts = cuts;
@@ -150,40 +156,65 @@ final class Transaction {
     /** Records a query, after checking that {@code plan} reads no table with buffered writes. */
     void startQuery(PlanNode plan) {
         hasRunQuery = true;
-        WriteTransaction buffered = writes;
-        if (buffered == null) {
-            return;
-        }
-        for (TableDefinition table : PlannedStatement.findScannedTables(plan)) {
-            if (buffered.hasWrites(table.id())) {
+        for (TableDefinition table : Plans.listScannedTables(plan)) {
+            if (hasWrites(table.id())) {
                 throw SqlState.FEATURE_NOT_SUPPORTED.toException(
                         "cannot read table \"%s\" while this transaction has buffered writes to it; COMMIT first",
                         table.name());
             }
+            readTableIds.add(table.id());
+        }
+    }
+
+    /** Refuses a read of a table whose stored rows do not have the layout that the transaction has given it. */
+    void checkLayoutUnchanged(TableDefinition table) {
+        if (schemaChanges.findFirstLayoutChange(Set.of(table.id())) >= 0) {
+            throw SqlState.FEATURE_NOT_SUPPORTED.toException(
+                    "cannot read table \"%s\" while this transaction has truncated it or changed its columns; COMMIT first",
+                    table.name());
         }
     }
 
     /** Validates and buffers a write, and returns its tag with the provisional row count. */
     String addWrite(String tagPrefix, WriteCommand command, WriteOptions options) {
+        if (command.readsTargetRows()) {
+            checkLayoutUnchanged(command.table());
+            readTableIds.add(command.table().id());
+        }
+        command.listSourceTables().forEach(table -> readTableIds.add(table.id()));
         if (writes == null) {
             writes = services.writeService().beginTransaction();
         }
-        long rowCount = writes.add(command, options);
+        commitOrder.recordWrite(writes, command.table().id());
+        long rowCount = writes.add(command, options, isRepeatableRead() ? cuts::getTransactionCutForWrite : null);
         provisionalRowCount += rowCount;
         tagPrefixes.add(tagPrefix);
-        writtenTableIds.add(command.table().id());
         return tagPrefix + rowCount;
     }
 
-    /** Appends the write group and returns the final tag of each write. */
+    /** Records that the client receives the provisional tags of the write group so far. */
+    void reportWriteGroup() {
+        reportedTagCount = tagPrefixes.size();
+    }
+
+    /** An idle transaction must not delay expiry, unless it is REPEATABLE READ. */
+    void releaseStatementCuts() {
+        if (writes != null) {
+            writes.releaseCuts();
+        }
+    }
+
+    /** Appends the write group and returns the final tag of each write that is not reported yet. */
     List<String> commitWriteGroup() {
         long startNanos = System.nanoTime();
-        List<Long> rowCounts = requireNonNull(writes).commit();
+        List<Long> rowCounts = reportedTagCount == 0
+                ? requireNonNull(writes).commit()
+                : requireNonNull(writes).commitReportedCounts();
         services.metrics()
                 .recordWrite(
                         startNanos,
                         rowCounts.stream().mapToLong(Long::longValue).sum());
-        List<String> tags = IntStream.range(0, rowCounts.size())
+        List<String> tags = IntStream.range(reportedTagCount, rowCounts.size())
                 .mapToObj(index -> tagPrefixes.get(index) + rowCounts.get(index))
                 .toList();
         closeWrites();
@@ -201,24 +232,22 @@ final class Transaction {
         releaseResources();
     }
 
-    /** Commits the DDL and the buffered writes. New tables get their rows before their names, so they appear whole. */
+    /** Commits the DDL and the buffered writes. */
     void commitChanges() {
-        if (schemaChanges.getStepCount() == 0) {
-            commitWrites();
-            return;
+        long startNanos = System.nanoTime();
+        if (schemaChanges.getStepCount() > 0) {
+            cuts.releaseSharedCut();
+            if (writes == null) {
+                schemaChanges.commitSteps(schemaChanges.getStepCount(), false);
+            } else {
+                commitOrder.commitAll(writes, readTableIds);
+            }
+        } else if (writes != null) {
+            writes.commitReportedCounts();
         }
-        cuts.releaseSharedCut();
         if (writes != null) {
-            writes.registerKeys();
-        }
-        if (schemaChanges.canFollowWrites(writtenTableIds)) {
-            commitWrites();
-        }
-        schemaChanges.commitChanges(writes != null);
-        try {
-            commitWrites();
-        } catch (SonmarException e) {
-            throw PendingSchemaChanges.toUnknownOutcome(e);
+            services.metrics().recordWrite(startNanos, provisionalRowCount);
+            closeWrites();
         }
     }
 
@@ -238,18 +267,10 @@ final class Transaction {
         }
     }
 
-    private void commitWrites() {
-        if (writes != null) {
-            long startNanos = System.nanoTime();
-            writes.commitReportedCounts();
-            services.metrics().recordWrite(startNanos, provisionalRowCount);
-            closeWrites();
-        }
-    }
-
     private void restoreSavepoint(Savepoint savepoint) {
         if (writes != null) {
             writes.rollBackTo(savepoint.writeMarker());
+            commitOrder.rollBackTo(savepoint.writeMarker());
         }
         tagPrefixes.subList(savepoint.statementCount(), tagPrefixes.size()).clear();
         provisionalRowCount = savepoint.rowCount();
@@ -286,7 +307,9 @@ final class Transaction {
 
     private void closeWrites() {
         tagPrefixes.clear();
-        writtenTableIds.clear();
+        reportedTagCount = 0;
+        readTableIds.clear();
+        commitOrder.rollBackTo(0);
         provisionalRowCount = 0;
         if (writes != null) {
             writes.close();

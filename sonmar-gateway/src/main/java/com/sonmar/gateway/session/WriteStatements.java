@@ -4,6 +4,7 @@ import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.Value;
 import com.sonmar.execution.plan.PlanNode;
+import com.sonmar.execution.plan.Plans;
 import com.sonmar.functions.expression.Expressions;
 import com.sonmar.ingest.ConflictAction;
 import com.sonmar.ingest.WriteCommand;
@@ -98,7 +99,7 @@ record WriteStatements(GatewaySession session) {
     }
 
     private void checkSource(PlanNode source, String statementName) {
-        if (!PlannedStatement.findScannedTables(source).isEmpty()) {
+        if (!Plans.listScannedTables(source).isEmpty()) {
             session.getCuts().checkNoTransactionCut(statementName);
             checkNoSessionCut(statementName);
         }

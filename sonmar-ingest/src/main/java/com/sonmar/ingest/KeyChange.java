@@ -1,0 +1,48 @@
+package com.sonmar.ingest;
+
+import com.sonmar.common.batch.Batch;
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.ingest.format.InputRows;
+import com.sonmar.log.entry.BucketRouter;
+import com.sonmar.log.entry.RowChanges;
+import java.util.List;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** A new row of a key, or its deletion, for which the row has only the key. */
+record KeyChange(Batch batch, int row, boolean isDelete) {
+    static void forEachChange(TableDefinition table, InputRows changes, BiConsumer<RowKey, KeyChange> consumer) {
+        for (int row = 0; row < changes.rows().rowCount(); row++) {
+            consumer.accept(
+                    RowKey.of(table, changes.rows(), row), new KeyChange(changes.rows(), row, changes.isDelete(row)));
+        }
+    }
+
+    static void forEachChange(TableDefinition table, RowChanges changes, BiConsumer<RowKey, KeyChange> consumer) {
+        forEachChange(table, new InputRows(changes.rows(), changes.deletes()), consumer);
+    }
+
+    static Part createPart(TableDefinition table, int shard, List<KeyChange> changes) {
+        Batch rows = RowReference.gatherRows(
+                table.getColumnTypes(),
+                changes.stream().map(KeyChange::toReference).toList());
+        boolean[] deletes = null;
+        if (changes.stream().anyMatch(KeyChange::isDelete)) {
+            deletes = new boolean[changes.size()];
+            for (int row = 0; row < deletes.length; row++) {
+                deletes[row] = changes.get(row).isDelete();
+            }
+        }
+        return Part.Unencoded.create(table, shard, new RowChanges(rows, BucketRouter.getBuckets(table, rows), deletes));
+    }
+
+    RowReference toReference() {
+        return new RowReference(batch, row);
+    }
+
+    /** Returns the key's row after this change. */
+    @Nullable
+    RowReference findNewRow() {
+        return isDelete ? null : toReference();
+    }
+}

@@ -1,0 +1,86 @@
+package com.sonmar.ingest;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The latest evaluation of some conditional writes on one key, until it is appended. */
+final class PendingKey {
+    private final RowKey key;
+    private final int shard;
+
+    /** The index of the first write that is evaluated again. The earlier ones have left the key's stored row unchanged. */
+    private final int firstWriteIndex;
+
+    /** The indexes of the writes whose row counts include the key, in ascending order. */
+    private List<Integer> writeIndexes = new ArrayList<>(1);
+
+    private List<KeyChange> changes = List.of();
+    private boolean hasKnownInput;
+    private @Nullable RowReference inputRow;
+
+    PendingKey(RowKey key, int shard, int firstWriteIndex) {
+        this.key = key;
+        this.shard = shard;
+        this.firstWriteIndex = firstWriteIndex;
+    }
+
+    RowKey getKey() {
+        return key;
+    }
+
+    int getShard() {
+        return shard;
+    }
+
+    int getFirstWriteIndex() {
+        return firstWriteIndex;
+    }
+
+    List<Integer> getWriteIndexes() {
+        return writeIndexes;
+    }
+
+    /** Returns the changes to append, in order. */
+    List<KeyChange> getChanges() {
+        return changes;
+    }
+
+    void setChanges(List<KeyChange> newChanges) {
+        changes = newChanges;
+    }
+
+    /** Records a write's change, which supersedes those of the earlier writes. */
+    void addChange(int writeIndex, KeyChange change) {
+        writeIndexes.add(writeIndex);
+        changes = List.of(change);
+    }
+
+    boolean hasKnownInput() {
+        return hasKnownInput;
+    }
+
+    /** Records the row that the evaluation started from; null if the key had none. */
+    void setInput(@Nullable RowReference row) {
+        hasKnownInput = true;
+        inputRow = row;
+    }
+
+    /** Returns whether the evaluation is known to have started from a row with the values of {@code row}. */
+    boolean hasInput(@Nullable RowReference row) {
+        return hasKnownInput && RowReference.haveEqualValues(inputRow, row);
+    }
+
+    /** Discards the evaluation, and starts another one from {@code row}. */
+    void restartFrom(@Nullable RowReference row) {
+        setInput(row);
+        writeIndexes = new ArrayList<>(1);
+        changes = List.of();
+    }
+
+    /** Returns the row after the changes. Requires a change or a known input. */
+    @Nullable
+    RowReference findOutputRow() {
+        return changes.isEmpty() ? inputRow : changes.getLast().findNewRow();
+    }
+}

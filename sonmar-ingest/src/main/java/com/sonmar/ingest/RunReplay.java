@@ -1,0 +1,123 @@
+package com.sonmar.ingest;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Sets;
+import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.ingest.BufferedWrite.CountChange;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Evaluates the writes of a {@link ConditionalRun} again, in order, on the keys whose rows have changed, and keeps their row counts. */
+final class RunReplay {
+    private final List<ConditionalWrite> writes;
+    private final CountChange countChange;
+    private final TableDefinition table;
+    private final int firstWriteIndex;
+    private final long[] rowCounts;
+
+    RunReplay(List<ConditionalWrite> writes, CountChange countChange) {
+        this.writes = writes;
+        this.countChange = countChange;
+        table = writes.getFirst().getTable();
+        firstWriteIndex = writes.getFirst().writeIndex();
+        rowCounts = writes.stream().mapToLong(ConditionalWrite::getRowCount).toArray();
+    }
+
+    List<Long> getRowCounts() {
+        return Arrays.stream(rowCounts).boxed().toList();
+    }
+
+    /** Reads the rows of {@code keys} with the columns that the writes need. */
+    Map<RowKey, RowReference> readRows(CutEvaluator cut, List<PendingKey> keys) {
+        return cut.readRows(
+                keys.stream().map(PendingKey::getKey).toList(),
+                writes.getFirst().statement().readsHiddenColumns());
+    }
+
+    /** Brings {@code keys} up to date with {@code currentRows}, and returns those that were evaluated again. */
+    List<PendingKey> replayKeys(List<PendingKey> keys, KeyedStatement.InputLookup currentRows) {
+        readOriginalInputs(keys);
+        Map<RowKey, PendingKey> staleKeys = new LinkedHashMap<>();
+        for (PendingKey key : keys) {
+            if (!key.hasInput(currentRows.apply(key.getKey()))) {
+                staleKeys.put(key.getKey(), key);
+            }
+        }
+        if (countChange == CountChange.FAIL_IF_ROW_CHANGED && !staleKeys.isEmpty()) {
+            throw createFailure("a concurrent write has changed a row since the transaction's cut");
+        }
+        List<PendingKey> replayedKeys = List.copyOf(staleKeys.values());
+        List<List<Integer>> previousWriteIndexes =
+                replayedKeys.stream().map(PendingKey::getWriteIndexes).toList();
+        for (PendingKey key : replayedKeys) {
+            addToRowCounts(key, -1);
+            key.restartFrom(currentRows.apply(key.getKey()));
+        }
+        writes.forEach(write -> replayWrite(write, staleKeys));
+        replayedKeys.forEach(key -> addToRowCounts(key, 1));
+        if (countChange != CountChange.ACCEPT
+                && !previousWriteIndexes.equals(
+                        replayedKeys.stream().map(PendingKey::getWriteIndexes).toList())) {
+            throw createFailure("after a concurrent write, a statement no longer affects the rows that it reported");
+        }
+        return replayedKeys;
+    }
+
+    /**
+     * A leader also refuses keys that have not changed, once it no longer remembers their cut. Their rows at that cut tell them
+     * apart, which matters where another evaluation is expensive, can give another result or is an error.
+     */
+    private void readOriginalInputs(List<PendingKey> keys) {
+        Map<Integer, List<PendingKey>> keysByWriteIndex = keys.stream()
+                .filter(key -> !key.hasKnownInput())
+                .collect(Collectors.groupingBy(PendingKey::getFirstWriteIndex));
+        keysByWriteIndex.forEach((writeIndex, writtenKeys) -> {
+            ConditionalWrite write = writes.get(writeIndex - firstWriteIndex);
+            if (countChange == CountChange.FAIL_IF_ROW_CHANGED
+                    || !write.statement().readsOnlyOwnRows()) {
+                Map<RowKey, RowReference> rows = write.readAtOwnCut(() -> readRows(write.cut(), writtenKeys));
+                writtenKeys.forEach(key -> key.setInput(rows.get(key.getKey())));
+            }
+        });
+    }
+
+    private static void replayWrite(ConditionalWrite write, Map<RowKey, PendingKey> staleKeys) {
+        Set<RowKey> candidates = write.statement().findCandidateKeys();
+        List<RowKey> keys = intersectKeys(staleKeys.keySet(), candidates).stream()
+                .filter(key -> requireNonNull(staleKeys.get(key)).getFirstWriteIndex() <= write.writeIndex())
+                .toList();
+        if (!keys.isEmpty()) {
+            write.evaluateKeys(
+                    keys,
+                    key -> requireNonNull(staleKeys.get(key)).findOutputRow(),
+                    (key, change) -> requireNonNull(staleKeys.get(key)).addChange(write.writeIndex(), change));
+        }
+    }
+
+    /** Returns those of {@code keys} that are {@code candidates}, of which null means all keys. */
+    static Set<RowKey> intersectKeys(Set<RowKey> keys, @Nullable Set<RowKey> candidates) {
+        if (candidates == null) {
+            return keys;
+        }
+        return keys.size() < candidates.size()
+                ? Sets.intersection(keys, candidates)
+                : Sets.intersection(candidates, keys);
+    }
+
+    private void addToRowCounts(PendingKey key, int delta) {
+        key.getWriteIndexes().forEach(writeIndex -> rowCounts[writeIndex - firstWriteIndex] += delta);
+    }
+
+    private SonmarException createFailure(String reason) {
+        return SqlState.SERIALIZATION_FAILURE.toException(
+                "could not serialize access to table \"%s\": %s", table.name(), reason);
+    }
+}
