@@ -5,4 +5,4 @@
 - **Cause:** They compared the bytes, where `=` compares sort keys.
 - **Fix:** They, and `width_bucket`, use the typed comparison of `=`.
 - **Cost:** None.
-- **Test:** The last line of `scalar-functions.sql`, in `PostgresComparisonTest`.
+- **Test:** The `array_position` line of `scalar-functions.sql`, in `PostgresComparisonTest`.

@@ -106,6 +106,7 @@ record SchemaStatements(GatewaySession session) {
             throw SqlState.ACTIVE_SQL_TRANSACTION.toException(
                     "%s cannot run inside a transaction block, because ROLLBACK could not undo it", tag);
         }
+        session.getCuts().releaseSharedCut();
         PendingSchemaChanges.publishChange(session.getServices().cutResolver(), change.get());
     }
 

@@ -10,6 +10,7 @@ import com.sonmar.functions.expression.Expression.Coalesce;
 import com.sonmar.functions.expression.Expression.In;
 import com.sonmar.functions.expression.Expression.IsNull;
 import com.sonmar.functions.expression.Expressions;
+import com.sonmar.functions.numeric.Numerics;
 import com.sonmar.functions.resolve.TypeCoercion;
 import com.sonmar.sql.syntax.ExpressionNode;
 import com.sonmar.sql.syntax.ExpressionNode.Between;
@@ -26,6 +27,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Lowers SQL's special predicates to comparisons and logic. A scalar operand is treated as a row of one field. */
@@ -98,6 +100,16 @@ final class PredicateBinder {
         List<Expression> tests = new ArrayList<>();
         if (operand.size() == 1 && constants.size() > 1 && findListType(values) instanceof DataType type) {
             List<Expression> converted = Plans.rewriteAll(values, value -> coercions.convert(value, type));
+            // As in PostgreSQL, only the candidates are rounded to real.
+            if (type.equals(DataType.REAL)
+                    && Numerics.isExact(values.getFirst().type().kind())) {
+                converted = Plans.rewriteAll(
+                        Stream.concat(
+                                        Stream.of(values.getFirst()),
+                                        converted.stream().skip(1))
+                                .toList(),
+                        value -> coercions.convert(value, DataType.DOUBLE));
+            }
             tests.add(new In(converted.getFirst(), converted.subList(1, converted.size())));
         } else {
             constants.forEach(candidate -> tests.add(compareRows("=", copy(operand), candidate)));
@@ -108,7 +120,7 @@ final class PredicateBinder {
         return Expressions.or(tests);
     }
 
-    /** Unlike {@code =}, an IN list compares a real with exact numbers as reals. */
+    /** Unlike {@code =}, an IN list converts exact candidates to real. */
     private static @Nullable DataType findListType(List<Expression> values) {
         List<DataType> types = values.stream()
                 .filter(value -> !value.equals(Coercions.UNTYPED_NULL))

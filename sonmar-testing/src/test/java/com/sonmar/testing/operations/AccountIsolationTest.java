@@ -80,6 +80,12 @@ class AccountIsolationTest {
     }
 
     @Test
+    void querySeesTheAccountChangeThatPrecedesItInItsMessage() throws SQLException {
+        admin.execute(
+                "DROP TABLE IF EXISTS absent; CREATE USER kim; SELECT 1 / count(*) FROM sonmar.users WHERE user_name = 'kim'");
+    }
+
+    @Test
     void recreatedUserNeitherSeesNorEndsTheSessionsOfItsPredecessor() throws SQLException {
         admin.execute("CREATE USER bob");
         try (SqlClient predecessor = openClient("bob")) {

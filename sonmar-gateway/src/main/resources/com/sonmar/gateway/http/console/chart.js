@@ -1,11 +1,10 @@
-import {formatValue, isNumericType} from './api.js';
+import {MAX_SHOWN_ROW_COUNT, formatValue, isNumericType} from './api.js';
 import {createElement, createSvgElement} from './elements.js';
 
 const HEIGHT = 210;
 const MARGIN = {left: 52, right: 36, top: 10, bottom: 24};
 const MAX_SERIES_COUNT = 6;
 const MAX_BAR_GROUP_COUNT = 60;
-const MAX_POINT_COUNT = 2000;
 const MAX_LABEL_LENGTH = 14;
 const MIN_LABEL_WIDTH = 90;
 const DAY_MILLIS = 86_400_000;
@@ -17,39 +16,52 @@ export function createChart(result, width) {
   if (series === null) {
     return null;
   }
-  const labels = [...new Set(result.rows.map(row => formatValue(row[0])))];
-  const isTime = /^(timestamp|date)/.test(result.types[0]) && labels.length > 1 && !labels.some(label => isNaN(Date.parse(label)));
+  const labels = [...new Set(result.rows.map(row => formatValue(row[0], result.types[0])))];
+  const isTime = /^(timestamp|date)/.test(result.types[0]) && labels.length > 1 && !labels.some(label => isNaN(parseTime(label)));
   if (!isTime && labels.length > MAX_BAR_GROUP_COUNT) {
     return null;
   }
-  const axis = createValueAxis(series.flatMap(({points}) => [...points.values()]), width);
+  const axis = createValueAxis(series.flatMap(({points}) => [...points.values()].map(Number)), width);
   const marks = (isTime ? createLines : createBars)(series, labels, axis.toY, width - MARGIN.left - MARGIN.right);
   return createElement('div', {className: 'chart'},
       createSvgElement('svg', {viewBox: `0 0 ${width} ${HEIGHT}`, role: 'img', 'aria-label': 'Chart of the result'},
           ...axis.elements, ...marks),
+      isPivoted(result.types) ? createElement('p', {className: 'muted'}, `${result.columns[2]} by ${result.columns[1]}`) : null,
       createElement('div', {className: 'legend'},
           ...series.map(({name}, index) => createElement('span', {className: `series-${index}`}, name))));
 }
 
-/** Each numeric column is a series. If the second column is not numeric, each of its values is a series of the third. */
+function isPivoted(types) {
+  return types.length > 2 && !isNumericType(types[1]);
+}
+
+/** A time without a zone is placed as if it were UTC, which has no gaps. */
+function parseTime(label) {
+  return Date.parse(label.replace(/(T[\d:.]+)$/, '$1Z'));
+}
+
+/**
+ * Each numeric column is a series. If the second column is not numeric, each of its values is a series of the third. A point
+ * holds its value's exact text. Returns null if the series would omit a column.
+ */
 function extractSeries({columns, types, rows}) {
-  const isPivot = types.length > 2 && !isNumericType(types[1]);
+  const isPivot = isPivoted(types);
   const valueIndexes = types.map((_, index) => index)
       .filter(index => index > 0 && isNumericType(types[index]) && (!isPivot || index === 2));
-  if (rows.length > MAX_POINT_COUNT) {
+  if (rows.length > MAX_SHOWN_ROW_COUNT || valueIndexes.length < types.length - (isPivot ? 2 : 1)) {
     return null;
   }
   const pointsByName = new Map();
   for (const row of rows) {
     for (const index of valueIndexes) {
-      const name = isPivot ? formatValue(row[1]) : columns[index];
+      const name = isPivot ? formatValue(row[1], types[1]) : columns[index];
       const points = pointsByName.get(name) ?? new Map();
-      const label = formatValue(row[0]);
-      const value = Number(formatValue(row[index]));
+      const label = formatValue(row[0], types[0]);
+      const value = formatValue(row[index]);
       if (points.has(label)) {
         return null;
       }
-      if (Number.isFinite(value)) {
+      if (Number.isFinite(Number(value))) {
         pointsByName.set(name, points.set(label, value));
       }
     }
@@ -66,7 +78,7 @@ function createValueAxis(values, width) {
   const step = [1, 2, 5, 10].map(factor => factor * magnitude).find(candidate => candidate >= minStep);
   const firstTick = Math.floor(minimum / step);
   const stepCount = Math.max(1, Math.ceil(maximum / step) - firstTick);
-  const toY = value => HEIGHT - MARGIN.bottom - (value / step - firstTick) / stepCount * (HEIGHT - MARGIN.top - MARGIN.bottom);
+  const toY = value => HEIGHT - MARGIN.bottom - (Number(value) / step - firstTick) / stepCount * (HEIGHT - MARGIN.top - MARGIN.bottom);
   const elements = Array.from({length: stepCount + 1}, (_, index) => (firstTick + index) * step).flatMap(value => [
     createSvgElement('line', {x1: MARGIN.left, x2: width - MARGIN.right, y1: toY(value), y2: toY(value)}),
     createSvgElement('text', {x: MARGIN.left - 6, y: toY(value) + 4, 'text-anchor': 'end'}, AXIS_FORMAT.format(value)),
@@ -91,10 +103,10 @@ function createBars(series, labels, toY, plotWidth) {
 }
 
 function createLines(series, labels, toY, plotWidth) {
-  const sortedLabels = labels.toSorted((first, second) => Date.parse(first) - Date.parse(second));
-  const startMillis = Date.parse(sortedLabels[0]);
-  const spanMillis = Date.parse(sortedLabels.at(-1)) - startMillis || 1;
-  const toX = label => MARGIN.left + (Date.parse(label) - startMillis) / spanMillis * plotWidth;
+  const sortedLabels = labels.toSorted((first, second) => parseTime(first) - parseTime(second));
+  const startMillis = parseTime(sortedLabels[0]);
+  const spanMillis = parseTime(sortedLabels.at(-1)) - startMillis || 1;
+  const toX = label => MARGIN.left + (parseTime(label) - startMillis) / spanMillis * plotWidth;
   const lines = series.map(({name, points}, index) => {
     const coordinates = sortedLabels.filter(label => points.has(label)).map(label => [toX(label), toY(points.get(label)), label]);
     return createSvgElement('g', {class: `series-${index}`},

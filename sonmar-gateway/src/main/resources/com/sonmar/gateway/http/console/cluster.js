@@ -1,3 +1,4 @@
+import {createAgeLabel} from './age.js';
 import {runQuery} from './api.js';
 import {createElement, createErrorMessage, createTable, replaceContent} from './elements.js';
 
@@ -14,9 +15,13 @@ const QUERIES_BY_TITLE = {
 const cards = Object.entries(QUERIES_BY_TITLE).map(([title, sql]) => ({title, sql, card: createElement('div', {className: 'card'})}));
 document.getElementById('cluster-panels').append(...cards.map(({card}) => card));
 
-export async function refreshCluster() {
-  await Promise.all(cards.map(async ({title, sql, card}) => {
+/** Starts a refresh of each card that has none running, so that a slow one delays no other. */
+export function refreshCluster() {
+  cards.filter(({card}) => card.ariaBusy !== 'true').forEach(async ({title, sql, card}) => {
+    const startMillis = Date.now();
+    card.ariaBusy = 'true';
     const content = await runQuery(sql).then(createTable, createErrorMessage);
-    replaceContent(card, createElement('h2', {}, title), content);
-  }));
+    replaceContent(card, createElement('h2', {}, title), createAgeLabel(startMillis), content);
+    card.ariaBusy = 'false';
+  });
 }

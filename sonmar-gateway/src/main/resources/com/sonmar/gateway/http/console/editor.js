@@ -1,13 +1,17 @@
-import {formatValue, quoteIdentifier, runQuery} from './api.js';
+import {LostReplyError, formatValue, quoteIdentifier, runQuery} from './api.js';
 import {createChart} from './chart.js';
 import {addPanel} from './dashboard.js';
 import {createButton, createElement, createErrorMessage, createTable} from './elements.js';
+
+const DOUBLE_PRESS_MILLIS = 500;
 
 const form = document.getElementById('query-form');
 const sqlInput = document.getElementById('sql');
 const cutInput = document.getElementById('cut');
 const runButton = document.getElementById('run');
 const answer = document.getElementById('answer');
+const notice = document.getElementById('notice');
+let lastPressMillis = -Infinity;
 
 form.onsubmit = event => {
   event.preventDefault();
@@ -22,10 +26,16 @@ runButton.onclick = event => {
 form.onkeydown = event => {
   if (event.key === 'Enter' && (event.target !== sqlInput || event.ctrlKey || event.metaKey)) {
     event.preventDefault();
-    if (!event.repeat) {
+    if (event.timeStamp - lastPressMillis < DOUBLE_PRESS_MILLIS) {
+      notice.textContent = 'A double press runs the statement once.';
+    } else if (!event.repeat) {
       form.requestSubmit();
     }
+    lastPressMillis = event.timeStamp;
   }
+};
+form.oninput = form.onpointerdown = () => {
+  lastPressMillis = -Infinity;
 };
 
 export async function refreshTableList() {
@@ -44,8 +54,10 @@ export async function refreshTableList() {
 /** Runs `sql` and shows its result. On a rerun, `previousResult` is what the rows are compared with. */
 async function showAnswer(sql, cut, previousResult) {
   if (runButton.disabled) {
+    notice.textContent = 'Not run, because the previous statement was still running. The answer below is that statement\'s.';
     return;
   }
+  notice.textContent = '';
   runButton.disabled = true;
   answer.hidden = false;
   answer.replaceChildren(createElement('p', {className: 'muted'}, 'Running…'));
@@ -53,7 +65,7 @@ async function showAnswer(sql, cut, previousResult) {
     const result = await runQuery(sql, cut);
     const summary = result.tag ?? `${result.rows.length} ${result.rows.length === 1 ? 'row' : 'rows'}`;
     const comparison = previousResult === null ? ''
-        : JSON.stringify(previousResult.rows) === JSON.stringify(result.rows) ? ', identical to the previous run' : ', different from the previous run';
+        : previousResult.rowsText === result.rowsText ? ', identical to the previous run' : ', different from the previous run';
     const toolbar = createElement('div', {className: 'toolbar'},
         createElement('strong', {className: 'status'}, `${summary} in ${result.elapsedMillis.toFixed(0)} ms${comparison}`));
     answer.replaceChildren(toolbar);
@@ -69,8 +81,13 @@ async function showAnswer(sql, cut, previousResult) {
       toolbar.after(await describeCut(result));
     }
   } catch (error) {
-    answer.replaceChildren(createErrorMessage(error));
+    answer.replaceChildren(createErrorMessage(error), error instanceof LostReplyError
+        ? createElement('p', {className: 'error'}, 'The outcome is unknown: if the statement changes data, check whether it did before you run it again.')
+        : '');
   } finally {
+    if (sql !== sqlInput.value) {
+      answer.prepend(createElement('p', {className: 'muted'}, 'The answer to ', createElement('code', {}, sql)));
+    }
     runButton.disabled = false;
   }
 }

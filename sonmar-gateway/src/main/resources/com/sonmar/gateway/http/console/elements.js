@@ -27,14 +27,15 @@ export function createErrorMessage(error) {
 export function createTable({columns, types, rows}) {
   const classes = types.map(type => isNumericType(type) ? 'number' : '');
   const createRow = row => createElement('tr', {}, ...row.map((value, index) =>
-      createElement('td', {className: classes[index] + (value === null ? ' null' : '')}, formatValue(value))));
+      createElement('td', {className: classes[index] + (value === null ? ' null' : '')}, formatValue(value, types[index]))));
   const headers = columns.map((name, index) => createElement('th', {className: classes[index], title: types[index]}, name));
   const note = rows.length === 0 ? 'No rows'
       : rows.length > MAX_TABLE_ROW_COUNT ? `Showing the first ${MAX_TABLE_ROW_COUNT} of ${rows.length} rows` : null;
-  return createElement('div', {className: 'scroll'},
-      createElement('table', {},
-          createElement('thead', {}, createElement('tr', {}, ...headers)),
-          createElement('tbody', {}, ...rows.slice(0, MAX_TABLE_ROW_COUNT).map(createRow))),
+  return createElement('div', {},
+      createElement('div', {className: 'scroll'},
+          createElement('table', {},
+              createElement('thead', {}, createElement('tr', {}, ...headers)),
+              createElement('tbody', {}, ...rows.slice(0, MAX_TABLE_ROW_COUNT).map(createRow)))),
       note && createElement('p', {className: 'muted'}, note));
 }
 
