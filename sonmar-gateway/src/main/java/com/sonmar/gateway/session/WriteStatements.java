@@ -107,7 +107,7 @@ record WriteStatements(GatewaySession session) {
 
     /** The scan of the target always reads the newest rows. Any other scan would do so too. */
     private void checkTargetSource(PlanNode source, String statementName) {
-        if (PlannedStatement.findScannedTables(source).size() > 1) {
+        if (Plans.listScannedTables(source).size() > 1) {
             checkNoSessionCut(statementName + " with a subquery or a join");
         }
     }
