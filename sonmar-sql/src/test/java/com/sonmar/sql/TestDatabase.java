@@ -90,6 +90,10 @@ final class TestDatabase implements TableLookup {
         return views.values().stream().filter(view -> view.id() == id).findAny();
     }
 
+    void putView(View view) {
+        views.put(view.name(), view);
+    }
+
     /** {@code factory} takes the batches by table ID. */
     void setRunnerFactory(Function<Map<Long, List<Batch>>, FragmentRunner> factory) {
         runnerFactory = factory;

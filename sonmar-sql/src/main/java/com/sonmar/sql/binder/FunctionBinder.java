@@ -121,6 +121,16 @@ final class FunctionBinder {
                         List.of(type),
                         type);
             }
+            // Release 0.1.0 stored views whose untyped positions are integers. New text with those is refused.
+            case "substring" ->
+                coercions.createCall(
+                        context.getNamedRelations().isInStoredView()
+                                        && arguments.size() == 3
+                                        && Coercions.getTypes(arguments.subList(1, 3)).stream()
+                                                .allMatch(DataType.UNKNOWN::equals)
+                                ? "substr"
+                                : name,
+                        arguments);
             case "array_to_json" -> coercions.createCall("to_json", arguments);
             case "json_extract_path", "json_extract_path_text", "jsonb_extract_path", "jsonb_extract_path_text" -> {
                 checkArgumentCount(call, 2, Integer.MAX_VALUE);

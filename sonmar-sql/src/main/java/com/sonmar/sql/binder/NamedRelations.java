@@ -37,6 +37,7 @@ final class NamedRelations {
     private @Nullable NameUses uses;
 
     private int viewExpansionCount;
+    private int viewDepth;
 
     NamedRelations(TableLookup tables) {
         this.tables = tables;
@@ -128,6 +129,11 @@ final class NamedRelations {
         return relation.getCurrentAlias();
     }
 
+    /** Returns whether the text that is being bound is that of a stored view. */
+    boolean isInStoredView() {
+        return viewDepth > 0;
+    }
+
     void recordUse(Consumer<NameUses> recorder) {
         if (uses != null) {
             recorder.accept(uses);
@@ -149,6 +155,7 @@ final class NamedRelations {
         sources = viewSources;
         uses = viewUses;
         String outerTimeZone = context.getCoercions().replaceLiteralTimeZone(timeZone);
+        viewDepth++;
         context.enterNesting();
         try {
             return new QueryBinder(Environment.of(context))
@@ -158,6 +165,7 @@ final class NamedRelations {
             throw new SonmarException(e.getState(), String.valueOf(e.getMessage()), e);
         } finally {
             context.leaveNesting();
+            viewDepth--;
             sources = outerSources;
             uses = outerUses;
             context.getCoercions().replaceLiteralTimeZone(outerTimeZone);
