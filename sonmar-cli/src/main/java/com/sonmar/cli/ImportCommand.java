@@ -86,6 +86,7 @@ final class ImportCommand implements Runnable {
                 ZooKeeperMetadataClient metadata = ZooKeeperMetadataClient.connectTool("import", settings, transport);
                 RemoteLogClient log = RemoteLogClient.start(transport, metadata, settings);
                 ObjectStore store = new ObjectStore(settings)) {
+            metadata.joinCluster();
             ImportResult result =
                     new Importer(metadata, log, store, output::println).importFiles(table, paths, changedFilePolicy);
             output.println(String.format(

@@ -2,7 +2,7 @@ package com.sonmar.metadata.zookeeper;
 
 import java.io.File;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
+import java.nio.channels.AsynchronousFileChannel;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.PurgeTxnLog;
@@ -61,7 +61,9 @@ final class FailStopStorage extends FileTxnSnapLog {
         checkNoFailure();
         try {
             File snapshot = super.save(tree, sessions, true);
-            try (FileChannel snapshotDirectory = FileChannel.open(getSnapDir().toPath())) {
+            // The interrupt that stops a peer would fail a FileChannel, and ZooKeeper exits after a failed snapshot.
+            try (AsynchronousFileChannel snapshotDirectory =
+                    AsynchronousFileChannel.open(getSnapDir().toPath())) {
                 snapshotDirectory.force(true);
             }
             removeOldFiles();

@@ -14,6 +14,19 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class SnapshotDurabilityTest {
+    @Test
+    void interruptDoesNotFailASnapshot(@TempDir Path directory) throws IOException {
+        FailStopStorage storage = new FailStopStorage(directory.toFile());
+        try {
+            Thread.currentThread().interrupt();
+            assertThat(storage.save(new DataTree(), new ConcurrentHashMap<>(), false))
+                    .isNotEmpty();
+        } finally {
+            Thread.interrupted();
+            storage.close();
+        }
+    }
+
     /** ZooKeeper fsyncs a snapshot if and only if it writes a new file and renames it, which a link to the old one shows. */
     @Test
     void periodicSnapshotAndItsNameAreSynced(@TempDir Path directory) throws IOException {

@@ -21,10 +21,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
-/** The cluster whose directory is kept as {@link #FIXTURE}. */
+/** A cluster whose directory is kept as a fixture. */
 record StoredCluster(PortRange ports, LocalCluster processes) implements AutoCloseable {
-    static final Path FIXTURE = Path.of("src/test/resources/stored-cluster-v1.zip");
-
     /** The shard records hold the log nodes' addresses, so the ports are fixed. No other test uses them. */
     private static final int BASE_PORT = 6900;
 
@@ -43,8 +41,9 @@ record StoredCluster(PortRange ports, LocalCluster processes) implements AutoClo
         return new StoredCluster(ports, LocalCluster.startOwned(directory, options));
     }
 
-    static void extractFixture(Path directory) throws IOException {
-        try (FileSystem zip = FileSystems.newFileSystem(FIXTURE)) {
+    static void extractFixture(int version, Path directory) throws IOException {
+        try (FileSystem zip =
+                FileSystems.newFileSystem(Path.of("src/test/resources/stored-cluster-v%d.zip".formatted(version)))) {
             copyData(zip.getPath("/"), directory);
         }
     }

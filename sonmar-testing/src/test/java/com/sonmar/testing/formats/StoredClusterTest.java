@@ -11,10 +11,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Opens a cluster directory that an earlier build wrote, so that a stored format cannot change unnoticed. */
@@ -22,10 +22,16 @@ class StoredClusterTest {
     private static final String ORDERS_QUERY =
             "SELECT concat_ws(' ', note, count(*), sum(total)) FROM orders GROUP BY note ORDER BY note";
 
-    @Test
-    void readsAndExtendsStoredCluster(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory)
+    /** The token of the saved cut, and the value of {@code random()} at it, as the second release returned them. */
+    private static final String VERSION_2_TOKEN = "c1_Dse2iKK5kpkDFBVK2H2E";
+
+    private static final String VERSION_2_RANDOM_VALUE = "0.8319116164606906";
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void readsAndExtendsStoredCluster(int version, @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory)
             throws IOException, SQLException {
-        StoredCluster.extractFixture(directory);
+        StoredCluster.extractFixture(version, directory);
         assertThat(String.join(" ", StoredCluster.listDataFiles(directory)))
                 .contains(".wal", ".parquet", ".puffin", "/entries/", "/backups/");
 
@@ -33,6 +39,10 @@ class StoredClusterTest {
                 SqlClient client = cluster.openClient("sonmar");
                 SqlClient analyst = cluster.openClient("analyst")) {
             retryStoredWrites(client);
+            if (version == 2) {
+                assertThat(client.queryValue("SELECT /*+ cut('%s') */ random()".formatted(VERSION_2_TOKEN)))
+                        .isEqualTo(VERSION_2_RANDOM_VALUE);
+            }
             assertContent(client, "870 870");
             assertThat(client.queryValue("SELECT obj_description('orders'::regclass)"))
                     .isEqualTo("One row for each order");
@@ -49,15 +59,16 @@ class StoredClusterTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void restoresStoredBackup(boolean hasLogDisks, @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory)
+    @CsvSource({"1, false", "1, true", "2, false", "2, true"})
+    void restoresStoredBackup(
+            int version, boolean hasLogDisks, @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory)
             throws IOException, SQLException {
         // The start only creates the configuration, so that no node of this build opens the data before the restore.
         try (StoredCluster cluster = StoredCluster.start(directory, "1h")) {
             cluster.processes().getNodes().forEach(node -> cluster.processes().killNode(node.name()));
             MoreFiles.deleteRecursively(directory.resolve("data"), RecursiveDeleteOption.ALLOW_INSECURE);
             Files.delete(directory.resolve("cluster.json"));
-            StoredCluster.extractFixture(directory);
+            StoredCluster.extractFixture(version, directory);
 
             RestoreSteps steps = new RestoreSteps(directory, cluster.processes());
             if (hasLogDisks) {

@@ -18,6 +18,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Writes the fixture of {@link StoredClusterTest}. It runs only when it is named; see docs/storage-format.md. */
 class StoredClusterWriter {
+    private static final Path OUTPUT_FILE = Path.of("target/stored-cluster.zip");
+
     static final String INSERT_EVENTS = "INSERT INTO events SELECT * FROM expected_events WHERE id BETWEEN %d AND %d";
 
     @Test
@@ -70,8 +72,8 @@ class StoredClusterWriter {
                     "DELETE FROM orders WHERE id > 900",
                     "UPDATE orders SET total = 5, note = 'logged' WHERE id BETWEEN 11 AND 30");
         }
-        Files.deleteIfExists(StoredCluster.FIXTURE);
-        try (FileSystem zip = FileSystems.newFileSystem(StoredCluster.FIXTURE, Map.of("create", true))) {
+        Files.deleteIfExists(OUTPUT_FILE);
+        try (FileSystem zip = FileSystems.newFileSystem(OUTPUT_FILE, Map.of("create", true))) {
             StoredCluster.copyData(directory, zip.getPath("/"));
         }
     }
