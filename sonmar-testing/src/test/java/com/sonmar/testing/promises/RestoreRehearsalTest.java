@@ -59,6 +59,7 @@ class RestoreRehearsalTest {
 
             steps.replaceMetadata("log-1", "log-2", "log-3");
             assertThat(steps.runRestore()).contains("No acknowledged write is lost");
+            live.getProcesses().getNodes().forEach(node -> live.getProcesses().killNode(node.name()));
             LocalCluster.startOwned(live.getDirectory(), new ClusterOptions().putSetting("cut.retention", "1s"));
             assertThat(live.queryRows(COUNTS_QUERY)).containsExactly(List.of("300", "200"));
 
