@@ -1,7 +1,6 @@
 package com.sonmar.gateway.session;
 
 import com.google.common.collect.Streams;
-import com.sonmar.common.batch.Batch;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Value;
@@ -47,9 +46,16 @@ record ExecuteStatement(GatewaySession session, Command.Execute command) impleme
                     "prepared statement \"%s\" expects %d parameters, but got %d",
                     command.name(), types.size(), command.arguments().size());
         }
-        return prepared.statement() == null
-                ? new StatementResult.Completion("EXECUTE")
-                : prepared.statement().execute(types.isEmpty() ? List.of() : evaluateArguments(types));
+        return switch (prepared.statement()) {
+            case null -> new StatementResult.Completion("EXECUTE");
+            case PlannedStatement planned
+            when !types.isEmpty() -> planned.executeWithArguments(createArgumentQuery(types));
+            case SessionStatement other when types.isEmpty() -> other.execute(List.of());
+            default ->
+                throw SqlState.FEATURE_NOT_SUPPORTED.toException(
+                        "EXECUTE with arguments is supported only for a query or a write, which \"%s\" is not",
+                        command.name());
+        };
     }
 
     private PreparedStatements.Prepared getPrepared() {
@@ -60,16 +66,5 @@ record ExecuteStatement(GatewaySession session, Command.Execute command) impleme
         String sql = Streams.zip(command.arguments().stream(), types.stream(), "CAST(%s AS %s)"::formatted)
                 .collect(Collectors.joining(", ", "SELECT ", ""));
         return (PlannedStatement) session.parse(sql).getFirst();
-    }
-
-    private List<Value> evaluateArguments(List<DataType> types) {
-        Batch row = Batch.concatenate(
-                types,
-                ((StatementResult.Rows) createArgumentQuery(types).execute(List.of()))
-                        .batches()
-                        .readAll());
-        return Streams.zip(
-                        types.stream(), row.columns().stream(), (type, column) -> new Value(type, column.getObject(0)))
-                .toList();
     }
 }

@@ -1,5 +1,7 @@
 package com.sonmar.gateway.session;
 
+import com.google.common.collect.Streams;
+import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BatchStream;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
@@ -28,6 +30,7 @@ import com.sonmar.sql.syntax.SqlException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -107,7 +110,27 @@ final class PlannedStatement implements SessionStatement {
         if (parameters.size() < statement.parameterCount()) {
             throw SqlState.UNDEFINED_PARAMETER.toException("there is no parameter $%d", statement.parameterCount());
         }
-        return session.executeLogged(sql, () -> isRead() ? executeRead(parameters) : executeWrite(parameters));
+        return session.executeLogged(sql, () -> isRead() ? executeRead(_ -> parameters) : executeWrite(parameters));
+    }
+
+    /** Executes the statement with the only row of {@code argumentQuery} as its parameters. A read evaluates that at its own cut. */
+    StatementResult executeWithArguments(PlannedStatement argumentQuery) {
+        return isRead()
+                ? session.executeLogged(sql, () -> executeRead(cut -> toParameters(argumentQuery.startAtCut(cut))))
+                : execute(toParameters(((StatementResult.Rows) argumentQuery.execute(List.of())).batches()));
+    }
+
+    private BatchStream startAtCut(PinnedCut cut) {
+        return startQuery((BoundStatement.Query) planStatement(cut), List.of(), cut);
+    }
+
+    private List<Value> toParameters(BatchStream batches) {
+        Batch row = Batch.concatenate(parameterTypes, batches.readAll());
+        return Streams.zip(
+                        parameterTypes.stream(),
+                        row.columns().stream(),
+                        (type, column) -> new Value(type, column.getObject(0)))
+                .toList();
     }
 
     private StatementResult executeWrite(List<Value> parameters) {
@@ -136,7 +159,7 @@ final class PlannedStatement implements SessionStatement {
         return statement.kind().isRead();
     }
 
-    private StatementResult executeRead(List<Value> parameters) {
+    private StatementResult executeRead(Function<PinnedCut, List<Value>> parameters) {
         session.getLoadTicket().startQuery(shapeHash);
         long startNanos = System.nanoTime();
         boolean hasFreshCut =
@@ -154,7 +177,7 @@ final class PlannedStatement implements SessionStatement {
         }
     }
 
-    private StatementResult readAtCut(List<Value> parameters, long startNanos) {
+    private StatementResult readAtCut(Function<PinnedCut, List<Value>> parameters, long startNanos) {
         Lease lease = acquireCut(() -> new Lease(session.getCuts().takeFreshCut(), true));
         BoundStatement bound;
         BoundStatement.Query query;
@@ -162,7 +185,7 @@ final class PlannedStatement implements SessionStatement {
         try {
             bound = planStatement(lease.pinnedCut());
             query = bound instanceof BoundStatement.CopyTo copy ? copy.query() : (BoundStatement.Query) bound;
-            batches = startQuery(query, parameters, lease.pinnedCut());
+            batches = startQuery(query, parameters.apply(lease.pinnedCut()), lease.pinnedCut());
         } catch (RuntimeException | Error e) {
             lease.close();
             throw e;

@@ -53,6 +53,16 @@ class StoredDefinitionTest {
     }
 
     @Test
+    void executeEvaluatesItsArgumentsAtTheCutOfItsQuery() throws SQLException {
+        try (SqlClient client = new SqlClient(cluster.openConnection())) {
+            client.execute(
+                    "PREPARE is_same_cut (timestamptz, text) AS SELECT $1 = now() AND $2 = sonmar.current_cut()");
+            assertThat(client.queryValue("EXECUTE is_same_cut (now(), sonmar.current_cut())"))
+                    .isEqualTo("t");
+        }
+    }
+
+    @Test
     void wholeRowInAViewFollowsAlterTable() throws SQLException {
         cluster.execute(
                 "CREATE TABLE orders (id int PRIMARY KEY, amount int)",
