@@ -43,6 +43,10 @@ final class OverloadDetector {
         Window(long startNanos) {
             this.startNanos = startNanos;
         }
+
+        boolean isSlow() {
+            return 2 * slowCount > answerCount;
+        }
     }
 
     OverloadDetector(long slowNanos, long nowNanos) {
@@ -80,7 +84,8 @@ final class OverloadDetector {
                     ? (int) seconds - 1
                     : recoveredWindowCount + (int) seconds;
             isOverloaded = recoveredWindowCount < RECOVERY_WINDOW_COUNT;
-        } else if (window.answerCount == 0 ? pendingCount > 0 : 2 * window.slowCount > window.answerCount) {
+        } else if (window.isSlow() || pendingCount > window.answerCount) {
+            // During a stall, the few queries that it spares are fast, but their rate is not the normal one.
             extendCongestion(seconds, pendingCount);
         } else {
             normalRates.addAll(Collections.nCopies((int) Math.min(seconds, NORMAL_WINDOW_COUNT), answerRate));
@@ -93,7 +98,9 @@ final class OverloadDetector {
 
     /** The offered rate is a mean over the whole congestion, so the backlog of an outage does not raise it. */
     private void extendCongestion(double seconds, int pendingCount) {
-        slowWindowCount += window.answerCount > 0 ? 1 : 0;
+        if (window.answerCount > 0) {
+            slowWindowCount = window.isSlow() ? slowWindowCount + 1 : 0;
+        }
         congestedSeconds += seconds;
         congestedAnswerCount += window.answerCount;
         double surgeFactor = (congestedAnswerCount + pendingCount)

@@ -44,6 +44,20 @@ class LoadShedderTest {
     }
 
     @Test
+    void backlogOfAnOutageIsNotRefusedIfOtherQueriesContinue() {
+        runLoad(30, 1, CAPACITY);
+        for (int second = 0; second < 20; second++) {
+            for (int index = 0; index < 200; index++) {
+                LoadShedder.Ticket unaffected = shedder.new Ticket();
+                unaffected.startQuery(PANEL_SHAPE);
+                unaffected.recordSuccess(PANEL_SHAPE);
+            }
+            runLoad(1, 1, 0);
+        }
+        assertThat(runLoad(30, 1, CAPACITY)).isEqualTo(new Counts(50_000, 0));
+    }
+
+    @Test
     void coldStartIsRefusedOnlyAfterAMinute() {
         runLoad(1, 1, CAPACITY);
         assertThat(runLoad(55, 3, CAPACITY).refusalCount).isZero();

@@ -1,5 +1,6 @@
 package com.sonmar.incremental.segment;
 
+import static com.google.common.base.Preconditions.checkState;
 import static com.sonmar.incremental.TableFixture.NOW;
 import static com.sonmar.incremental.TableFixture.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -40,6 +41,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs each step of a store's maintenance, and then compares its rows with scans at every cut so far. */
 class SegmentStoreTest {
@@ -326,6 +328,20 @@ class SegmentStoreTest {
         }
 
         assertThat(store.getSource().getCut().catalogVersion()).isGreaterThan(6);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a store is keyed by its list of shards", withExceptions = AssertionError.class)
+    void holdsAShardsRowsOnceAfterTheWorkersShardsChange() {
+        upsertRecentRows(0, 20_000);
+        TableCut cut = tables.getCut("orders");
+        CacheRequest.Delta delta = createDelta(cut, tables.planView(TOTALS, NOW));
+        try (SegmentStores stores = new SegmentStores(tables.getContext(), tables::getPositions)) {
+            checkState(stores.computeDelta(delta, new MemoryBudget(1 << 26)).getOutcome() == CacheOutcome.REFRESHED);
+            long allShardsBytes = stores.getSizeInBytes(Medium.MEMORY);
+            stores.computeDelta(delta.withShards(List.of(0, 1)), new MemoryBudget(1 << 26));
+            assertThat(stores.getSizeInBytes(Medium.MEMORY)).isLessThan(allShardsBytes * 5 / 4);
+        }
     }
 
     private void createStore() {

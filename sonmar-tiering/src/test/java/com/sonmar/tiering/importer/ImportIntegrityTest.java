@@ -31,6 +31,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An import stores exactly the values of one version of each file, once, or fails. */
 class ImportIntegrityTest {
@@ -177,6 +178,20 @@ class ImportIntegrityTest {
                     .importFiles(table.name(), List.of(link.resolve("a.parquet")), ChangedFilePolicy.REPLACE);
             assertThat(readRows(table, 0)).containsExactly(List.of(release));
         }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the ledger does not record the new path of a skipped file",
+            withExceptions = AssertionError.class)
+    void refusesAFileThatWasRenamedAndThenChanged() throws IOException {
+        TableDefinition table = fixture.createTable(List.of(ID), List.of(), null);
+        Path file = writeIds("a.parquet", 1);
+        importDirectory(table);
+        Files.move(file, directory.resolve("b.parquet"));
+        importDirectory(table);
+        writeIds("b.parquet", 2);
+        assertThatThrownBy(() -> importDirectory(table)).hasMessageContaining("has changed since");
     }
 
     @Test
