@@ -47,3 +47,8 @@ Applying them fixes a pause shorter than `delete.retention.ms`. After a longer o
 For an unchanged large `float8[]`, `numeric[]`, `smallint[]`, `timestamptz[]` or `bit varying`, Debezium sent NULL, as it did for
 `numeric` in its default decimal mode. Rejecting every update with such a NULL would reject true NULLs too, so the manual requires
 `REPLICA IDENTITY FULL`.
+
+## Since then
+
+Timestamps no longer decide the order, and the gaps above are closed or reported. See [positions](bug-debezium-order-across-partition-move.md),
+[transaction markers](bug-debezium-marker-stops-source.md), [former partitions](bug-debezium-record-outlives-tombstone.md) and [NULLs](bug-debezium-null-replaces-value.md).

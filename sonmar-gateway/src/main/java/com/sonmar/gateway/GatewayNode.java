@@ -109,7 +109,8 @@ public final class GatewayNode implements RoleService {
                 postgresCatalog,
                 new ClusterSessions(metadata.getMembership(), context.rpcClient()),
                 authenticator,
-                new SourceCatalog(metadata.getCatalogStore(), registers, coordinator.getCutResolver(), secrets),
+                new SourceCatalog(
+                        metadata.getCatalogStore(), registers, coordinator.getCutResolver(), writeService, secrets),
                 Map.of(
                         "sonmar.metadata_address", joinItems(settings.get(MetadataSettings.SERVERS)),
                         "sonmar.object_store_endpoints", joinItems(settings.get(ArchiveSettings.ENDPOINTS)),

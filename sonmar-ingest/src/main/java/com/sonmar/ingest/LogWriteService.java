@@ -1,16 +1,24 @@
 package com.sonmar.ingest;
 
 import com.google.common.hash.Hashing;
+import com.sonmar.common.concurrent.Futures;
+import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.settings.Settings;
 import com.sonmar.coordinator.CutResolver;
 import com.sonmar.coordinator.QueryRunner;
 import com.sonmar.ingest.format.InputRows;
+import com.sonmar.log.AppendRequest;
+import com.sonmar.log.AppendResult;
 import com.sonmar.log.IdempotentPart;
 import com.sonmar.log.LogClient;
+import com.sonmar.log.RefusalReason;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.LongConsumer;
 
 /** Writes to the replicated log. */
 public final class LogWriteService implements WriteService {
@@ -20,6 +28,13 @@ public final class LogWriteService implements WriteService {
     private final WriteContext context;
     private final WriteMemoryPool memory;
     private final WriteAdmission admission;
+    private final long maxStreamBytes;
+
+    /** A share of the memory of all writes. */
+    public interface MemoryReservation extends AutoCloseable {
+        @Override
+        void close();
+    }
 
     public LogWriteService(LogClient log, CutResolver cuts, QueryRunner queries, Settings settings) {
         context = new WriteContext(
@@ -34,6 +49,9 @@ public final class LogWriteService implements WriteService {
                 settings.get(IngestSettings.CONFLICT_TIMEOUT));
         memory = new WriteMemoryPool(settings);
         admission = new WriteAdmission(settings, System::nanoTime);
+        maxStreamBytes = Math.min(
+                settings.get(IngestSettings.MAX_REQUEST_SIZE),
+                Runtime.getRuntime().maxMemory() / 2);
     }
 
     /** Returns the number of writes that wait for a core, for memory or for the log. */
@@ -47,11 +65,44 @@ public final class LogWriteService implements WriteService {
         return new BufferedTransaction(context, permit, memory.createReservation(permit));
     }
 
+    /** Waits for the memory of a stream's batch, of which it takes at most the limit of one request. */
+    public MemoryReservation reserveMemory(long byteCount) {
+        WriteMemoryPool.Reservation reservation = memory.createReservation(admission.createPermit());
+        reservation.reserve(Math.min(byteCount, maxStreamBytes));
+        return reservation::close;
+    }
+
+    /** Returns the shards that have applied a stream's {@code batch}. Every shard must have a barrier. */
+    public Set<Integer> findShardsWithBatch(TableDefinition table, IdempotentPart batch) {
+        Set<Integer> shards = new HashSet<>();
+        for (int shard = 0; shard < context.log().getShardCount(); shard++) {
+            // A leader answers a duplicate before it checks the catalog version, and refuses any other entry of version
+            // 0.
+            AppendResult result = Futures.getResult(context.log()
+                    .append(AppendRequest.of(shard, table.id(), 0, new byte[0], 0)
+                            .withIdempotentPart(batch)));
+            if (result instanceof AppendResult.Committed) {
+                shards.add(shard);
+            } else if (!(result instanceof AppendResult.Refused refused)
+                    || refused.reason() != RefusalReason.STALE_CATALOG) {
+                throw SqlState.CANNOT_CONNECT_NOW.toException("shard %d is unavailable: %s", shard, result);
+            }
+        }
+        return shards;
+    }
+
     /**
      * Appends rows from {@link RecordDecoder} as one entry per shard. Each shard applies one attempt of {@code batch}, however late
      * the others arrive. After an error, any of the shards may have applied it.
+     *
+     * @param checkCatalogVersion throws if the stream must not write at a version; a barrier of that version then fences it
      */
-    public void appendStreamBatch(TableDefinition table, List<InputRows> rows, IdempotentPart batch) {
+    public void appendStreamBatch(
+            TableDefinition table,
+            List<InputRows> rows,
+            IdempotentPart batch,
+            Set<Integer> skippedShards,
+            LongConsumer checkCatalogVersion) {
         if (rows.isEmpty()) {
             return;
         }
@@ -64,13 +115,14 @@ public final class LogWriteService implements WriteService {
                     new PartBuilder(table, context.log().getShardCount(), routingSeed, encoders, reservation);
             List<Part> parts = builder.splitWithoutChunks(rows);
             permit.acquireWindow(Part.sumSizes(parts));
-            PartAppender.appendAll(
+            PartAppender.appendChecked(
                     context,
                     table,
                     parts.stream()
+                            .filter(part -> !skippedShards.contains(part.shard()))
                             .map(part -> new PartAppender.Append(part, batch, null, null))
                             .toList(),
-                    new WriteOutcome());
+                    checkCatalogVersion);
         }
     }
 

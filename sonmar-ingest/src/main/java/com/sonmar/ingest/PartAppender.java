@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +47,7 @@ final class PartAppender {
     private final BlockingQueue<Completion> completions = new LinkedBlockingQueue<>();
     private final Map<Integer, Deque<Append>> waitingByShard = new HashMap<>();
     private final List<Append> conflicts = new ArrayList<>();
+    private LongConsumer checkCatalogVersion = _ -> {};
     private long catalogVersion;
     private int unchangedCatalogCount;
     private boolean hasArchiveChanged;
@@ -115,6 +117,18 @@ final class PartAppender {
                 appends.isEmpty() ? null : appends.getFirst().evaluatedAt());
         try {
             return appender.sendAll(appends);
+        } finally {
+            appender.waitForInFlightParts();
+        }
+    }
+
+    /** Appends unconditional parts, each only after {@code checkCatalogVersion} has accepted the version that it is sent with. */
+    static void appendChecked(
+            WriteContext context, TableDefinition table, List<Append> appends, LongConsumer checkCatalogVersion) {
+        PartAppender appender = new PartAppender(context, table, new WriteOutcome(), false, null);
+        appender.checkCatalogVersion = checkCatalogVersion;
+        try {
+            appender.sendAll(appends);
         } finally {
             appender.waitForInFlightParts();
         }
@@ -190,6 +204,7 @@ final class PartAppender {
         }
         Futures.checkInterrupted();
         long sentVersion = catalogVersion;
+        checkCatalogVersion.accept(sentVersion);
         CompletableFuture<AppendResult> result = sendPart(append);
         inFlightCount++;
         result.exceptionally(failure -> new AppendResult.Unknown(failure.toString()))

@@ -7,17 +7,27 @@ import com.sonmar.ingest.format.JsonDocumentReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 
 /** Turns the records of a stream into valid rows, and rejects each of the others with its reason. */
 public record RecordDecoder(TableDefinition table, JsonDocumentReader.Documents records, boolean ignoresUnknownFields) {
-    public List<InputRows> decodeRows() {
+    /** Stops early once {@code acceptsBytes} returns false. It is called with the size of each further group of rows. */
+    public List<InputRows> decodeRows(LongPredicate acceptsBytes) {
         List<InputRows> output = new ArrayList<>();
         try {
             JsonDocumentReader reader = new JsonDocumentReader(table, records, ignoresUnknownFields);
             for (var rows = reader.readNext(); rows != null; rows = reader.readNext()) {
+                int firstIndex = output.size();
                 validateRange(rows, 0, rows.indexes().length, output);
+                long byteCount = output.subList(firstIndex, output.size()).stream()
+                        .flatMapToLong(valid -> Arrays.stream(RowValidator.getRowSizes(valid.rows())))
+                        .sum();
+                if (!acceptsBytes.test(byteCount)) {
+                    break;
+                }
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);

@@ -16,6 +16,7 @@ import org.apache.kafka.common.config.SslConfigs;
 /** Keeps credentials out of the catalog: a client property {@code ${secret:FILE}} is read from a file on the gateway. */
 public record ClientSecrets(String directory) {
     private static final Pattern REFERENCE = Pattern.compile("\\$\\{secret:(\\w[\\w.-]*)}");
+    private static final Pattern URL_PASSWORD = Pattern.compile("//[^/@:]*:[^/@]*@");
 
     /** Kafka declares these as passwords, but they hold no key. */
     private static final Set<String> CERTIFICATE_PROPERTIES =
@@ -25,16 +26,22 @@ public record ClientSecrets(String directory) {
         this(settings.get(SecuritySettings.SECRET_DIRECTORY));
     }
 
-    /** Throws SQLSTATE 22023 if {@code property} is a credential and {@code value} is not a reference. */
+    static boolean isReference(String value) {
+        return REFERENCE.matcher(value).matches();
+    }
+
+    /** Throws SQLSTATE 22023 if {@code value} may be a credential, as that of any property that the client does not declare. */
     static void checkStorable(String property, String value) {
         ConfigDef.ConfigKey key = ConsumerConfig.configDef().configKeys().get(property);
-        if (key != null
-                && key.type == ConfigDef.Type.PASSWORD
-                && !CERTIFICATE_PROPERTIES.contains(property)
-                && !REFERENCE.matcher(value).matches()) {
+        boolean isPublic = key != null
+                && (key.type != ConfigDef.Type.PASSWORD || CERTIFICATE_PROPERTIES.contains(property))
+                && !URL_PASSWORD.matcher(value).find();
+        if (!isPublic && !isReference(value)) {
             throw SqlState.INVALID_PARAMETER_VALUE.toException(
-                    "option kafka.%s is a credential; write it to a file in each gateway's %s, and set the option to '${secret:FILE}'",
-                    property, SecuritySettings.SECRET_DIRECTORY.key());
+                    "option kafka.%s %s; write it to a file in each gateway's %s, and set the option to '${secret:FILE}'",
+                    property,
+                    key == null ? "is no property of Kafka's Java client, and may be a credential" : "is a credential",
+                    SecuritySettings.SECRET_DIRECTORY.key());
         }
     }
 

@@ -1,5 +1,7 @@
 package com.sonmar.kafka;
 
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.util.JsonParserDelegate;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectReader;
@@ -13,8 +15,8 @@ import java.util.Arrays;
 
 /** Reads the output of Kafka Connect's JsonConverter: a bare value, or an object of {@code schema} and {@code payload}. */
 final class ConnectJsonReader {
-    static final ObjectReader JSON = JsonMapper.builder()
-            .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS, DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+    private static final ObjectReader JSON = JsonMapper.builder()
+            .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
             .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
             .build()
             .readerFor(JsonNode.class);
@@ -33,9 +35,9 @@ final class ConnectJsonReader {
                 && payloadLength > 0
                 && bytes[bytes.length - 1] == '}'
                 && Arrays.equals(prefix, 0, prefix.length, bytes, 0, prefix.length)) {
-            return new Message(prefixSchema, JSON.readTree(bytes, prefix.length, payloadLength));
+            return new Message(prefixSchema, readTree(bytes, prefix.length, payloadLength));
         }
-        JsonNode root = JSON.readTree(bytes);
+        JsonNode root = readTree(bytes, 0, bytes.length);
         if (!root.has("schema") || !root.has("payload")) {
             return new Message(MissingNode.getInstance(), root);
         }
@@ -46,5 +48,36 @@ final class ConnectJsonReader {
         prefixSchema = root.get("schema");
         prefix = ("{\"schema\":" + prefixSchema + ",\"payload\":").getBytes(StandardCharsets.UTF_8);
         return new Message(prefixSchema, root.get("payload"));
+    }
+
+    private static JsonNode readTree(byte[] bytes, int offset, int length) throws IOException {
+        try (JsonParser parser = new ExactNumberParser(JSON.createParser(bytes, offset, length))) {
+            JsonNode root = JSON.readTree(parser);
+            return root == null ? MissingNode.getInstance() : root;
+        }
+    }
+
+    /** Reads fractions as decimals, except the negative zero, which only a double has. */
+    private static final class ExactNumberParser extends JsonParserDelegate {
+        ExactNumberParser(JsonParser parser) {
+            super(parser);
+        }
+
+        @Override
+        public NumberTypeFP getNumberTypeFP() throws IOException {
+            String text = getText();
+            try {
+                return getDecimalValue().signum() == 0 && text.startsWith("-")
+                        ? NumberTypeFP.DOUBLE64
+                        : NumberTypeFP.BIG_DECIMAL;
+            } catch (NumberFormatException e) {
+                throw SqlState.NUMERIC_VALUE_OUT_OF_RANGE.toException("the number %.100s is out of range", text);
+            }
+        }
+
+        @Override
+        public double getDoubleValue() throws IOException {
+            return Double.parseDouble(getText());
+        }
     }
 }

@@ -10,7 +10,6 @@ import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.TableDefinition;
 import java.io.IOException;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -20,14 +19,11 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 
 /** Turns Debezium change events into the JSON rows of a keyed table. */
 final class DebeziumEvents {
-    private static final Comparator<JsonNode> EVENT_ORDER = Comparator.<JsonNode>comparingLong(
-                    event -> event.path("ts_ns").asLong())
-            .thenComparingLong(event -> event.at("/source/lsn").asLong());
-
     private final TableDefinition table;
     private final Map<String, Column> columnsByName = new HashMap<>();
     private final Set<Column> keyColumns;
@@ -68,7 +64,12 @@ final class DebeziumEvents {
         if (isDelete || operation.equals("u")) {
             checkKey(key, event.payload());
         }
-        return convertImage(image, findImageSchema(event.schema()), isDelete);
+        JsonNode schema = findImageSchema(event.schema());
+        JsonParser row = convertImage(image, schema, isDelete);
+        if (!isDelete) {
+            checkNulls(event.payload(), schema);
+        }
+        return row;
     }
 
     /** Returns the values of the primary key as the record encodes them, or nothing if the record is malformed. */
@@ -90,9 +91,18 @@ final class DebeziumEvents {
                 : Optional.empty();
     }
 
-    /** Orders two events of one key by when Debezium emitted them. Returns 0 if they do not tell. */
-    int compareEvents(byte[] left, byte[] right) {
-        return EVENT_ORDER.compare(readPayload(valueReader, left), readPayload(valueReader, right));
+    /** Returns what orders {@code record} among the changes of its key. */
+    RowChange describeChange(ConsumerRecord<byte[], byte[]> record) {
+        return RowChange.create(
+                record, findPrimaryKey(record.key(), record.value()), readPayload(valueReader, record.value()));
+    }
+
+    JsonNode readKeySchema(byte[] key) {
+        try {
+            return keyReader.readMessage(key).schema();
+        } catch (IOException | SonmarException e) {
+            return MissingNode.getInstance();
+        }
     }
 
     /** Returns a missing node for an invalid message, which {@link #openRow} reports. */
@@ -128,6 +138,16 @@ final class DebeziumEvents {
             }
         }
         return (isDelete ? row.put("_op", "delete") : row).traverse();
+    }
+
+    private void checkNulls(JsonNode event, JsonNode imageSchema) {
+        for (JsonNode fieldSchema : imageSchema.path("fields")) {
+            String name = fieldSchema.path("field").asText();
+            Column column = event.path("after").path(name).isNull() ? findColumn(name) : null;
+            if (column != null) {
+                AmbiguousNulls.checkNull(column, fieldSchema, event);
+            }
+        }
     }
 
     /** With a primary key other than the source's, an update could leave the old row, and a delete could name a placeholder value. */

@@ -10,6 +10,8 @@ import com.sonmar.ingest.format.InputRows;
 import com.sonmar.ingest.format.JsonDocumentReader;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongPredicate;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -21,15 +23,37 @@ record DecodedBatch(BatchLayout layout, List<InputRows> rows, List<InputRows> er
 
     private static final int MIN_SLICE_RECORD_COUNT = 256;
 
+    /** Leaves room in a log entry. A batch exceeds it only with a very large last record, or with values that expand. */
+    private static final long MAX_DECODED_BYTES = 2L * BatchAppender.MAX_BATCH_BYTES + (2 << 20);
+
     static DecodedBatch decodeRecords(
             List<ConsumerRecord<byte[], byte[]>> records, BatchLayout layout, SourceOptions options) {
+        return decodeSlices(records, layout, options, _ -> true);
+    }
+
+    /** Returns null, without decoding all of them, if several records have rows of more than {@link #MAX_DECODED_BYTES}. */
+    static @Nullable DecodedBatch tryDecodeRecords(
+            List<ConsumerRecord<byte[], byte[]>> records, BatchLayout layout, SourceOptions options) {
+        AtomicLong byteCount = new AtomicLong();
+        LongPredicate acceptsBytes = bytes -> byteCount.addAndGet(bytes) <= MAX_DECODED_BYTES || records.size() == 1;
+        DecodedBatch batch = decodeSlices(records, layout, options, acceptsBytes);
+        return acceptsBytes.test(0) ? batch : null;
+    }
+
+    static List<List<ConsumerRecord<byte[], byte[]>>> splitRecords(List<ConsumerRecord<byte[], byte[]>> records) {
+        return Lists.partition(records, Math.max(MIN_SLICE_RECORD_COUNT, Math.ceilDiv(records.size(), SLICE_COUNT)));
+    }
+
+    private static DecodedBatch decodeSlices(
+            List<ConsumerRecord<byte[], byte[]>> records,
+            BatchLayout layout,
+            SourceOptions options,
+            LongPredicate acceptsBytes) {
         if (!options.isDebezium()) {
-            return decodeSlice(records, layout, null);
+            return decodeSlice(records, layout, null, acceptsBytes);
         }
-        List<DecodedBatch> slices = Lists.partition(
-                        records, Math.max(MIN_SLICE_RECORD_COUNT, Math.ceilDiv(records.size(), SLICE_COUNT)))
-                .parallelStream()
-                .map(slice -> decodeSlice(slice, layout, new DebeziumEvents(layout.table())))
+        List<DecodedBatch> slices = splitRecords(records).parallelStream()
+                .map(slice -> decodeSlice(slice, layout, new DebeziumEvents(layout.table()), acceptsBytes))
                 .toList();
         return new DecodedBatch(
                 layout,
@@ -39,7 +63,10 @@ record DecodedBatch(BatchLayout layout, List<InputRows> rows, List<InputRows> er
     }
 
     private static DecodedBatch decodeSlice(
-            List<ConsumerRecord<byte[], byte[]>> records, BatchLayout layout, @Nullable DebeziumEvents events) {
+            List<ConsumerRecord<byte[], byte[]>> records,
+            BatchLayout layout,
+            @Nullable DebeziumEvents events,
+            LongPredicate acceptsBytes) {
         ErrorTable errors = new ErrorTable();
         JsonDocumentReader.Documents documents = new JsonDocumentReader.Documents() {
             @Override
@@ -65,7 +92,8 @@ record DecodedBatch(BatchLayout layout, List<InputRows> rows, List<InputRows> er
                 errors.addRecord(records.get(index), reason);
             }
         };
-        List<InputRows> rows = new RecordDecoder(layout.table(), documents, layout.ignoresUnknownFields()).decodeRows();
+        List<InputRows> rows =
+                new RecordDecoder(layout.table(), documents, layout.ignoresUnknownFields()).decodeRows(acceptsBytes);
         int rejectedCount = errors.getRowCount();
         return new DecodedBatch(layout, rows, errors.buildRows(), rejectedCount);
     }

@@ -1,124 +1,182 @@
 package com.sonmar.kafka;
 
-import com.fasterxml.jackson.databind.JsonNode;
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Suppliers;
-import com.google.common.collect.Maps;
+import com.google.common.hash.HashCode;
+import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.clients.producer.internals.BuiltInPartitioner;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Removes the changes of one batch that would replace a later change of their key in another partition. {@link PartitionMerger}
- * passes on such a change if both have the same timestamp, or if it reached its broker after the later one was read.
+ * Removes the changes that would replace a later change of their key. {@link PartitionMerger} only makes them rare: timestamps tie
+ * or step back, and a change can reach its broker after a later one was read.
  */
 final class LateChangeFilter {
-    private final DebeziumEvents events;
+    private static final int MAX_RECENT_CHANGE_COUNT = 8192;
+    private static final Pattern QUOTED_KEY =
+            Pattern.compile("(?s)(?<=^the order of the changes of key ).*(?= at offsets )");
+
     private final TopicInspector inspector;
     private final RangeReader ranges;
-    private final int partitionCount;
-    private final Map<List<JsonNode>, KeyChanges> changesByKey = new HashMap<>();
+    private final BooleanSupplier isCompacted;
+    private final Map<Integer, PartitionHistory> historiesByPartition = new HashMap<>();
 
-    LateChangeFilter(TableDefinition table, TopicInspector inspector, RangeReader ranges) {
+    LateChangeFilter(TopicInspector inspector, RangeReader ranges, BooleanSupplier isCompacted) {
         this.inspector = inspector;
         this.ranges = ranges;
-        events = new DebeziumEvents(table);
-        partitionCount = inspector.describeTopic().partitionCount();
+        this.isCompacted = isCompacted;
     }
 
+    /**
+     * Takes consecutive batches, unless {@link #clearHistory} is called between them. Throws if the order of a key's changes is
+     * unknown.
+     */
     List<ConsumerRecord<byte[], byte[]>> filterRecords(
-            List<ConsumerRecord<byte[], byte[]>> records, Map<Integer, Long> startOffsets) {
-        if (partitionCount == 1) {
+            List<ConsumerRecord<byte[], byte[]>> records, Map<Integer, Long> startOffsets, TableDefinition table) {
+        Set<Integer> partitions = new HashSet<>(startOffsets.keySet());
+        records.forEach(record -> partitions.add(record.partition()));
+        BatchChanges batch = new BatchChanges(records, table);
+        boolean mayReorder =
+                partitions.size() > 1 || batch.changes.stream().anyMatch(change -> change.position() != null);
+        if (records.isEmpty() || !mayReorder) {
+            clearHistory();
             return records;
         }
-        List<KeyChanges> changesByIndex = new ArrayList<>();
-        for (var record : records) {
-            KeyChanges changes = events.findPrimaryKey(record.key(), record.value())
-                    .map(key -> changesByKey.computeIfAbsent(key, _ -> new KeyChanges()))
-                    .orElseGet(KeyChanges::new);
-            changes.addRecord(record);
-            changesByIndex.add(changes);
-        }
-        if (!records.stream().allMatch(this::isInCurrentPartition)) {
-            addEarlierBatches(
-                    records.stream().mapToLong(ConsumerRecord::timestamp).min().orElseThrow(), startOffsets);
-        }
-        List<ConsumerRecord<byte[], byte[]>> output = new ArrayList<>();
-        for (int index = 0; index < records.size(); index++) {
-            if (changesByIndex.get(index).admitRecord(records.get(index))) {
-                output.add(records.get(index));
-            }
-        }
+        batch.addEarlierChanges(partitions, startOffsets);
+        List<ConsumerRecord<byte[], byte[]>> output = batch.selectRecords(startOffsets);
+        int maxRecentCount = Math.ceilDiv(MAX_RECENT_CHANGE_COUNT, partitions.size());
+        batch.changes.forEach(change -> getHistory(change.partition()).addChange(change, maxRecentCount));
         return output;
     }
 
-    /** Reads the records before {@code endOffsets} whose timestamp may be {@code minTimestamp} or later. */
-    private void addEarlierBatches(long minTimestamp, Map<Integer, Long> endOffsets) {
-        // A broker answers -1 for a partition that has no such record.
-        Map<Integer, Long> startOffsets = Maps.transformValues(
-                inspector.readOffsets(
-                        Math.max(partitionCount, endOffsets.size()), OffsetSpec.forTimestamp(minTimestamp)),
-                offset -> offset < 0 ? Long.MAX_VALUE : offset);
-        ranges.readRange(
-                startOffsets,
-                endOffsets,
-                record -> events.findPrimaryKey(record.key(), record.value())
-                        .map(changesByKey::get)
-                        .ifPresent(changes -> changes.addRecord(record)));
-        for (KeyChanges changes : changesByKey.values()) {
-            var latest = changes.findLatest();
-            changes.isLatestApplied = latest.offset() < endOffsets.getOrDefault(latest.partition(), 0L);
-        }
+    /** Removes the value of the key from an error of {@link #filterRecords}. */
+    static String omitKey(String message) {
+        return QUOTED_KEY.matcher(message).replaceFirst("(shown with the table's READ privilege)");
     }
 
-    /** Returns whether Kafka's default partitioner sends further changes of the record's key to the same partition. */
-    private boolean isInCurrentPartition(ConsumerRecord<byte[], byte[]> record) {
-        return record.key() != null
-                && BuiltInPartitioner.partitionForKey(record.key(), partitionCount) == record.partition();
+    void clearHistory() {
+        historiesByPartition.clear();
     }
 
-    private int compareRecords(ConsumerRecord<byte[], byte[]> left, ConsumerRecord<byte[], byte[]> right) {
-        int order = Long.compare(left.timestamp(), right.timestamp());
-        if (order == 0 && left.value() != null && right.value() != null) {
-            order = events.compareEvents(left.value(), right.value());
-        }
-        return order != 0 ? order : Boolean.compare(isInCurrentPartition(left), isInCurrentPartition(right));
+    private PartitionHistory getHistory(int partition) {
+        return historiesByPartition.computeIfAbsent(partition, _ -> new PartitionHistory(partition, ranges));
     }
 
-    /** The last change of one key in each partition. */
-    private final class KeyChanges {
-        private final Map<Integer, ConsumerRecord<byte[], byte[]>> recordsByPartition = new HashMap<>(2);
-        private final Supplier<ConsumerRecord<byte[], byte[]>> latest = Suppliers.memoize(
-                () -> Collections.max(recordsByPartition.values(), LateChangeFilter.this::compareRecords));
-        private boolean isLatestApplied;
+    /** The changes of one batch, and the earlier ones of the same keys. */
+    private final class BatchChanges {
+        private final List<ConsumerRecord<byte[], byte[]>> records;
+        private final DebeziumEvents events;
+        private final List<RowChange> changes;
+        private final Map<HashCode, LatestChangeFinder> findersByKey = new HashMap<>();
+        /** A delete event directly precedes its tombstone, so compaction has not removed that of any of these. */
+        private final Set<RowChange> tombstonesWithoutGap = new HashSet<>();
 
-        /** A delete event stands for its tombstone if they have one timestamp, because only events order within it. */
-        void addRecord(ConsumerRecord<byte[], byte[]> record) {
-            recordsByPartition.merge(record.partition(), record, (left, right) -> {
-                var earlier = left.offset() < right.offset() ? left : right;
-                var later = left.offset() < right.offset() ? right : left;
-                return later.value() == null && later.timestamp() == earlier.timestamp() ? earlier : later;
-            });
+        private @Nullable RowChange visitedChange;
+
+        BatchChanges(List<ConsumerRecord<byte[], byte[]>> records, TableDefinition table) {
+            this.records = records;
+            events = new DebeziumEvents(table);
+            changes = DecodedBatch.splitRecords(records).parallelStream()
+                    .flatMap(slice -> slice.stream().map(new DebeziumEvents(table)::describeChange))
+                    .toList();
+            changes.stream()
+                    .map(RowChange::keyHash)
+                    .filter(Objects::nonNull)
+                    .forEach(key -> findersByKey.computeIfAbsent(key, _ -> new LatestChangeFinder()));
         }
 
-        /** Requires that all records have been added. */
-        ConsumerRecord<byte[], byte[]> findLatest() {
-            return latest.get();
-        }
-
-        /** Takes the batch's records in order, and returns false for those that follow the latest change in another partition. */
-        boolean admitRecord(ConsumerRecord<byte[], byte[]> record) {
-            if (isLatestApplied) {
-                return record.partition() == findLatest().partition();
+        void addEarlierChanges(Set<Integer> partitions, Map<Integer, Long> startOffsets) {
+            var bound = new PartitionHistory.Bound(
+                    changes.stream().mapToLong(RowChange::timestamp).min().orElseThrow(),
+                    changes.stream()
+                            .map(RowChange::position)
+                            .filter(Objects::nonNull)
+                            .min(SourcePosition::comparePosition)
+                            .orElse(null));
+            Supplier<Map<Integer, Long>> logStartOffsets = Suppliers.memoize(
+                    () -> inspector.readOffsets(Collections.max(partitions) + 1, OffsetSpec.earliest()));
+            Map<Integer, List<RowChange>> changesByPartition =
+                    changes.stream().collect(Collectors.groupingBy(RowChange::partition));
+            for (int partition : partitions) {
+                visitedChange = null;
+                changesByPartition.getOrDefault(partition, List.of()).reversed().forEach(this::visitChange);
+                getHistory(partition)
+                        .scanChanges(
+                                startOffsets.getOrDefault(partition, 0L),
+                                bound,
+                                events,
+                                () -> requireNonNull(logStartOffsets.get().get(partition)),
+                                this::visitChange);
             }
-            isLatestApplied = record.equals(findLatest());
-            return true;
+        }
+
+        /** Omits the records that follow their key's latest change. */
+        List<ConsumerRecord<byte[], byte[]>> selectRecords(Map<Integer, Long> startOffsets) {
+            Map<HashCode, RowChange> latestByKey = new HashMap<>();
+            Set<HashCode> settledKeys = new HashSet<>();
+            List<ConsumerRecord<byte[], byte[]>> output = new ArrayList<>();
+            for (int index = 0; index < records.size(); index++) {
+                var record = records.get(index);
+                HashCode key = changes.get(index).keyHash();
+                if (key == null) {
+                    output.add(record);
+                    continue;
+                }
+                RowChange latest = latestByKey.computeIfAbsent(key, _ -> findLatest(key, record));
+                boolean isLatestApplied = latest.offset() < startOffsets.getOrDefault(latest.partition(), 0L)
+                        || settledKeys.contains(key);
+                if (!isLatestApplied) {
+                    output.add(record);
+                }
+                if (record.partition() == latest.partition() && record.offset() == latest.offset()) {
+                    settledKeys.add(key);
+                }
+            }
+            return output;
+        }
+
+        /** Takes a partition's changes in descending order. */
+        private void visitChange(RowChange change) {
+            if (visitedChange != null && visitedChange.offset() == change.offset() + 1) {
+                tombstonesWithoutGap.add(visitedChange);
+            }
+            LatestChangeFinder finder = findersByKey.get(change.keyHash());
+            visitedChange = finder != null && change.kind() == RowChange.Kind.TOMBSTONE ? change : null;
+            if (finder != null) {
+                finder.addChange(change);
+            }
+        }
+
+        private RowChange findLatest(HashCode key, ConsumerRecord<byte[], byte[]> record) {
+            return requireNonNull(findersByKey.get(key))
+                    .findLatest(
+                            tombstone -> tombstone.offset() > 0
+                                    && !tombstonesWithoutGap.contains(tombstone)
+                                    && isCompacted.getAsBoolean(),
+                            (left, right) -> SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.toException(
+                                    "the order of the changes of key %.100s at offsets %d:%d and %d:%d is unknown; truncate the"
+                                            + " table, and create the source on a new topic with a new snapshot",
+                                    events.findPrimaryKey(record.key(), record.value())
+                                            .orElseThrow(),
+                                    left.partition(),
+                                    left.offset(),
+                                    right.partition(),
+                                    right.offset()));
         }
     }
 }

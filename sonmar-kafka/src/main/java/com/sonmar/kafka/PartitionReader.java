@@ -1,6 +1,9 @@
 package com.sonmar.kafka;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.sonmar.common.error.SqlState;
 import java.time.Duration;
@@ -13,19 +16,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
-import org.apache.kafka.clients.consumer.CloseOptions;
+import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the committed records of a task's partitions. It joins no consumer group, and never skips an offset that retention has deleted. */
 final class PartitionReader implements AutoCloseable {
-    /** With one more record of the largest size, a batch still fits in one log entry. */
-    private static final int MAX_BATCH_BYTES = 4 << 20;
-
     private static final int MAX_BATCH_RECORD_COUNT = 32_768;
     /** Limits a task that has caught up to 20 metadata writes a second. */
     private static final Duration BATCH_INTERVAL = Duration.ofMillis(50);
@@ -33,34 +34,44 @@ final class PartitionReader implements AutoCloseable {
     /** A write has the offsets of all partitions, so a task with many of them writes less often. */
     private static final Duration BATCH_INTERVAL_PER_PARTITION = Duration.ofMillis(1);
 
-    private static final int MAX_MERGE_BYTES = 16 << 20;
+    /** A merge buffers this many batches in all. */
+    private static final int MERGE_BATCH_COUNT = 4;
+
     private static final int MAX_MERGE_RECORD_COUNT = 2000;
     private static final Duration TOPIC_CHECK_INTERVAL = Duration.ofSeconds(2);
 
     private final TaskId task;
     private final SourceOptions options;
     private final TopicInspector inspector;
-    private final KafkaConsumer<byte[], byte[]> consumer;
+    private final int maxBatchBytes;
+    private final BoundedConsumer boundedConsumer;
+    private final Consumer<byte[], byte[]> consumer;
     private final Deque<ConsumerRecord<byte[], byte[]>> unbatchedRecords = new ArrayDeque<>();
     private final Map<Integer, OffsetAndMetadata> fetchPositions = new HashMap<>();
     private final PartitionMerger merger;
+    private final PartitionEnds ends;
     private long topicCheckNanos;
 
-    PartitionReader(TaskId task, TopicInspector inspector, ClientSecrets secrets) {
+    /** A batch exceeds {@code maxBatchBytes} by at most one record. */
+    PartitionReader(TaskId task, TopicInspector inspector, ClientFactory clients, int maxBatchBytes) {
         this.task = task;
         this.inspector = inspector;
-        options = new SourceOptions(task.source().options());
-        Map<String, Object> properties = new HashMap<>(
-                Map.of("fetch.max.bytes", 2 * MAX_BATCH_BYTES, "max.partition.fetch.bytes", MAX_BATCH_BYTES));
+        this.maxBatchBytes = maxBatchBytes;
+        options = clients.getOptions();
+        Map<String, Object> properties = new HashMap<>(Map.of("fetch.max.bytes", 2 * maxBatchBytes));
+        int maxPollBytes = maxBatchBytes;
         if (options.isDebezium()) {
             // A merge buffers a fetch of each partition, and the partition that it needs waits for a fetch of idle
             // ones.
             int partitionCount = inspector.describeTopic().partitionCount();
-            properties.put("max.partition.fetch.bytes", Math.min(MAX_BATCH_BYTES, MAX_MERGE_BYTES / partitionCount));
+            maxPollBytes = Math.clamp(MERGE_BATCH_COUNT * maxBatchBytes / partitionCount, 1, maxBatchBytes);
             properties.put("max.poll.records", Math.ceilDiv(MAX_MERGE_RECORD_COUNT, partitionCount));
             properties.put("fetch.max.wait.ms", Math.toIntExact(BATCH_INTERVAL.toMillis()));
         }
-        consumer = options.createConsumer(secrets, properties);
+        properties.put("max.partition.fetch.bytes", maxPollBytes);
+        boundedConsumer = new BoundedConsumer(clients, properties, IsolationLevel.READ_COMMITTED, maxPollBytes);
+        consumer = boundedConsumer.getConsumer();
+        ends = new PartitionEnds(inspector);
         merger = new PartitionMerger(consumer, inspector);
     }
 
@@ -72,42 +83,64 @@ final class PartitionReader implements AutoCloseable {
         consumer.assign(positions.keySet().stream()
                 .map(partition -> new TopicPartition(options.getTopic(), partition))
                 .toList());
-        assignPartitions();
         fetchPositions.clear();
+        fetchPositions.putAll(positions);
+        assignPartitions();
+        // Earlier format versions stored some offsets without an epoch.
+        var epochless = Maps.filterValues(
+                positions,
+                position -> position.offset() > 0 && position.leaderEpoch().isEmpty());
+        if (!epochless.isEmpty()) {
+            inspector
+                    .readHighWatermarks(epochless.keySet())
+                    .forEach((partition, end) -> fetchPositions.compute(
+                            partition.partition(),
+                            (_, old) ->
+                                    new OffsetAndMetadata(requireNonNull(old).offset(), end.leaderEpoch(), "")));
+        }
         for (TopicPartition partition : consumer.assignment()) {
-            seekPartition(partition, positions.getOrDefault(partition.partition(), new OffsetAndMetadata(0)));
+            seekPartition(partition, fetchPositions.getOrDefault(partition.partition(), new OffsetAndMetadata(0)));
         }
         // Asking for a position waits until the leader has validated its epoch.
         consumer.assignment().forEach(consumer::position);
     }
 
-    /** Returns the next records, possibly none. */
-    List<ConsumerRecord<byte[], byte[]>> readBatch() {
+    /** Returns the next records, possibly none. Each will take {@code fixedRowBytes} besides its content once it is decoded. */
+    List<ConsumerRecord<byte[], byte[]>> readBatch(int fixedRowBytes) {
+        int maxRecordCount = Math.clamp(maxBatchBytes / fixedRowBytes, 1, MAX_BATCH_RECORD_COUNT);
         List<ConsumerRecord<byte[], byte[]>> records = new ArrayList<>();
         long deadlineNanos = System.nanoTime()
                 + Math.max(BATCH_INTERVAL.toNanos(), BATCH_INTERVAL_PER_PARTITION.toNanos() * fetchPositions.size());
         long byteCount = 0;
-        while (byteCount < MAX_BATCH_BYTES && records.size() < MAX_BATCH_RECORD_COUNT) {
+        while (byteCount < maxBatchBytes && records.size() < maxRecordCount) {
             ConsumerRecord<byte[], byte[]> record = unbatchedRecords.poll();
             if (record != null) {
                 records.add(record);
-                byteCount += Math.max(0, record.serializedKeySize()) + Math.max(0, record.serializedValueSize());
+                byteCount += BoundedConsumer.getSizeInBytes(record);
                 continue;
             }
             Duration timeout = Duration.ofNanos(deadlineNanos - System.nanoTime());
             if (timeout.toMillis() <= 0) {
                 break;
             }
-            ConsumerRecords<byte[], byte[]> fetched = consumer.poll(timeout);
+            ConsumerRecords<byte[], byte[]> fetched = pollRecords(timeout);
             if (options.isDebezium()) {
                 merger.mergeRecords(fetched, unbatchedRecords);
             } else {
                 fetched.forEach(unbatchedRecords::add);
             }
-            fetched.nextOffsets().forEach((partition, position) -> fetchPositions.put(partition.partition(), position));
+            // The entry of a partition without records has no leader epoch.
+            fetched.nextOffsets()
+                    .forEach((partition, position) -> fetchPositions.merge(
+                            partition.partition(), position, (old, next) -> next.offset() > old.offset() ? next : old));
         }
         checkTopic();
         return records;
+    }
+
+    /** Moves the last records of a batch to the next one. */
+    void returnRecords(List<ConsumerRecord<byte[], byte[]>> records) {
+        records.reversed().forEach(unbatchedRecords::addFirst);
     }
 
     /** Returns where the next batch starts, which is past any trailing transaction markers and aborted records. */
@@ -121,23 +154,30 @@ final class PartitionReader implements AutoCloseable {
         return positions;
     }
 
-    /** Returns the number of offsets that no batch has covered, or null if a partition's end is not known yet. */
+    /** Returns the number of offsets that no batch has covered, or null if a partition's current end is not known. */
     @Nullable
     Long getLag() {
         long lag = (long) unbatchedRecords.size() + Iterables.size(merger.getHeldRecords());
         for (TopicPartition partition : consumer.assignment()) {
-            OptionalLong partitionLag = consumer.currentLag(partition);
-            if (partitionLag.isEmpty()) {
+            OptionalLong stableLag = consumer.currentLag(partition);
+            if (stableLag.isEmpty() || ends.isStale()) {
                 return null;
             }
-            lag += partitionLag.getAsLong();
+            // The consumer's lag ends at the first open transaction.
+            long position =
+                    requireNonNull(fetchPositions.get(partition.partition())).offset();
+            lag += Math.max(stableLag.getAsLong(), ends.getEndOffset(partition.partition()) - position);
         }
         return lag;
     }
 
+    PartitionEnds getEnds() {
+        return ends;
+    }
+
     @Override
     public void close() {
-        consumer.close(CloseOptions.timeout(Duration.ZERO));
+        boundedConsumer.close();
     }
 
     /** Also reports unreachable brokers, on which the consumer just returns no records. */
@@ -147,7 +187,8 @@ final class PartitionReader implements AutoCloseable {
         }
     }
 
-    private void assignPartitions() {
+    /** Throws if the topic was replaced. */
+    void assignPartitions() {
         TopicInspector.Topic topic = inspector.describeTopic();
         topicCheckNanos = System.nanoTime();
         if (!topic.id().equals(task.source().topicId())) {
@@ -164,6 +205,16 @@ final class PartitionReader implements AutoCloseable {
         if (!partitions.isEmpty()) {
             consumer.assign(Set.copyOf(Sets.union(consumer.assignment(), partitions)));
             partitions.forEach(partition -> seekPartition(partition, new OffsetAndMetadata(0)));
+        }
+        ends.requestEnds(fetchPositions.keySet());
+    }
+
+    private ConsumerRecords<byte[], byte[]> pollRecords(Duration timeout) {
+        try {
+            return boundedConsumer.pollRecords(timeout);
+        } catch (OffsetOutOfRangeException e) {
+            // A truncated log may grow past the offset again, with other records before it.
+            throw new SourceStoppedException(e.toString());
         }
     }
 

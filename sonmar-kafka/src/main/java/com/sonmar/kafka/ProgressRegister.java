@@ -74,6 +74,11 @@ public final class ProgressRegister {
         }
     }
 
+    /** Stores the same value as a new version, so that no write succeeds that is based on an earlier read. */
+    void fenceWriters() {
+        writeRegister(requireNonNull(stored).value());
+    }
+
     /** Stores {@code progress}, whose pending batch has {@code layout}. */
     void storeBatch(TaskProgress progress, BatchLayout layout) {
         if (readLayout().equals(Optional.of(layout))) {

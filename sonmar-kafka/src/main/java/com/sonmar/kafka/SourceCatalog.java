@@ -1,49 +1,59 @@
 package com.sonmar.kafka;
 
+import com.google.common.base.Throwables;
+import com.google.common.base.Utf8;
 import com.google.common.collect.Maps;
+import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.CatalogObject.KafkaSource;
 import com.sonmar.coordinator.CutResolver;
 import com.sonmar.coordinator.PinnedCut;
+import com.sonmar.ingest.LogWriteService;
 import com.sonmar.metadata.Catalog;
 import com.sonmar.metadata.CatalogEdit;
 import com.sonmar.metadata.CatalogStore;
 import com.sonmar.metadata.RegisterStore;
 import com.sonmar.metadata.TableEntry;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** Creates, alters and drops sources. Each method returns the new catalog, which the caller publishes. */
-public record SourceCatalog(CatalogStore store, RegisterStore registers, CutResolver cuts, ClientSecrets secrets) {
+public record SourceCatalog(
+        CatalogStore store, RegisterStore registers, CutResolver cuts, LogWriteService writer, ClientSecrets secrets) {
+    /** SQL truncates a longer identifier. */
+    private static final int MAX_TABLE_NAME_BYTES = 63;
+
+    private static final int STOP_THREAD_COUNT = 8;
+
     /** Checks the connection, fixes the start offsets, and creates the source with its error table. */
     public Catalog createSource(String name, String tableName, Map<String, String> givenOptions) {
+        SourceOptions.checkStorable(givenOptions);
         SourceOptions options = new SourceOptions(givenOptions);
-        options.checkStorable();
         checkCreation(store.readLatest(), name, tableName, options);
-        TopicInspector.Topic topic;
-        Map<Integer, Long> offsets;
-        try (TopicInspector inspector = new TopicInspector(options, secrets)) {
-            topic = inspector.describeTopic();
-            offsets = inspector.readStartOffsets(topic);
-        }
+        SourceStart start = ClientFactory.callWithClients(options, secrets, SourceStart::readStart);
+        TopicInspector.Topic topic = start.topic();
         int taskCount = Math.min(options.getTaskCount(), topic.partitionCount());
         Map<String, String> storedOptions = new HashMap<>(givenOptions);
         storedOptions.put("tasks", Integer.toString(taskCount));
         storedOptions.remove("start");
         String streamName = "kafka-" + UUID.randomUUID();
-        // A source that starts at the earliest offsets needs no tombstone from before its first read.
-        Long unreadSinceMillis =
-                options.startsAtLatest() || !options.getStartOffsets().isEmpty() ? System.currentTimeMillis() : null;
         IntStream.range(0, taskCount)
                 .forEach(index -> registers.createRegister(
                         TaskId.formatName(streamName, index),
-                        TaskProgress.startAt(Maps.filterKeys(offsets, partition -> partition % taskCount == index))
-                                .withUnreadSince(unreadSinceMillis)));
+                        TaskProgress.startAt(
+                                        Maps.filterKeys(start.positions(), partition -> partition % taskCount == index))
+                                .withUnreadSince(start.unreadSinceMillis())));
         // The cut's pin keeps the log from being trimmed past the error table's start positions.
         try (PinnedCut cut = cuts.resolveFreshCut()) {
             return store.editCatalog(latest -> {
@@ -68,6 +78,7 @@ public record SourceCatalog(CatalogStore store, RegisterStore registers, CutReso
         }
     }
 
+    /** After a pause has returned, the table has every record below the offsets, and neither changes. */
     public Catalog alterSource(String name, Map<String, String> changes) {
         for (String option : changes.keySet()) {
             if (SourceOptions.FIXED_NAMES.contains(option)) {
@@ -75,22 +86,31 @@ public record SourceCatalog(CatalogStore store, RegisterStore registers, CutReso
                         "option %s of a Kafka source cannot be changed", option);
             }
         }
-        return store.editCatalog(latest -> {
-            KafkaSource source = getSource(latest, name);
-            Map<String, String> merged = new HashMap<>(source.options());
-            merged.putAll(changes);
-            new SourceOptions(merged).checkStorable();
-            return List.of(CatalogEdit.forObject(source.withOptions(merged)));
-        });
+        SourceOptions.checkStorable(changes);
+        Catalog changed = storeOptions(name, changes);
+        KafkaSource source = getSource(changed, name);
+        if (changes.containsKey("paused") && new SourceOptions(source.options()).isPaused()) {
+            List<String> failures = stopTasks(source);
+            if (!failures.isEmpty()) {
+                throw SqlState.STATEMENT_COMPLETION_UNKNOWN.toException(
+                        "the source is paused, but may still write its last batch: %s", failures.getFirst());
+            }
+        }
+        return changed;
     }
 
-    /** Leaves the error table. */
-    public Catalog dropSource(String name, boolean ifExists) {
+    /**
+     * Pauses the source, and removes it. The barrier of the removal makes the shards refuse its late appends. A batch that cannot be
+     * completed is reported to {@code warn}, because a source whose records are lost must be removable. Leaves the error table.
+     */
+    public Catalog dropSource(String name, boolean ifExists, Consumer<String> warn) {
         Catalog latest = store.readLatest();
         if (ifExists && findSource(latest, name).isEmpty()) {
             return latest;
         }
-        KafkaSource source = getSource(latest, name);
+        KafkaSource source = getSource(storeOptions(name, Map.of("paused", "true")), name);
+        stopTasks(source)
+                .forEach(failure -> warn.accept("the table may lack records of the source's last batch: " + failure));
         Catalog changed = store.editCatalog(_ -> List.of(CatalogEdit.forRemoval(source.id())));
         try {
             TaskId.listTasks(source).forEach(task -> new ProgressRegister(registers, task).deleteRegisters());
@@ -118,7 +138,47 @@ public record SourceCatalog(CatalogStore store, RegisterStore registers, CutReso
         }
     }
 
+    private Catalog storeOptions(String name, Map<String, String> changes) {
+        return store.editCatalog(latest -> {
+            KafkaSource source = getSource(latest, name);
+            Map<String, String> merged = new HashMap<>(source.options());
+            merged.putAll(changes);
+            return List.of(CatalogEdit.forObject(source.withOptions(new SourceOptions(merged).values())));
+        });
+    }
+
+    /** Fences the tasks of a paused source and completes their batches here, because their gateways may hang. Returns the failures. */
+    private List<String> stopTasks(KafkaSource source) {
+        TaskServices services = new TaskServices(store, registers, cuts, writer, secrets);
+        List<TaskId> tasks = TaskId.listTasks(source);
+        List<String> failures = new ArrayList<>();
+        try (ExecutorService threads = Executors.newFixedThreadPool(
+                STOP_THREAD_COUNT,
+                Thread.ofPlatform().name("kafka-stop-", 0).daemon().factory())) {
+            List<Future<?>> results = tasks.stream()
+                    .<Future<?>>map(task -> threads.submit(new SourceTask(task, services, tasks::size)::fenceTask))
+                    .toList();
+            for (int index = 0; index < results.size(); index++) {
+                try {
+                    results.get(index).get();
+                } catch (ExecutionException e) {
+                    failures.add(
+                            "task " + index + ": " + Throwables.getRootCause(e).getMessage());
+                } catch (InterruptedException e) {
+                    threads.shutdownNow();
+                    throw Futures.toCancellation(e);
+                }
+            }
+        }
+        return failures;
+    }
+
     private static void checkCreation(Catalog catalog, String name, String tableName, SourceOptions options) {
+        if (Utf8.encodedLength(getErrorTableName(name)) > MAX_TABLE_NAME_BYTES) {
+            throw SqlState.INVALID_PARAMETER_VALUE.toException(
+                    "the name of the source is too long: that of its table \"%s\" exceeds %d bytes",
+                    getErrorTableName(name), MAX_TABLE_NAME_BYTES);
+        }
         if (findSource(catalog, name).isPresent()) {
             throw SqlState.DUPLICATE_OBJECT.toException("Kafka source \"%s\" already exists", name);
         }

@@ -8,10 +8,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.BiConsumer;
 import java.util.regex.Pattern;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
-import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.jspecify.annotations.Nullable;
 
 /** The options of a Kafka source. The constructor rejects invalid ones. */
@@ -93,48 +90,32 @@ record SourceOptions(Map<String, String> values) {
         return offsets;
     }
 
-    /** Throws if a credential is given as a literal, which the catalog and its backups would expose. */
-    void checkStorable() {
-        forEachClientOption(ClientSecrets::checkStorable);
+    String getBrokers() {
+        return getValue("brokers");
     }
 
-    Map<String, Object> getClientProperties(ClientSecrets secrets) {
-        Map<String, Object> properties = new HashMap<>(Map.of(
-                "bootstrap.servers",
-                getValue("brokers"),
-                "enable.metrics.push",
-                "false",
-                "request.timeout.ms",
-                "10000",
-                "default.api.timeout.ms",
-                "10000"));
-        forEachClientOption((name, value) -> properties.put(name, secrets.resolveValue(value)));
-        return properties;
+    /** Throws if {@code options} may have a literal credential, which the catalog and its backups would expose. */
+    static void checkStorable(Map<String, String> options) {
+        selectClientProperties(options).forEach(ClientSecrets::checkStorable);
+        if (options.getOrDefault("brokers", "").contains("@")) {
+            throw SqlState.INVALID_PARAMETER_VALUE.toException(
+                    "option brokers has a user name or a password; expected HOST:PORT pairs");
+        }
     }
 
-    /** The consumer reads committed records, joins no group, and fails at an offset that retention has deleted. */
-    KafkaConsumer<byte[], byte[]> createConsumer(ClientSecrets secrets, Map<String, Object> defaultProperties) {
-        Map<String, Object> properties = getClientProperties(secrets);
-        defaultProperties.forEach(properties::putIfAbsent);
-        properties.putIfAbsent("receive.buffer.bytes", -1);
-        properties.put("enable.auto.commit", false);
-        properties.put("auto.offset.reset", "none");
-        properties.put("isolation.level", "read_committed");
-        properties.put("allow.auto.create.topics", false);
-        return new KafkaConsumer<>(properties, new ByteArrayDeserializer(), new ByteArrayDeserializer());
-    }
-
-    private void forEachClientOption(BiConsumer<String, String> action) {
-        values.forEach((name, value) -> {
+    static Map<String, String> selectClientProperties(Map<String, String> options) {
+        Map<String, String> properties = new HashMap<>();
+        options.forEach((name, value) -> {
             if (name.startsWith(CLIENT_PREFIX)) {
-                action.accept(name.substring(CLIENT_PREFIX.length()), value);
+                properties.put(name.substring(CLIENT_PREFIX.length()), value);
             }
         });
+        return properties;
     }
 
     @Override
     public String toString() {
-        return "topic \"" + getTopic() + "\" at " + getValue("brokers");
+        return "topic \"" + getTopic() + "\" at " + getBrokers();
     }
 
     private String getValue(String name) {

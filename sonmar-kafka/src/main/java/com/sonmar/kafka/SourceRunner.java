@@ -1,6 +1,7 @@
 package com.sonmar.kafka;
 
 import com.google.common.util.concurrent.MoreExecutors;
+import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.coordinator.CutResolver;
 import com.sonmar.ingest.LogWriteService;
 import com.sonmar.metadata.Catalog;
@@ -18,6 +19,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -30,11 +32,8 @@ public final class SourceRunner implements AutoCloseable {
             .withError("the source has no offsets, because it was dropped or restored from a backup; create it again");
 
     private final MetadataClient metadata;
-    private final RegisterStore taskRegisters;
     private final String gatewayName;
-    private final CutResolver cuts;
-    private final LogWriteService writer;
-    private final ClientSecrets secrets;
+    private final TaskServices services;
     private final ExecutorService threads = Executors.newThreadPerTaskExecutor(
             Thread.ofPlatform().name("kafka-source-", 0).daemon().factory());
     private final Map<TaskId, SourceTask> tasks = new ConcurrentHashMap<>();
@@ -47,7 +46,14 @@ public final class SourceRunner implements AutoCloseable {
             String topic,
             int taskIndex,
             @Nullable String gatewayName,
-            TaskProgress progress) {}
+            TaskProgress progress,
+            boolean mayReadTable) {
+        /** Returns the task's error, which quotes a row's key only if {@code mayReadTable}. */
+        public @Nullable String getError() {
+            String error = progress.error();
+            return error == null || mayReadTable ? error : LateChangeFilter.omitKey(error);
+        }
+    }
 
     public SourceRunner(
             MetadataClient metadata,
@@ -57,17 +63,14 @@ public final class SourceRunner implements AutoCloseable {
             LogWriteService writer,
             ClientSecrets secrets) {
         this.metadata = metadata;
-        this.taskRegisters = taskRegisters;
         this.gatewayName = gatewayName;
-        this.cuts = cuts;
-        this.writer = writer;
-        this.secrets = secrets;
+        services = new TaskServices(metadata.getCatalogStore(), taskRegisters, cuts, writer, secrets);
         subscriptions.add(metadata.getCatalogStore().addListener(_ -> assignTasks()));
         subscriptions.add(metadata.getMembership().addListener(Role.GATEWAY, _ -> assignTasks()));
     }
 
     /** Returns the stored state of the tasks of all gateways. */
-    public List<TaskStatus> readStatuses(Catalog catalog) {
+    public List<TaskStatus> readStatuses(Catalog catalog, Predicate<TableDefinition> mayRead) {
         List<Member> gateways = metadata.getMembership().getMembers(Role.GATEWAY);
         return streamTasks(catalog)
                 .filter(task -> !task.isObsolete() || readProgress(task).isPresent())
@@ -76,15 +79,20 @@ public final class SourceRunner implements AutoCloseable {
                         catalog.getTable(task.source().tableId()).definition().name(),
                         new SourceOptions(task.source().options()).getTopic(),
                         task.index(),
-                        task.selectGateway(gateways),
-                        readProgress(task).orElse(MISSING_PROGRESS)))
+                        task.isPaused() ? null : task.selectGateway(gateways),
+                        readProgress(task).orElse(MISSING_PROGRESS),
+                        mayRead.test(catalog.getTable(task.source().tableId()).definition())))
                 .toList();
     }
 
-    /** Sums {@code measure} over this gateway's tasks, from memory. */
+    /** Sums {@code measure} over this gateway's tasks that run or have a batch to complete, from memory. */
     public long sumProgress(ToLongFunction<TaskProgress> measure) {
-        return tasks.values().stream()
-                .flatMap(task -> task.findProgress().stream())
+        return tasks.entrySet().stream()
+                .flatMap(entry -> entry
+                        .getValue()
+                        .findProgress()
+                        .filter(progress -> !entry.getKey().isPaused() || progress.pendingBatch() != null)
+                        .stream())
                 .mapToLong(measure)
                 .sum();
     }
@@ -117,11 +125,8 @@ public final class SourceRunner implements AutoCloseable {
                 task.requestStop();
             }
         });
-        for (TaskId id : assigned) {
-            SourceTask task = new SourceTask(id, taskRegisters, cuts, writer, secrets);
-            tasks.put(id, task);
-            threads.execute(task);
-        }
+        assigned.forEach(id -> tasks.put(id, new SourceTask(id, services, tasks::size)));
+        assigned.forEach(id -> threads.execute(tasks.get(id)));
     }
 
     private static Stream<TaskId> streamTasks(Catalog catalog) {

@@ -7,14 +7,10 @@ import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SonmarException;
-import com.sonmar.coordinator.CutResolver;
-import com.sonmar.coordinator.PinnedCut;
+import com.sonmar.common.error.SqlState;
 import com.sonmar.ingest.LogWriteService;
-import com.sonmar.log.IdempotentPart;
 import com.sonmar.metadata.Catalog;
-import com.sonmar.metadata.RegisterStore;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -23,6 +19,8 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.jspecify.annotations.Nullable;
@@ -38,41 +36,49 @@ import org.slf4j.LoggerFactory;
  *
  * The next batch is decoded during the append, but stored only after it. So only the last stored batch can be incomplete, and
  * whoever starts the task first appends that batch again. Shards that have its sequence ignore it.
+ *
+ * <p>An attempt reads the register first and the catalog second, and a pause changes the catalog first and the register's version
+ * second. So every attempt either sees the pause or loses its next compare-and-set.
  */
 final class SourceTask implements Runnable {
     private static final Logger LOGGER = LoggerFactory.getLogger(SourceTask.class);
     private static final Duration RETRY_DELAY = Duration.ofSeconds(2);
     private static final Duration IDLE_WRITE_INTERVAL = Duration.ofMinutes(1);
+    private static final int MIN_BATCH_BYTES = 64 << 10;
+
+    /** The batch sizes of a gateway's tasks sum to this fraction of its heap. Each task buffers about 4 batches before it decodes one. */
+    private static final int HEAP_FRACTION_DIVISOR = 32;
 
     private final TaskId id;
     private final SourceOptions options;
-    private final RegisterStore registers;
-    private final CutResolver cuts;
-    private final LogWriteService writer;
-    private final ClientSecrets secrets;
+    private final TaskServices services;
+    private final IntSupplier gatewayTaskCount;
     private final CountDownLatch stopSignal = new CountDownLatch(1);
     private final ProgressRegister register;
+    private final BatchAppender appender;
+    private volatile long appendedSequence;
+    private @Nullable String stopReason;
 
-    /** The connections to Kafka, which last until the task stops or fails. */
-    private record Readers(
-            TopicInspector inspector, PartitionReader partitions, RangeReader ranges, CompactionGuard guard) {}
-
-    SourceTask(TaskId id, RegisterStore registers, CutResolver cuts, LogWriteService writer, ClientSecrets secrets) {
+    SourceTask(TaskId id, TaskServices services, IntSupplier gatewayTaskCount) {
         this.id = id;
-        this.registers = registers;
-        this.cuts = cuts;
-        this.writer = writer;
-        this.secrets = secrets;
-        register = new ProgressRegister(registers, id);
+        this.services = services;
+        this.gatewayTaskCount = gatewayTaskCount;
+        register = new ProgressRegister(services.registers(), id);
+        appender = new BatchAppender(id, services);
         options = new SourceOptions(id.source().options());
     }
 
+    /** For a paused source, returns once the last batch is complete. */
     @Override
     public void run() {
         do {
             try {
-                if (register.readProgress().isPresent()) {
-                    runAttempt();
+                if (startAttempt()) {
+                    if (options.isPaused()) {
+                        completePendingBatch();
+                        return;
+                    }
+                    runWithReaders(this::runAttempt);
                 }
             } catch (RuntimeException e) {
                 reportFailure(e);
@@ -85,97 +91,148 @@ final class SourceTask implements Runnable {
         stopSignal.countDown();
     }
 
+    /** Stops every gateway from storing another batch of this paused task, and completes the last one. */
+    void fenceTask() {
+        // The options of a later ALTER may pause the source too, so they do not end the loop.
+        while (register.readProgress().isPresent() && isPausedInCatalog()) {
+            try {
+                register.fenceWriters();
+                completePendingBatch();
+                return;
+            } catch (SonmarException e) {
+                if (e.getState() != SqlState.SERIALIZATION_FAILURE) {
+                    throw e;
+                }
+            }
+        }
+    }
+
     Optional<TaskProgress> findProgress() {
         return register.findProgress();
     }
 
-    private void runAttempt() {
-        try (TopicInspector inspector = new TopicInspector(options, secrets);
-                PartitionReader partitions = new PartitionReader(id, inspector, secrets);
-                RangeReader ranges = new RangeReader(options, secrets, partitions::checkTopic)) {
-            TaskProgress progress = findProgress().orElseThrow();
-            Readers readers = new Readers(
-                    inspector,
-                    partitions,
-                    ranges,
-                    new CompactionGuard(options, inspector, progress.unreadSinceMillis()));
-            repeatPendingBatch(id, register, readers);
-            TaskId.listTasks(id.source()).stream()
-                    .filter(TaskId::isObsolete)
-                    .forEach(task -> takeOverTask(task, readers));
-            copyRecords(readers);
+    /** Returns false if the source has no register, or has been altered or dropped. */
+    private boolean startAttempt() {
+        return register.readProgress().isPresent()
+                && services.catalogs().readLatest().getKafkaSources().contains(id.source());
+    }
+
+    private boolean isPausedInCatalog() {
+        return services.catalogs().readLatest().getKafkaSources().stream()
+                .anyMatch(source -> source.id() == id.source().id() && new TaskId(source, id.index()).isPaused());
+    }
+
+    private void completePendingBatch() {
+        TaskProgress progress = findProgress().orElseThrow();
+        if (progress.pendingBatch() != null) {
+            runWithReaders(readers -> appender.repeatPendingBatch(register, readers));
+            register.storeProgress(progress.withoutBatch(progress.getPositions(), null));
         }
     }
 
-    private void repeatPendingBatch(TaskId task, ProgressRegister taskRegister, Readers readers) {
-        TaskProgress progress = taskRegister.findProgress().orElseThrow();
-        TaskProgress.PendingBatch pending = progress.pendingBatch();
-        if (pending == null) {
-            return;
-        }
-        // Detects a truncated log before the batch is read again, possibly with other records.
-        readers.partitions().seekPositions(progress.getPositions());
-        LOGGER.info(
-                "Task {} of Kafka source {} repeats batch {}",
-                task.index(),
-                task.source().name(),
-                progress.sequence());
-        BatchLayout layout = taskRegister.readLayout().orElseGet(() -> createLayout(readCatalog()));
-        List<ConsumerRecord<byte[], byte[]>> records = new ArrayList<>();
-        readers.ranges().readRange(pending.startOffsets(), progress.offsets(), records::add);
-        readers.guard().checkRange(pending.startOffsets(), progress.offsets(), records.size());
-        appendBatch(task, progress.sequence(), decodeBatch(records, pending.startOffsets(), layout, readers));
+    private void runWithReaders(Consumer<TaskReaders> action) {
+        TaskProgress progress = findProgress().orElseThrow();
+        int maxBatchBytes = Math.clamp(
+                Runtime.getRuntime().maxMemory() / HEAP_FRACTION_DIVISOR / Math.max(1, gatewayTaskCount.getAsInt()),
+                MIN_BATCH_BYTES,
+                BatchAppender.MAX_BATCH_BYTES);
+        ClientFactory.callWithClients(options, services.secrets(), clients -> {
+            TaskReaders.runWithReaders(id, clients, maxBatchBytes, progress.unreadSinceMillis(), readers -> {
+                String knownReason = stopReason != null ? stopReason : progress.stopReason();
+                try {
+                    if (knownReason != null) {
+                        readers.partitions().assignPartitions();
+                        throw new SourceStoppedException(knownReason);
+                    }
+                    action.accept(readers);
+                } catch (SourceStoppedException e) {
+                    stopReason = clients.redactSecrets(requireNonNull(e.getMessage()));
+                    throw SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.toException("%s", e.getMessage());
+                }
+            });
+            return true;
+        });
     }
 
-    private void takeOverTask(TaskId task, Readers readers) {
-        ProgressRegister otherRegister = new ProgressRegister(registers, task);
+    private void runAttempt(TaskReaders readers) {
+        appender.repeatPendingBatch(register, readers);
+        appendedSequence = findProgress().orElseThrow().sequence();
+        TaskId.listTasks(id.source()).stream().filter(TaskId::isObsolete).forEach(task -> takeOverTask(task, readers));
+        CompactionGuard guard = readers.guard();
+        if (guard.getUnreadSinceMillis() == null && appendedSequence == 0 && guard.isCompacted()) {
+            BatchLayout layout = BatchLayout.create(services.readFreshCatalog(), id.source());
+            new StaleRowCheck(readers.inspector(), readers.ranges(), layout.table())
+                    .checkTopic(guard.getRetentionMillis());
+        }
+        copyRecords(readers);
+    }
+
+    private void takeOverTask(TaskId task, TaskReaders readers) {
+        ProgressRegister otherRegister = new ProgressRegister(services.registers(), task);
         otherRegister.readProgress().ifPresent(other -> {
             TaskProgress progress = findProgress().orElseThrow();
             if (!progress.offsets().containsKey(task.index())) {
-                repeatPendingBatch(task, otherRegister, readers);
+                new BatchAppender(task, services).repeatPendingBatch(otherRegister, readers);
                 register.storeProgress(progress.withPartitionsOf(other));
             }
             otherRegister.deleteRegisters();
         });
     }
 
-    private void copyRecords(Readers readers) {
+    private void copyRecords(TaskReaders readers) {
         PartitionReader reader = readers.partitions();
         CompactionGuard guard = readers.guard();
         TaskProgress progress = findProgress().orElseThrow();
         reader.seekPositions(progress.getPositions());
-        try (ExecutorService appender = Executors.newSingleThreadExecutor(
+        int fixedRowBytes =
+                BatchLayout.create(services.catalogs().getCached(), id.source()).getFixedRowBytes();
+        try (ExecutorService appendThread = Executors.newSingleThreadExecutor(
                 Thread.ofPlatform().name("kafka-append").daemon().factory())) {
             Future<?> append = CompletableFuture.completedFuture(true);
             long timeUpdateNanos = System.nanoTime();
             while (stopSignal.getCount() > 0) {
-                List<ConsumerRecord<byte[], byte[]>> records = reader.readBatch();
-                BatchLayout layout = records.isEmpty() ? null : resolveLayout();
-                if (layout == null && !records.isEmpty()) {
+                List<ConsumerRecord<byte[], byte[]>> records = reader.readBatch(fixedRowBytes);
+                if (records.isEmpty()) {
+                    Map<Integer, OffsetAndMetadata> positions = advanceGuard(readers, progress, records);
+                    if (System.nanoTime() - timeUpdateNanos > IDLE_WRITE_INTERVAL.toNanos()) {
+                        progress = progress.withUnreadSince(guard.getUnreadSinceMillis());
+                        timeUpdateNanos = System.nanoTime();
+                    }
+                    Futures.getResult(append);
+                    Long lag = reader.getLag();
+                    if (lag != null || reader.getEnds().isStale()) {
+                        progress = progress.withoutBatch(positions, lag);
+                        register.storeProgress(addLeaderError(progress, reader));
+                    }
+                    continue;
+                }
+                BatchLayout layout = resolveLayout();
+                if (layout == null) {
                     break;
                 }
-                Map<Integer, OffsetAndMetadata> positions = reader.getPositions();
-                Long lag = reader.getLag();
-                guard.checkRange(
-                        progress.offsets(), Maps.transformValues(positions, OffsetAndMetadata::offset), records.size());
-                guard.advanceTime(records, lag);
-                if (layout != null || System.nanoTime() - timeUpdateNanos > IDLE_WRITE_INTERVAL.toNanos()) {
-                    progress = progress.withUnreadSince(guard.getUnreadSinceMillis());
-                    timeUpdateNanos = System.nanoTime();
+                if (layout.getFixedRowBytes() > fixedRowBytes) {
+                    reader.returnRecords(records);
+                    fixedRowBytes = layout.getFixedRowBytes();
+                    continue;
                 }
-                DecodedBatch batch = layout == null ? null : decodeBatch(records, progress.offsets(), layout, readers);
-                Futures.getResult(append);
-                if (batch != null) {
-                    var pending = new TaskProgress.PendingBatch(progress.offsets(), records.size());
-                    TaskProgress next = progress.withBatch(pending, batch.rejectedCount(), positions, lag);
+                LogWriteService.MemoryReservation memory = appender.reserveMemory(records, layout);
+                try {
+                    DecodedBatch batch = decodeBatch(records, progress.offsets(), layout, readers);
+                    Map<Integer, OffsetAndMetadata> positions = advanceGuard(readers, progress, records);
+                    TaskProgress next = progress.withUnreadSince(guard.getUnreadSinceMillis())
+                            .withBatch(
+                                    new TaskProgress.PendingBatch(progress.offsets(), records.size()),
+                                    batch.rejectedCount(),
+                                    positions,
+                                    reader.getLag());
+                    Futures.getResult(append);
+                    TaskProgress stored = addLeaderError(next, reader);
+                    append = appendThread.submit(() -> writeBatch(stored, batch, memory));
                     progress = next;
-                    append = appender.submit(() -> {
-                        register.storeBatch(next, batch.layout());
-                        appendBatch(id, next.sequence(), batch);
-                    });
-                } else if (lag != null) {
-                    progress = progress.withoutBatch(positions, lag);
-                    register.storeProgress(progress);
+                    timeUpdateNanos = System.nanoTime();
+                } catch (RuntimeException e) {
+                    memory.close();
+                    throw e;
                 }
             }
             Futures.getResult(append);
@@ -184,46 +241,53 @@ final class SourceTask implements Runnable {
         }
     }
 
-    /** Returns null if the source has been altered or dropped. The cut shows all DDL that was acknowledged before the fetched records were produced. */
-    private @Nullable BatchLayout resolveLayout() {
-        Catalog catalog = readCatalog();
-        return catalog.getKafkaSources().contains(id.source()) ? createLayout(catalog) : null;
-    }
-
-    private Catalog readCatalog() {
-        try (PinnedCut cut = cuts.resolveFreshCut()) {
-            return cut.getCatalog();
-        }
-    }
-
-    private BatchLayout createLayout(Catalog catalog) {
-        return new BatchLayout(
-                catalog.getTable(id.source().tableId()).definition(),
-                catalog.getTable(id.source().errorTableId()).definition(),
-                options.ignoresUnknownFields());
-    }
-
+    /** Moves the last of {@code records} back to the reader, until the rows of the others fit in a batch. */
     private DecodedBatch decodeBatch(
             List<ConsumerRecord<byte[], byte[]>> records,
             Map<Integer, Long> startOffsets,
             BatchLayout layout,
-            Readers readers) {
-        return DecodedBatch.decodeRecords(
-                options.isDebezium()
-                        ? new LateChangeFilter(layout.table(), readers.inspector(), readers.ranges())
-                                .filterRecords(records, startOffsets)
-                        : records,
-                layout,
-                options);
+            TaskReaders readers) {
+        while (true) {
+            DecodedBatch batch = DecodedBatch.tryDecodeRecords(
+                    readers.filterRecords(records, startOffsets, layout.table()), layout, options);
+            if (batch != null) {
+                return batch;
+            }
+            var secondHalf = records.subList(records.size() / 2, records.size());
+            readers.filter().clearHistory();
+            readers.partitions().returnRecords(secondHalf);
+            secondHalf.clear();
+        }
     }
 
-    private void appendBatch(TaskId task, long sequence, DecodedBatch batch) {
-        writer.appendStreamBatch(
-                batch.layout().errorTable(),
-                batch.errorRows(),
-                IdempotentPart.ofStream(task.getName() + "-errors", sequence));
-        writer.appendStreamBatch(
-                batch.layout().table(), batch.rows(), IdempotentPart.ofStream(task.getName(), sequence));
+    /** Checks the range of {@code records}, which starts at the offsets of {@code progress}, and returns its end. */
+    private static Map<Integer, OffsetAndMetadata> advanceGuard(
+            TaskReaders readers, TaskProgress progress, List<ConsumerRecord<byte[], byte[]>> records) {
+        Map<Integer, OffsetAndMetadata> positions = readers.partitions().getPositions();
+        readers.guard()
+                .checkRange(progress.offsets(), Maps.transformValues(positions, OffsetAndMetadata::offset), records);
+        readers.guard().advanceTime(records, readers.partitions().getEnds().findReadMillis(positions));
+        return positions;
+    }
+
+    private static TaskProgress addLeaderError(TaskProgress progress, PartitionReader reader) {
+        return reader.getEnds().hasFailed()
+                ? progress.withError("a partition of the task has no leader that this gateway can reach")
+                : progress;
+    }
+
+    private void writeBatch(TaskProgress progress, DecodedBatch batch, LogWriteService.MemoryReservation memory) {
+        try (memory) {
+            register.storeBatch(progress, batch.layout());
+            appender.appendBatch(progress.sequence(), batch);
+            appendedSequence = progress.sequence();
+        }
+    }
+
+    /** Returns null if the source has been altered or dropped. The cut shows all DDL that was acknowledged before the fetched records were produced. */
+    private @Nullable BatchLayout resolveLayout() {
+        Catalog catalog = services.readFreshCatalog();
+        return catalog.getKafkaSources().contains(id.source()) ? BatchLayout.create(catalog, id.source()) : null;
     }
 
     private void reportFailure(RuntimeException failure) {
@@ -236,7 +300,13 @@ final class SourceTask implements Runnable {
                 id.source().name(),
                 message);
         try {
-            findProgress().ifPresent(progress -> register.storeProgress(progress.withError(message)));
+            findProgress().ifPresent(stored -> {
+                TaskProgress progress = stored.sequence() == appendedSequence
+                        ? stored.withoutBatch(stored.getPositions(), null)
+                        : stored;
+                register.storeProgress(
+                        (stopReason == null ? progress : progress.withStopReason(stopReason)).withError(message));
+            });
         } catch (SonmarException e) {
             LOGGER.debug("Cannot store the error of {}", id, e);
         }

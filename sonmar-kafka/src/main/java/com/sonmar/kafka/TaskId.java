@@ -28,10 +28,17 @@ record TaskId(KafkaSource source, int index) {
         return index >= new SourceOptions(source.options()).getTaskCount();
     }
 
-    /** Gateways may disagree while membership changes. That costs time only, because progress is a compare-and-set. */
+    boolean isPaused() {
+        return new SourceOptions(source.options()).isPaused();
+    }
+
+    /**
+     * Gateways may disagree while membership changes. That costs time only, because progress is a compare-and-set. A paused task
+     * has a gateway too, which completes its last batch.
+     */
     @Nullable
     String selectGateway(List<Member> gateways) {
-        return gateways.isEmpty() || isObsolete() || new SourceOptions(source.options()).isPaused()
+        return gateways.isEmpty() || isObsolete()
                 ? null
                 : gateways.get(Math.floorMod(source.id() + index, gateways.size()))
                         .name();

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param lag the number of offsets after {@code offsets}; null until the brokers have reported it
  * @param unreadSinceMillis the time from which Kafka must retain tombstones for the task; null if it needs none yet
  * @param layoutName the register with the {@link BatchLayout} of the last batch
+ * @param stopReason why the task must never continue at {@code offsets}, even if Kafka has them again; otherwise null
  */
 public record TaskProgress(
         int formatVersion,
@@ -34,8 +35,9 @@ public record TaskProgress(
         @Nullable Long lag,
         @Nullable String error,
         @Nullable Long unreadSinceMillis,
-        @Nullable String layoutName) {
-    private static final int FORMAT_VERSION = 1;
+        @Nullable String layoutName,
+        @Nullable String stopReason) {
+    private static final int FORMAT_VERSION = 2;
     private static final int MAX_ERROR_LENGTH = 1000;
 
     /** The range of the last batch. The last three components are its layout in format version 0, and otherwise unused. */
@@ -58,8 +60,25 @@ public record TaskProgress(
                 FORMAT_VERSION);
     }
 
-    static TaskProgress startAt(Map<Integer, Long> offsets) {
-        return new TaskProgress(FORMAT_VERSION, 0, offsets, Map.of(), null, 0, 0, null, null, null, null);
+    static TaskProgress startAt(Map<Integer, OffsetAndMetadata> positions) {
+        return new TaskProgress(
+                FORMAT_VERSION,
+                0,
+                toOffsets(positions),
+                toLeaderEpochs(positions),
+                null,
+                0,
+                0,
+                null,
+                null,
+                null,
+                null,
+                null);
+    }
+
+    /** Before format version 2, only its size in Kafka limited a batch. */
+    boolean hasBoundedBatch() {
+        return formatVersion >= 2;
     }
 
     /** Returns the lag including the pending batch, so that 0 means that queries see every record that was fetched. */
@@ -83,7 +102,8 @@ public record TaskProgress(
                 newLag,
                 null,
                 unreadSinceMillis,
-                layoutName);
+                layoutName,
+                stopReason);
     }
 
     TaskProgress withoutBatch(Map<Integer, OffsetAndMetadata> positions, @Nullable Long newLag) {
@@ -98,7 +118,8 @@ public record TaskProgress(
                 newLag,
                 null,
                 unreadSinceMillis,
-                layoutName);
+                layoutName,
+                stopReason);
     }
 
     TaskProgress withError(String message) {
@@ -113,7 +134,24 @@ public record TaskProgress(
                 null,
                 Ascii.truncate(message, MAX_ERROR_LENGTH, "..."),
                 unreadSinceMillis,
-                layoutName);
+                layoutName,
+                stopReason);
+    }
+
+    TaskProgress withStopReason(String reason) {
+        return new TaskProgress(
+                formatVersion,
+                sequence,
+                offsets,
+                leaderEpochs,
+                pendingBatch,
+                recordCount,
+                rejectedCount,
+                lag,
+                error,
+                unreadSinceMillis,
+                layoutName,
+                Ascii.truncate(reason, MAX_ERROR_LENGTH, "..."));
     }
 
     TaskProgress withUnreadSince(@Nullable Long millis) {
@@ -128,7 +166,8 @@ public record TaskProgress(
                 lag,
                 error,
                 millis,
-                layoutName);
+                layoutName,
+                stopReason);
     }
 
     TaskProgress withLayoutName(@Nullable String name) {
@@ -143,7 +182,8 @@ public record TaskProgress(
                 lag,
                 error,
                 unreadSinceMillis,
-                name);
+                name,
+                stopReason);
     }
 
     /** Adds the partitions and counts of {@code other}. The pending batches of both must be in the log. */
@@ -161,7 +201,8 @@ public record TaskProgress(
                 null,
                 null,
                 unreadSinceMillis,
-                layoutName);
+                layoutName,
+                stopReason);
     }
 
     Map<Integer, OffsetAndMetadata> getPositions() {

@@ -1,6 +1,9 @@
 package com.sonmar.kafka;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Throwables;
+import com.google.common.collect.ContiguousSet;
 import com.google.common.collect.Iterables;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SqlState;
@@ -8,15 +11,18 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
+import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.IsolationLevel;
-import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
@@ -28,15 +34,9 @@ final class TopicInspector implements AutoCloseable {
 
     record Topic(String id, int partitionCount) {}
 
-    TopicInspector(SourceOptions options, ClientSecrets secrets) {
-        this.options = options;
-        try {
-            admin = Admin.create(options.getClientProperties(secrets));
-        } catch (KafkaException e) {
-            throw SqlState.INVALID_PARAMETER_VALUE.toException(
-                    "invalid Kafka client options: %s",
-                    Throwables.getRootCause(e).getMessage());
-        }
+    TopicInspector(ClientFactory clients) {
+        options = clients.getOptions();
+        admin = clients.createAdmin();
     }
 
     Topic describeTopic() {
@@ -46,8 +46,11 @@ final class TopicInspector implements AutoCloseable {
         return new Topic(topic.topicId().toString(), topic.partitions().size());
     }
 
-    /** Resolves the option {@code start} for every partition. */
-    Map<Integer, Long> readStartOffsets(Topic topic) {
+    /**
+     * Resolves the option {@code start} for every partition. Each position has the partition's current leader epoch, with which a
+     * broker detects a later truncation.
+     */
+    Map<Integer, OffsetAndMetadata> readStartPositions(Topic topic) {
         Map<Integer, Long> offsets = readOffsets(
                 topic.partitionCount(), options.startsAtLatest() ? OffsetSpec.latest() : OffsetSpec.earliest());
         options.getStartOffsets().forEach((partition, offset) -> {
@@ -55,20 +58,42 @@ final class TopicInspector implements AutoCloseable {
                 throw SqlState.INVALID_PARAMETER_VALUE.toException("%s has no partition %d", options, partition);
             }
         });
-        return offsets;
+        Map<Integer, OffsetAndMetadata> positions = new HashMap<>();
+        readHighWatermarks(offsets.keySet()).forEach((partition, end) -> {
+            long offset = requireNonNull(offsets.get(partition.partition()));
+            if (offset > end.offset()) {
+                throw SqlState.INVALID_PARAMETER_VALUE.toException(
+                        "option start has offset %d for partition %d, which ends at offset %d",
+                        offset, partition.partition(), end.offset());
+            }
+            positions.put(partition.partition(), new OffsetAndMetadata(offset, end.leaderEpoch(), ""));
+        });
+        return positions;
     }
 
     /** Resolves {@code specification} for the first {@code partitionCount} partitions. */
     Map<Integer, Long> readOffsets(int partitionCount, OffsetSpec specification) {
-        Map<TopicPartition, OffsetSpec> request = new HashMap<>();
-        for (int partition = 0; partition < partitionCount; partition++) {
-            request.put(new TopicPartition(options.getTopic(), partition), specification);
-        }
         Map<Integer, Long> offsets = new HashMap<>();
-        waitForReply(admin.listOffsets(request, new ListOffsetsOptions(IsolationLevel.READ_COMMITTED))
-                        .all())
+        waitForReply(requestOffsets(
+                        ContiguousSet.closedOpen(0, partitionCount), specification, IsolationLevel.READ_COMMITTED))
                 .forEach((partition, reply) -> offsets.put(partition.partition(), reply.offset()));
         return offsets;
+    }
+
+    Map<TopicPartition, ListOffsetsResultInfo> readHighWatermarks(Set<Integer> partitions) {
+        return waitForReply(requestHighWatermarks(partitions));
+    }
+
+    /** Requests the ends of {@code partitions}, past any open transaction. */
+    KafkaFuture<Map<TopicPartition, ListOffsetsResultInfo>> requestHighWatermarks(Set<Integer> partitions) {
+        return requestOffsets(partitions, OffsetSpec.latest(), IsolationLevel.READ_UNCOMMITTED);
+    }
+
+    /** Returns whether a producer that the leader still knows has ended a transaction in {@code partition}. */
+    boolean hasTransactionalProducer(int partition) {
+        TopicPartition target = new TopicPartition(options.getTopic(), partition);
+        return waitForReply(admin.describeProducers(List.of(target)).partitionResult(target)).activeProducers().stream()
+                .anyMatch(producer -> producer.coordinatorEpoch().isPresent());
     }
 
     /** Returns how long compaction keeps a tombstone, which is without limit if the topic is not compacted. */
@@ -85,6 +110,13 @@ final class TopicInspector implements AutoCloseable {
     @Override
     public void close() {
         admin.close(Duration.ZERO);
+    }
+
+    private KafkaFuture<Map<TopicPartition, ListOffsetsResultInfo>> requestOffsets(
+            Set<Integer> partitions, OffsetSpec specification, IsolationLevel isolation) {
+        Map<TopicPartition, OffsetSpec> request = new HashMap<>();
+        partitions.forEach(partition -> request.put(new TopicPartition(options.getTopic(), partition), specification));
+        return admin.listOffsets(request, new ListOffsetsOptions(isolation)).all();
     }
 
     private <T> T waitForReply(Future<T> reply) {

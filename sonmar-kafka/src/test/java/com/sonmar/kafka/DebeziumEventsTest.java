@@ -87,7 +87,8 @@ class DebeziumEventsTest {
                 "UPDATE typed SET note = 'changed' WHERE id = 2",
                 "UPDATE typed SET id = 4 WHERE id = 3",
                 "DELETE FROM typed WHERE id = 1");
-        assertThat(getReasons(batch)).isEmpty();
+        // Only the snapshot's row has a NULL decimal.
+        assertThat(getReasons(batch)).singleElement().asString().contains("decimal.handling.mode=string");
         List<List<Object>> expectedRows = new ArrayList<>();
         try (Connection connection = postgres.connect();
                 ResultSet result = connection.createStatement().executeQuery("SELECT * FROM typed ORDER BY id")) {
@@ -176,15 +177,46 @@ class DebeziumEventsTest {
 
         var records = captureRecords(
                 table,
-                "converter.schemas.enable=" + hasSchemas + "\nhstore.handling.mode=" + hstoreMode,
+                "converter.schemas.enable=" + hasSchemas + "\ndecimal.handling.mode=string\nhstore.handling.mode="
+                        + hstoreMode,
                 1 + 2 * valuesByType.size(),
                 statements.toArray(String[]::new));
         DecodedBatch batch = decodeRecords(defineTable(typesByName), records);
 
         assertThat(getReasons(batch))
                 .hasSameSizeAs(valuesByType.keySet())
-                .allMatch(reason -> reason.contains("REPLICA IDENTITY FULL"));
+                .allMatch(reason -> reason.contains("omits this unchanged value; set REPLICA IDENTITY FULL"));
         assertThat(applyChanges(batch)).hasSize(1 + valuesByType.size());
+    }
+
+    @Test
+    void noNullOverwritesAnUnchangedLargeValue() throws Exception {
+        List<String> statements = new ArrayList<>();
+        Map<String, String> valuesByType = ImmutableMap.of(
+                "float8[]", "array_agg(random())",
+                "numeric[]", "array_agg(random())",
+                "smallint[]", "array_agg(random() * 30000)",
+                "timestamptz[]", "array_agg(to_timestamp(random() * 1e9))",
+                "varchar[]", "array_agg(md5(n::text))",
+                "bit varying", "string_agg(hashint4(n)::bit(32)::text, '')::varbit");
+        valuesByType.forEach((type, value) -> statements.addAll(List.of(
+                "ALTER TABLE omitted DROP details, ADD details " + type,
+                "INSERT INTO omitted (id, details) SELECT max(id) + 1, (SELECT %s FROM generate_series(1, 5000) n) FROM omitted"
+                        .formatted(value),
+                "UPDATE omitted SET paid = true WHERE id = (SELECT max(id) FROM omitted)")));
+        var records = captureRecords(
+                "omitted", REQUIRED_SETTINGS, 1 + 2 * valuesByType.size(), statements.toArray(String[]::new));
+
+        assertThat(IntStream.rangeClosed(1, valuesByType.size())
+                        .mapToObj(index -> String.join("", getReasons(decodeRecords(List.of(records.get(2 * index)))))))
+                .allMatch(reason -> reason.contains("REPLICA IDENTITY FULL"));
+    }
+
+    @Test
+    void aNegativeZeroKeepsItsSign() {
+        DecodedBatch batch =
+                decodeRecords(List.of(createRecord(null, "{\"op\": \"c\", \"after\": {\"id\": 1, \"weight\": -0.0}}")));
+        assertThat(applyChanges(batch).getFirst().get(11)).hasToString("-0.0");
     }
 
     @Test
@@ -203,6 +235,7 @@ class DebeziumEventsTest {
               | {"op": "c", "after": {"id": 1, "extra": 2}}          | "extra" does not exist
               | {"op": "d", "before": null}                          | no "before"
               | {"op": "c", "after": {"note": "x"}}                  | not-null
+              | {"op": "c", "after": {"id": 1, "total": 1e9999999999}} | out of range
               | {"id": 1}                                            | expected c, r, u or d
               | {"op": "c"                                           | invalid JSON
   """)

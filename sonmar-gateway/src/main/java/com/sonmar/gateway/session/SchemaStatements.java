@@ -96,7 +96,11 @@ record SchemaStatements(GatewaySession session) {
             case SourceCommand.Create create ->
                 sources.createSource(create.name(), create.tableName(), create.options());
             case SourceCommand.Alter alter -> sources.alterSource(alter.name(), alter.options());
-            case SourceCommand.Drop drop -> sources.dropSource(drop.name(), drop.ifExists());
+            case SourceCommand.Drop drop ->
+                sources.dropSource(
+                        drop.name(),
+                        drop.ifExists(),
+                        message -> session.sendNotice(Client.Severity.WARNING, SqlState.WARNING, message));
         });
     }
 

@@ -1,12 +1,16 @@
 package com.sonmar.gateway.system;
 
 import com.google.common.base.Joiner;
+import com.sonmar.common.security.Privilege;
 import com.sonmar.common.type.DataType;
+import com.sonmar.gateway.security.Permissions;
 import com.sonmar.kafka.SourceRunner;
 import com.sonmar.kafka.SourceRunner.TaskStatus;
 import com.sonmar.kafka.TaskProgress;
+import com.sonmar.metadata.Catalog;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -17,9 +21,7 @@ public final class KafkaMonitoring {
     private KafkaMonitoring() {}
 
     public static void registerSources(SourceRunner runner, SystemTables tables, MeterRegistry meters) {
-        tables.register(new SystemTable<>(
-                        "sonmar.kafka_tasks",
-                        context -> runner.readStatuses(context.getCut().getCatalog()))
+        tables.register(new SystemTable<>("sonmar.kafka_tasks", context -> readStatuses(runner, context))
                 .addColumn("source_name", DataType.TEXT, TaskStatus::sourceName)
                 .addColumn("table_name", DataType.TEXT, TaskStatus::tableName)
                 .addColumn("topic", DataType.TEXT, TaskStatus::topic)
@@ -42,12 +44,18 @@ public final class KafkaMonitoring {
                         DataType.BIGINT,
                         task -> task.progress().rejectedCount())
                 .addColumn("lag", DataType.BIGINT, task -> task.progress().computeTotalLag())
-                .addColumn("error", DataType.TEXT, task -> task.progress().error()));
+                .addColumn("error", DataType.TEXT, TaskStatus::getError));
         Map<String, ToLongFunction<TaskProgress>> measures = Map.of(
                 "sonmar.kafka.lag", progress -> Objects.requireNonNullElse(progress.computeTotalLag(), 0L),
                 "sonmar.kafka.rejected.records", TaskProgress::rejectedCount,
                 "sonmar.kafka.failing.tasks", progress -> progress.error() == null ? 0 : 1);
         measures.forEach((name, measure) ->
                 Gauge.builder(name, () -> runner.sumProgress(measure)).register(meters));
+    }
+
+    private static List<TaskStatus> readStatuses(SourceRunner runner, SystemContext context) {
+        Catalog catalog = context.getCut().getCatalog();
+        Permissions permissions = new Permissions(context.getUser(), catalog);
+        return runner.readStatuses(catalog, table -> permissions.hasPrivilege(table, Privilege.READ));
     }
 }

@@ -71,6 +71,8 @@ final class SimulatedGateway implements AutoCloseable {
                 archive,
                 MemoryPool.create(context.settings(), context.dataDirectory()),
                 context.settings());
+        LogWriteService writeService = new LogWriteService(
+                log, coordinator.getCutResolver(), coordinator.getQueryRunner(), context.settings());
         services = new SessionServices(
                 new Planner(),
                 new QueryAdmission(2, Ticker.systemTicker()),
@@ -78,8 +80,7 @@ final class SimulatedGateway implements AutoCloseable {
                 new QueryLog(context.settings().get(GatewaySettings.SLOW_QUERY_TIME)),
                 coordinator.getCutResolver(),
                 coordinator.getQueryRunner(),
-                new LogWriteService(
-                        log, coordinator.getCutResolver(), coordinator.getQueryRunner(), context.settings()),
+                writeService,
                 metadata.getCatalogStore(),
                 new MaintenanceClient(context.rpcClient(), metadata),
                 new StatementMetrics(context.meterRegistry()),
@@ -91,6 +92,7 @@ final class SimulatedGateway implements AutoCloseable {
                         metadata.getCatalogStore(),
                         metadata.getRegisterStore(),
                         coordinator.getCutResolver(),
+                        writeService,
                         new ClientSecrets(context.settings())),
                 Map.of());
     }

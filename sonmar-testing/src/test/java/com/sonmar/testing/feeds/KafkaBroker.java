@@ -3,6 +3,7 @@ package com.sonmar.testing.feeds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.Streams;
 import com.sonmar.common.net.PortRange;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -19,6 +20,7 @@ import java.util.Optional;
 import java.util.Properties;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -31,6 +33,7 @@ import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -49,6 +52,7 @@ final class KafkaBroker implements AutoCloseable {
 
     private final Path keyStore;
     private final PortRange ports = PortRange.reserve();
+    private final Uuid clusterId = Uuid.randomUuid();
     private final Path dataDirectory;
     private final Properties serverProperties = new Properties();
     private final Admin admin;
@@ -86,12 +90,9 @@ final class KafkaBroker implements AutoCloseable {
                         LOGIN_MODULE,
                         keyStore,
                         KEY_STORE_PASSWORD);
-        Path file = Files.writeString(directory.resolve("server.properties"), configuration);
-        StorageTool.execute(
-                new String[] {"format", "--cluster-id=" + Uuid.randomUuid(), "--config=" + file},
-                new PrintStream(OutputStream.nullOutputStream()));
         serverProperties.load(new StringReader(configuration));
-        server = startServer();
+        formatStorage(serverProperties, directory.resolve("server.properties"));
+        server = startServer(serverProperties);
         admin = Admin.create(Map.of("bootstrap.servers", getAddress()));
     }
 
@@ -151,6 +152,16 @@ final class KafkaBroker implements AutoCloseable {
     /** Closes segments of partition 0 with copies of {@code filler}, until compaction has removed all before {@code firstOffset}. */
     void compactTopic(String topic, Duration deleteRetention, ProducerRecord<String, String> filler, long firstOffset)
             throws Exception {
+        compactTopic(topic, deleteRetention, filler, record -> record.offset() < firstOffset);
+    }
+
+    /** Compacts partition 0 until the first poll has no record that {@code isObsolete} accepts. */
+    void compactTopic(
+            String topic,
+            Duration deleteRetention,
+            ProducerRecord<String, String> filler,
+            Predicate<ConsumerRecord<String, String>> isObsolete)
+            throws Exception {
         List<AlterConfigOp> changes = Stream.of(
                         new ConfigEntry("cleanup.policy", "compact"),
                         new ConfigEntry("segment.ms", "1"),
@@ -167,8 +178,8 @@ final class KafkaBroker implements AutoCloseable {
             await().atMost(Duration.ofMinutes(1)).until(() -> {
                 sendRecords(Stream.of(new ProducerRecord<>(topic, 0, filler.key(), filler.value())));
                 consumer.seekToBeginning(consumer.assignment());
-                var records = consumer.poll(Duration.ofSeconds(5)).iterator();
-                return records.hasNext() && records.next().offset() >= firstOffset;
+                var records = consumer.poll(Duration.ofSeconds(5));
+                return !records.isEmpty() && Streams.stream(records).noneMatch(isObsolete);
             });
         }
     }
@@ -183,12 +194,48 @@ final class KafkaBroker implements AutoCloseable {
                 Files.delete(file);
             }
         }
-        server = startServer();
+        server = startServer(serverProperties);
         waitForLeaders(topic, 1);
     }
 
-    private KafkaRaftServer startServer() {
-        KafkaRaftServer started = new KafkaRaftServer(KafkaConfig.fromProps(serverProperties), Time.SYSTEM);
+    /** Creates a topic whose only replica is on a second broker, which the result stops. Call it at most once. */
+    AutoCloseable startLeaderOfNewTopic(String topic) throws Exception {
+        Properties properties = new Properties();
+        properties.putAll(serverProperties);
+        properties.putAll(Map.of(
+                "process.roles",
+                "broker",
+                "node.id",
+                "2",
+                "listeners",
+                "PLAINTEXT://127.0.0.1:" + (ports.getBasePort() + 3),
+                "log.dirs",
+                dataDirectory + "-2"));
+        formatStorage(properties, dataDirectory.resolveSibling("server-2.properties"));
+        KafkaRaftServer leader = startServer(properties);
+        admin.createTopics(List.of(new NewTopic(topic, Map.of(0, List.of(2)))))
+                .all()
+                .get();
+        waitForLeaders(topic, 1);
+        return () -> {
+            leader.shutdown();
+            leader.awaitShutdown();
+            // Otherwise the controller could assign it partitions of later topics.
+            admin.unregisterBroker(2).all().get();
+        };
+    }
+
+    private void formatStorage(Properties properties, Path file) throws IOException {
+        try (var writer = Files.newBufferedWriter(file)) {
+            properties.store(writer, null);
+        }
+        StorageTool.execute(
+                new String[] {"format", "--cluster-id=" + clusterId, "--config=" + file},
+                new PrintStream(OutputStream.nullOutputStream()));
+    }
+
+    private static KafkaRaftServer startServer(Properties properties) {
+        KafkaRaftServer started = new KafkaRaftServer(KafkaConfig.fromProps(properties), Time.SYSTEM);
         started.startup();
         return started;
     }

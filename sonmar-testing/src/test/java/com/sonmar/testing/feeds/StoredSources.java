@@ -1,22 +1,66 @@
 package com.sonmar.testing.feeds;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.MoreCollectors;
 import com.sonmar.common.schema.CatalogObject.KafkaSource;
 import com.sonmar.common.settings.Settings;
+import com.sonmar.kafka.TaskProgress;
 import com.sonmar.metadata.Catalog;
 import com.sonmar.metadata.CatalogEdit;
 import com.sonmar.metadata.MetadataSettings;
+import com.sonmar.metadata.RegisterStore;
 import com.sonmar.metadata.zookeeper.ZooKeeperMetadataClient;
 import com.sonmar.rpc.NettyTransport;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 
-/** Writes the metadata of a source in format version 0. */
+/** Reads the metadata of a source, and writes it in earlier format versions. */
 final class StoredSources {
     private StoredSources() {}
+
+    /** Returns the register of a source's first task. */
+    static TaskProgress readProgress(String metadataAddress, String name) {
+        return callWithRegister(
+                metadataAddress,
+                name,
+                (registers, register) -> registers
+                        .readRegister(register, TaskProgress.class)
+                        .orElseThrow()
+                        .value());
+    }
+
+    /** Gives the one task of a paused source a pending batch 1 of format version 1, with the first offsets of partition 0. */
+    static void writePendingBatch(String metadataAddress, String name, int recordCount) {
+        Map<String, Object> progress = Map.of(
+                "formatVersion",
+                1,
+                "sequence",
+                1,
+                "offsets",
+                Map.of(0, recordCount),
+                "leaderEpochs",
+                Map.of(),
+                "pendingBatch",
+                Map.of("startOffsets", Map.of(0, 0), "recordCount", recordCount),
+                "recordCount",
+                recordCount);
+        await().atMost(Duration.ofMinutes(1))
+                .until(() -> callWithRegister(
+                        metadataAddress,
+                        name,
+                        (registers, register) -> registers.compareAndSet(
+                                register,
+                                registers
+                                        .readRegister(register, TaskProgress.class)
+                                        .orElseThrow()
+                                        .version(),
+                                progress)));
+    }
 
     /** Makes a new paused source a Debezium source with two tasks, each with a pending batch of offset 1 of its partition. */
     static void writeTwoDebeziumTasks(String metadataAddress, String name) {
@@ -24,9 +68,10 @@ final class StoredSources {
         try (NettyTransport transport = new NettyTransport(settings);
                 ZooKeeperMetadataClient metadata = ZooKeeperMetadataClient.connectTool("test", settings, transport)) {
             Catalog catalog = metadata.getCatalogStore().readLatest();
-            KafkaSource source = catalog.getKafkaSources().stream()
-                    .filter(candidate -> candidate.name().equals(name))
-                    .collect(MoreCollectors.onlyElement());
+            KafkaSource source = getSource(catalog, name);
+            Map<String, String> options = new HashMap<>(source.options());
+            options.put("format", "debezium");
+            metadata.getCatalogStore().editCatalog(_ -> List.of(CatalogEdit.forObject(source.withOptions(options))));
             for (int task = 0; task < 2; task++) {
                 Map<String, Object> batch = Map.of(
                         "startOffsets", Map.of(task, 1),
@@ -48,9 +93,23 @@ final class StoredSources {
                 assertThat(metadata.getRegisterStore().compareAndSet(source.streamName() + "-" + task, 0, progress))
                         .isTrue();
             }
-            Map<String, String> options = new HashMap<>(source.options());
-            options.put("format", "debezium");
-            metadata.getCatalogStore().editCatalog(_ -> List.of(CatalogEdit.forObject(source.withOptions(options))));
         }
+    }
+
+    private static <T> T callWithRegister(
+            String metadataAddress, String name, BiFunction<RegisterStore, String, T> action) {
+        Settings settings = new Settings(Map.of(MetadataSettings.SERVERS.key(), metadataAddress));
+        try (NettyTransport transport = new NettyTransport(settings);
+                ZooKeeperMetadataClient metadata = ZooKeeperMetadataClient.connectTool("test", settings, transport)) {
+            return action.apply(
+                    metadata.getRegisterStore(),
+                    getSource(metadata.getCatalogStore().readLatest(), name).streamName() + "-0");
+        }
+    }
+
+    private static KafkaSource getSource(Catalog catalog, String name) {
+        return catalog.getKafkaSources().stream()
+                .filter(candidate -> candidate.name().equals(name))
+                .collect(MoreCollectors.onlyElement());
     }
 }

@@ -1,0 +1,42 @@
+package com.sonmar.kafka;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.Column;
+import java.util.Set;
+
+/** Rejects a NULL that Debezium's PostgreSQL connector may have put in place of a value, if the event shows the setting that allows it. */
+final class AmbiguousNulls {
+    /** The types of {@code decimal.handling.mode=precise}. */
+    private static final Set<String> DECIMAL_TYPES =
+            Set.of("org.apache.kafka.connect.data.Decimal", "io.debezium.data.VariableScaleDecimal");
+
+    /** An array of these has one of the {@link ToastPlaceholders} if it is omitted. Among those of strings, only {@code text[]} has one. */
+    private static final Set<String> PLACEHOLDER_ELEMENT_TYPES =
+            Set.of("bytes", "int32", "int64", "io.debezium.time.Date", "io.debezium.data.Uuid");
+
+    private AmbiguousNulls() {}
+
+    static void checkNull(Column column, JsonNode schema, JsonNode event) {
+        if (!event.path("source").path("connector").asText().equals("postgresql")) {
+            return;
+        }
+        String type = getTypeName(schema);
+        if (DECIMAL_TYPES.contains(type)) {
+            throw SqlState.NULL_VALUE_NOT_ALLOWED.toException(
+                    "column \"%s\": the NULL may stand for NaN or infinity; set decimal.handling.mode=string",
+                    column.name());
+        }
+        boolean lacksPlaceholder = type.equals("io.debezium.data.Bits")
+                || (type.equals("array") && !PLACEHOLDER_ELEMENT_TYPES.contains(getTypeName(schema.path("items"))));
+        if (lacksPlaceholder && event.path("op").asText().equals("u") && !event.hasNonNull("before")) {
+            throw SqlState.NULL_VALUE_NOT_ALLOWED.toException(
+                    "column \"%s\": the NULL may stand for an unchanged value; set REPLICA IDENTITY FULL on the source table",
+                    column.name());
+        }
+    }
+
+    private static String getTypeName(JsonNode schema) {
+        return schema.path(schema.has("name") ? "name" : "type").asText();
+    }
+}

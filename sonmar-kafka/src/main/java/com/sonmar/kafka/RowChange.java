@@ -1,0 +1,103 @@
+package com.sonmar.kafka;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.record.TimestampType;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What orders a record of a Debezium topic among the changes of its key. Its size does not depend on the record's.
+ *
+ * @param keyHash null if the record is malformed or changes no row
+ * @param hasCreateTime whether {@code timestamp} is the producer's, and not the broker's
+ * @param commitMillis the database's time of the change; -1 if the event has none
+ * @param emitNanos Debezium's time of the event; -1 if the event has none
+ */
+record RowChange(
+        int partition,
+        long offset,
+        @Nullable HashCode keyHash,
+        Kind kind,
+        long timestamp,
+        boolean hasCreateTime,
+        @Nullable SourcePosition position,
+        long commitMillis,
+        long emitNanos) {
+    private static final Set<String> ROW_OPERATIONS = Set.of("c", "r", "u", "d");
+
+    enum Kind {
+        SNAPSHOT_READ,
+        UPSERT,
+        DELETE,
+        TOMBSTONE
+    }
+
+    static RowChange create(ConsumerRecord<byte[], byte[]> record, Optional<List<JsonNode>> key, JsonNode event) {
+        Kind kind = switch (event.path("op").asText()) {
+            case "r" -> Kind.SNAPSHOT_READ;
+            case "d" -> Kind.DELETE;
+            default -> record.value() == null ? Kind.TOMBSTONE : Kind.UPSERT;
+        };
+        boolean changesRow = record.value() == null
+                || ROW_OPERATIONS.contains(event.path("op").asText());
+        return new RowChange(
+                record.partition(),
+                record.offset(),
+                key.filter(_ -> changesRow)
+                        .map(values -> Hashing.murmur3_128().hashUnencodedChars(values.toString()))
+                        .orElse(null),
+                kind,
+                record.timestamp(),
+                record.timestampType() == TimestampType.CREATE_TIME,
+                SourcePosition.parsePosition(event.path("source")),
+                getTime(event.path("source").path("ts_ms")),
+                getTime(event.path("ts_ns")));
+    }
+
+    /** Returns -1, 0 or 1; 0 also if a timestamp is a broker's, which does not give the order of sending. */
+    int compareTimestamp(RowChange other) {
+        return hasCreateTime && other.hasCreateTime ? Long.compare(timestamp, other.timestamp) : 0;
+    }
+
+    /** Orders two events of one key as their database did. Returns -1 or 1, or 0 if they do not tell. */
+    int compareEvent(RowChange other) {
+        int sendOrder =
+                compareTimestamp(other) != 0 ? compareTimestamp(other) : compareTimes(emitNanos, other.emitNanos);
+        int positionOrder = position == null || other.position == null ? 0 : position.comparePosition(other.position);
+        if (positionOrder == 0) {
+            return sendOrder;
+        }
+        return sendOrder == -positionOrder && isPositionDoubtful(other, positionOrder) ? 0 : positionOrder;
+    }
+
+    /** Returns whether this event is older than {@code previous}, which has a lower offset in the same partition. */
+    boolean isOlderThanPrevious(RowChange previous) {
+        return position != null
+                && previous.position != null
+                && position.isCertainlyBefore(previous.position)
+                && !isPositionDoubtful(previous, -1);
+    }
+
+    /**
+     * A database that was replaced starts at lower positions, and a transaction can commit after a snapshot that has a higher position
+     * than its changes.
+     */
+    private boolean isPositionDoubtful(RowChange other, int positionOrder) {
+        return kind == Kind.SNAPSHOT_READ
+                || other.kind == Kind.SNAPSHOT_READ
+                || compareTimes(commitMillis, other.commitMillis) == -positionOrder;
+    }
+
+    private static int compareTimes(long left, long right) {
+        return left < 0 || right < 0 ? 0 : Long.compare(left, right);
+    }
+
+    private static long getTime(JsonNode value) {
+        return value.isIntegralNumber() ? value.longValue() : -1;
+    }
+}

@@ -1,0 +1,48 @@
+package com.sonmar.kafka;
+
+import com.sonmar.common.schema.TableDefinition;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.IsolationLevel;
+import org.jspecify.annotations.Nullable;
+
+/** A task's connections to Kafka, which last until it stops or fails. */
+record TaskReaders(
+        SourceOptions options,
+        TopicInspector inspector,
+        PartitionReader partitions,
+        RangeReader ranges,
+        CompactionGuard guard,
+        LateChangeFilter filter) {
+    static void runWithReaders(
+            TaskId task,
+            ClientFactory clients,
+            int maxBatchBytes,
+            @Nullable Long unreadSinceMillis,
+            Consumer<TaskReaders> action) {
+        try (TopicInspector inspector = new TopicInspector(clients);
+                PartitionReader partitions = new PartitionReader(task, inspector, clients, maxBatchBytes);
+                RangeReader ranges = new RangeReader(clients, IsolationLevel.READ_COMMITTED, partitions::checkTopic)) {
+            CompactionGuard guard = new CompactionGuard(
+                    clients.getOptions(),
+                    inspector,
+                    () -> new RangeReader(clients, IsolationLevel.READ_UNCOMMITTED, partitions::checkTopic),
+                    unreadSinceMillis);
+            action.accept(new TaskReaders(
+                    clients.getOptions(),
+                    inspector,
+                    partitions,
+                    ranges,
+                    guard,
+                    new LateChangeFilter(inspector, ranges, guard::isCompacted)));
+        }
+    }
+
+    /** Returns the records of a batch that are to be applied. */
+    List<ConsumerRecord<byte[], byte[]>> filterRecords(
+            List<ConsumerRecord<byte[], byte[]>> records, Map<Integer, Long> startOffsets, TableDefinition table) {
+        return options.isDebezium() ? filter.filterRecords(records, startOffsets, table) : records;
+    }
+}

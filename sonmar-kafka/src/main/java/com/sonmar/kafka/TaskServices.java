@@ -1,0 +1,23 @@
+package com.sonmar.kafka;
+
+import com.sonmar.coordinator.CutResolver;
+import com.sonmar.coordinator.PinnedCut;
+import com.sonmar.ingest.LogWriteService;
+import com.sonmar.metadata.Catalog;
+import com.sonmar.metadata.CatalogStore;
+import com.sonmar.metadata.RegisterStore;
+
+/** What the tasks on one gateway share. */
+record TaskServices(
+        CatalogStore catalogs,
+        RegisterStore registers,
+        CutResolver cuts,
+        LogWriteService writer,
+        ClientSecrets secrets) {
+    /** Returns a version with all DDL that was acknowledged before the call. */
+    Catalog readFreshCatalog() {
+        try (PinnedCut cut = cuts.resolveFreshCut()) {
+            return cut.getCatalog();
+        }
+    }
+}

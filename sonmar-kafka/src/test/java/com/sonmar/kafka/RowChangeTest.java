@@ -1,0 +1,41 @@
+package com.sonmar.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.util.Optional;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class RowChangeTest {
+    /** The first event was sent before the second. {@code expectedOrder} is -1 if it is also the earlier one. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            u | {}                                        | {}                                          | -1
+            u | {"lsn": 10}                               | {"lsn": 9}                                  | 1
+            u | {"lsn": 10, "ts_ms": 2}                   | {"lsn": 9, "ts_ms": 1}                      | 1
+            u | {"lsn": 10, "ts_ms": 1}                   | {"lsn": 9, "ts_ms": 2}                      | 0
+            r | {"lsn": 10}                               | {"lsn": 9}                                  | 0
+            u | {"lsn": 9, "sequence": "[\\"7\\",\\"9\\"]"} | {"lsn": 10, "sequence": "[\\"6\\",\\"10\\"]"} | 1
+            u | {"lsn": 10, "sequence": "[null,\\"10\\"]"}  | {"lsn": 9, "sequence": "[\\"6\\",\\"9\\"]"}   | 1
+            u | {"file": "bin.000010", "pos": 4}          | {"file": "bin.000009", "pos": 900}          | 1
+            """)
+    void positionsOrderEventsUnlessTheTimesContradictThem(
+            String firstOperation, String firstSource, String secondSource, int expectedOrder) throws IOException {
+        RowChange first = createChange(firstOperation, firstSource, 1);
+        RowChange second = createChange("u", secondSource, 2);
+
+        assertThat(first.compareEvent(second)).isEqualTo(expectedOrder);
+        assertThat(second.compareEvent(first)).isEqualTo(-expectedOrder);
+    }
+
+    private static RowChange createChange(String operation, String source, int emitNanos) throws IOException {
+        String event = "{\"op\": \"%s\", \"source\": %s, \"ts_ns\": %d}".formatted(operation, source, emitNanos);
+        return RowChange.create(
+                new ConsumerRecord<>("changes", 0, 0, null, new byte[0]),
+                Optional.empty(),
+                new ObjectMapper().readTree(event));
+    }
+}

@@ -1,0 +1,212 @@
+package com.sonmar.testing.feeds;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sonmar.testing.TestCluster;
+import java.nio.charset.StandardCharsets;
+import java.sql.DriverManager;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.internals.BuiltInPartitioner;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A Debezium source applies a key's changes in their database's order, and stops if the topic does not show them all or their order. */
+class DebeziumOrderTest extends KafkaFixture {
+    private static final long START_MILLIS = System.currentTimeMillis() - 60_000;
+
+    /** Two keys that Kafka's default partitioner puts in partition 0 of 2. */
+    private static final List<Integer> PARTITION_0_IDS = IntStream.range(0, 100)
+            .filter(id -> BuiltInPartitioner.partitionForKey(formatKey(id).getBytes(StandardCharsets.UTF_8), 2) == 0)
+            .boxed()
+            .limit(2)
+            .toList();
+
+    /** The later changes are too many to be in memory, and have earlier timestamps. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void positionsOrderTheChangesOfAKeyThatMoved(boolean isBacklog) throws Exception {
+        String name = "stepped_" + isBacklog;
+        int keyCount = 6000;
+        createTableAndTopic(name, 2);
+        broker.sendRecords(IntStream.range(0, keyCount)
+                .mapToObj(id -> createEvent(name, 1, 0, id % 2 == 0 ? "u" : "d", id, keyCount + id)));
+        if (!isBacklog) {
+            createDebeziumSource(name, "");
+            waitForRecords(name, keyCount);
+        }
+        broker.sendRecords(IntStream.range(0, keyCount).mapToObj(id -> createEvent(name, 0, 2000, "c", id, id)));
+        if (isBacklog) {
+            createDebeziumSource(name, "");
+        }
+
+        waitForRecords(name, 2L * keyCount);
+        assertThat(queryText("SELECT count(*), min(lsn) FROM " + name)).isEqualTo("3000 6000");
+    }
+
+    @Test
+    void anOlderEventInTheSamePartitionIsSkipped() throws Exception {
+        createTableAndTopic("resent", 1);
+        broker.sendRecords(Stream.of(createEvent("resent", 0, 0, "c", 1, 3), createEvent("resent", 0, 0, "d", 2, 4)));
+        createDebeziumSource("resent", "");
+        waitForRecords("resent", 2);
+        broker.sendRecords(
+                Stream.concat(Stream.of(createEvent("resent", 0, 1, "c", 2, 1)), createDeletion("resent", 1)));
+
+        waitForRecords("resent", 5);
+        assertThat(queryText("SELECT * FROM resent")).isEqualTo("1 3");
+    }
+
+    /** As with PartitionRouting, the events and the tombstone go to different partitions. */
+    @Test
+    void aTombstoneDoesNotDeleteTheRowThatFollowsItsDeleteEvent() throws Exception {
+        createTableAndTopic("routed", 2);
+        broker.sendRecords(IntStream.range(0, 20)
+                .boxed()
+                .flatMap(id -> Stream.of(
+                        createEvent("routed", id % 2, 0, "d", id, 2 * id),
+                        new ProducerRecord<>("routed", 1 - id % 2, START_MILLIS, formatKey(id), (String) null),
+                        createEvent("routed", id % 2, 0, "c", id, 2 * id + 1))));
+        createDebeziumSource("routed", "");
+
+        waitForRecords("routed", 60);
+        assertThat(queryText("SELECT count(*) FROM routed")).isEqualTo("20");
+    }
+
+    @Test
+    void changesOfUnknownOrderStopTheSource() throws Exception {
+        createTableAndTopic("undecided", 2);
+        broker.sendRecords(IntStream.range(0, 2)
+                .mapToObj(partition -> new ProducerRecord<>(
+                        "undecided",
+                        partition,
+                        START_MILLIS,
+                        formatKey(4711),
+                        "{\"op\": \"u\", \"after\": {\"id\": 4711, \"lsn\": " + partition + "}}")));
+        createDebeziumSource("undecided", "");
+
+        assertThat(waitForErrorOrEnd("undecided")).contains("order", "4711");
+        cluster.execute("CREATE USER outsider");
+        try (var connection = DriverManager.getConnection(
+                cluster.getProcesses().getNode("gateway-1").getJdbcUrl().replace("user=sonmar", "user=outsider"))) {
+            assertThat(TestCluster.queryRows(
+                                    connection, "SELECT error FROM sonmar.kafka_tasks WHERE source_name = 'undecided'")
+                            .toString())
+                    .contains("privilege")
+                    .doesNotContain("4711");
+        }
+    }
+
+    @Test
+    void aSourceAtOldOffsetsStopsAtAnExpiredTombstone() throws Exception {
+        createTableAndTopic("moved", 1);
+        broker.sendRecords(Stream.concat(Stream.of(createEvent("moved", 0, 0, "c", 1, 1)), createDeletion("moved", 1)));
+        // Only a retention that is shorter than the age of the offset and longer than the source's start shows the
+        // difference.
+        broker.compactTopic("moved", Duration.ofMillis(1), createEvent("moved", 0, 0, "u", 2, 3), 3);
+        broker.compactTopic("moved", Duration.ofSeconds(50), createEvent("moved", 0, 0, "u", 2, 3), 3);
+        createDebeziumSource("moved", ", start = '0:1'");
+
+        assertThat(waitForErrorOrEnd("moved")).contains("delete.retention.ms");
+    }
+
+    @Test
+    void transactionMarkersAndAbortedRecordsAreNoLostDeletes() throws Exception {
+        broker.getAdmin()
+                .createTopics(List.of(new NewTopic("marked", 1, (short) 1)
+                        .configs(Map.of("cleanup.policy", "compact", "delete.retention.ms", "1"))))
+                .all()
+                .get();
+        cluster.execute("CREATE TABLE marked (id bigint PRIMARY KEY, lsn bigint)");
+        broker.sendRecords(Stream.of(createEvent("marked", 0, 0, "c", 0, 0)));
+        createDebeziumSource("marked", ", start = 'latest', paused = true");
+        try (var producer = broker.createProducer(Map.of("transactional.id", "marked"))) {
+            producer.initTransactions();
+            for (int id = 1; id <= 3; id++) {
+                producer.beginTransaction();
+                producer.send(createEvent("marked", 0, 0, "c", id, id)).get();
+                if (id == 2) {
+                    producer.abortTransaction();
+                } else {
+                    producer.commitTransaction();
+                }
+            }
+        }
+        cluster.execute("ALTER KAFKA SOURCE marked SET (paused = false)");
+
+        waitForRecords("marked", 2);
+        assertThat(queryText("SELECT id FROM marked ORDER BY id")).isEqualTo("1; 3");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"former_partition", "former_schema"})
+    void aRecordThatOutlivedItsTombstoneStopsANewSource(String name) throws Exception {
+        int id = PARTITION_0_IDS.getFirst();
+        var create = createEvent(name, 1, 0, "c", id, 1);
+        boolean hasMoved = name.equals("former_partition");
+        createTableAndTopic(name, hasMoved ? 2 : 1);
+        String formerKey = "{\"schema\": {\"type\": \"struct\"}, \"payload\": " + formatKey(id) + "}";
+        broker.sendRecords(Stream.concat(
+                Stream.of(hasMoved ? create : new ProducerRecord<>(name, 0, START_MILLIS, formerKey, create.value())),
+                createDeletion(name, id)));
+        broker.compactTopic(
+                name,
+                Duration.ofMillis(1),
+                createEvent(name, 0, 0, "u", PARTITION_0_IDS.getLast(), 3),
+                record -> record.key().equals(formatKey(id)));
+        createDebeziumSource(name, "");
+
+        assertThat(waitForErrorOrEnd(name)).contains("former partition or key schema");
+        assertThat(queryText("SELECT count(*) FROM " + name)).isEqualTo("0");
+    }
+
+    @Test
+    void aCompactedTopicLoadsIfEveryKeyThatMovedHasALaterRecord() throws Exception {
+        int id = PARTITION_0_IDS.getFirst();
+        createTableAndTopic("renewed", 2);
+        broker.sendRecords(
+                Stream.of(createEvent("renewed", 1, 0, "c", id, 1), createEvent("renewed", 0, 1, "u", id, 2)));
+        broker.compactTopic("renewed", Duration.ofSeconds(50), createEvent("renewed", 0, 0, "u", id, 3), 1);
+        createDebeziumSource("renewed", "");
+
+        waitUntilTrue("SELECT max(lsn) = 3 FROM renewed");
+    }
+
+    private static String waitForErrorOrEnd(String source) throws Exception {
+        String task = " FROM sonmar.kafka_tasks WHERE source_name = '" + source + "'";
+        waitUntilTrue("SELECT error LIKE '%; %create the source%' OR (lag = 0 AND record_count > 0)" + task);
+        return queryText("SELECT error" + task);
+    }
+
+    private static void createTableAndTopic(String name, int partitionCount) throws Exception {
+        broker.createTopic(name, partitionCount);
+        cluster.execute("CREATE TABLE " + name + " (id bigint PRIMARY KEY, lsn bigint)");
+    }
+
+    private static void createDebeziumSource(String name, String extraOptions) throws Exception {
+        createSource(name, ", format = 'debezium'" + extraOptions);
+    }
+
+    private static Stream<ProducerRecord<String, String>> createDeletion(String topic, int id) {
+        return Stream.of(
+                createEvent(topic, 0, 1, "d", id, 2),
+                new ProducerRecord<>(topic, 0, START_MILLIS + 1, formatKey(id), (String) null));
+    }
+
+    private static ProducerRecord<String, String> createEvent(
+            String topic, int partition, int millis, String operation, int id, int lsn) {
+        String event = "{\"op\": \"%s\", \"%s\": {\"id\": %d, \"lsn\": %d}, \"source\": {\"lsn\": %4$d}}"
+                .formatted(operation, operation.equals("d") ? "before" : "after", id, lsn);
+        return new ProducerRecord<>(topic, partition, START_MILLIS + millis, formatKey(id), event);
+    }
+
+    private static String formatKey(int id) {
+        return "{\"id\": " + id + "}";
+    }
+}

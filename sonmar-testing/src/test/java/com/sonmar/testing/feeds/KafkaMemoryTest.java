@@ -1,0 +1,87 @@
+package com.sonmar.testing.feeds;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.Test;
+
+/** Records that are small in Kafka and large once they are decompressed or decoded fit in a gateway's heap. */
+class KafkaMemoryTest extends KafkaFixture {
+    /** The note is not a column, so only the gateways hold it. */
+    @Test
+    void aBacklogOfLargeCompressibleRecordsLoads() throws Exception {
+        broker.createTopic("notes", 1);
+        String note = "retrying; ".repeat(400_000);
+        try (var producer = broker.createProducer(Map.of("max.request.size", 8 << 20))) {
+            for (int id = 0; id < 300; id++) {
+                producer.send(new ProducerRecord<>("notes", "{\"id\": %d, \"note\": \"%s\"}".formatted(id, note)))
+                        .get();
+            }
+        }
+        cluster.execute("CREATE TABLE notes (id bigint)");
+        createSource("notes", ", unknown_fields = 'ignore'");
+
+        waitForRecords("notes", 300);
+        assertThat(queryText("SELECT count(*), count(DISTINCT id) FROM notes")).isEqualTo("300 300");
+    }
+
+    /** Almost all records lack the required ID, so only the gateways hold their rows. */
+    @Test
+    void aBacklogLoadsIntoAWideTable() throws Exception {
+        broker.createTopic("wide", 1);
+        broker.sendRecords(IntStream.range(0, 33_000)
+                .mapToObj(id -> new ProducerRecord<>(
+                        "wide", "{\"id\": %d, \"part\": %s}".formatted(id, id % 100 == 0 ? "1" : "\"\""))));
+        createWideTable("wide", 1600);
+        createSource("wide", "");
+
+        waitForRecords("wide", 33_000);
+        assertThat(queryText("SELECT count(*), count(DISTINCT id) FROM wide")).isEqualTo("330 330");
+    }
+
+    @Test
+    void valuesThatExpandAreLoadedInSeveralBatches() throws Exception {
+        broker.createTopic("expanded", 1);
+        broker.sendRecords(IntStream.range(0, 200)
+                .mapToObj(id -> new ProducerRecord<>(
+                        "expanded", "{\"id\": %d, \"details\": [%1$de100000]}".formatted(id + 1))));
+        cluster.execute("CREATE TABLE expanded (id bigint, details jsonb)");
+        createSource("expanded", "");
+
+        waitForRecords("expanded", 200);
+        assertThat(queryText("SELECT count(*), count(DISTINCT id) FROM expanded"))
+                .isEqualTo("200 200");
+    }
+
+    /** The shard of part 0 has batch 1, and that of part 1 lacks it. */
+    @Test
+    void anOversizedBatchOfFormatVersion1IsCompletedInSlices() throws Exception {
+        broker.createTopic("sliced", 1);
+        createWideTable("sliced", 400);
+        broker.sendValues("sliced", 0, "{\"id\": 0, \"part\": 0}");
+        createSource("sliced", "");
+        waitForRecords("sliced", 1);
+        cluster.execute("ALTER KAFKA SOURCE sliced SET (paused = true)");
+        broker.sendRecords(IntStream.range(1, 5000)
+                .mapToObj(id ->
+                        new ProducerRecord<>("sliced", id == 7 ? "invalid" : "{\"id\": " + id + ", \"part\": 1}")));
+        for (int attempt = 0; attempt < 2; attempt++) {
+            StoredSources.writePendingBatch(queryText("SHOW sonmar.metadata_address"), "sliced", 5000);
+            cluster.execute("ALTER KAFKA SOURCE sliced SET (paused = true)");
+
+            assertThat(queryText("SELECT count(*), count(DISTINCT id) FROM sliced"))
+                    .isEqualTo("4999 4999");
+            assertThat(queryText("SELECT kafka_offset FROM sliced_errors")).isEqualTo("7");
+        }
+    }
+
+    private static void createWideTable(String name, int columnCount) throws Exception {
+        cluster.execute(IntStream.range(2, columnCount)
+                .mapToObj(index -> "metric_" + index + " bigint")
+                .collect(Collectors.joining(
+                        ", ", "CREATE TABLE " + name + " (id bigint, part integer, ", ") WITH (bucket_key = 'part')")));
+    }
+}
