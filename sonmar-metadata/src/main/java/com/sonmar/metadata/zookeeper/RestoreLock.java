@@ -3,6 +3,7 @@ package com.sonmar.metadata.zookeeper;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.metadata.Member;
 import com.sonmar.metadata.Role;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.zookeeper.KeeperException;
@@ -14,11 +15,15 @@ import org.apache.zookeeper.ZooKeeper;
  * them. {@link Znodes#JOINED} has no child while {@link Znodes#RESTORE_LOCK} exists. Both end with their sessions.
  */
 final class RestoreLock {
+    private static final Duration EXPIRY_MARGIN = Duration.ofSeconds(2);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+
     private RestoreLock() {}
 
     /** Makes starting nodes wait for this session's restore, or throws SQLSTATE 55000 if a node has joined. */
     static void acquire(ZooKeeper zooKeeper) throws KeeperException, InterruptedException {
         createParent(zooKeeper);
+        waitForKilledNodes(zooKeeper);
         List<Op> operations = new ArrayList<>(List.of(
                 Op.delete(Znodes.JOINED, Znodes.ANY_VERSION), Znodes.createPersistent(Znodes.JOINED, Znodes.NO_DATA)));
         operations.addAll(ZooKeeperSession.claimEphemeral(zooKeeper, Znodes.RESTORE_LOCK, Znodes.NO_DATA));
@@ -64,6 +69,16 @@ final class RestoreLock {
                 zooKeeper, Znodes.getPath(Znodes.JOINED, self.incarnation()), Znodes.encode(self)));
         zooKeeper.multi(operations);
         return true;
+    }
+
+    /** A node that the operator has just killed stays joined until its session expires. */
+    private static void waitForKilledNodes(ZooKeeper zooKeeper) throws KeeperException, InterruptedException {
+        Duration timeout = Duration.ofMillis(zooKeeper.getSessionTimeout()).plus(EXPIRY_MARGIN);
+        long startNanos = System.nanoTime();
+        while (!zooKeeper.getChildren(Znodes.JOINED, false).isEmpty()
+                && System.nanoTime() - startNanos < timeout.toNanos()) {
+            Thread.sleep(POLL_INTERVAL);
+        }
     }
 
     private static void createParent(ZooKeeper zooKeeper) throws KeeperException, InterruptedException {

@@ -10,6 +10,7 @@ import com.sonmar.metadata.ClusterInfo;
 import com.sonmar.rpc.NettyTransport;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -47,6 +48,21 @@ class RestoreExclusionTest extends SingleServerTest {
 
         node.close();
         restoreCatalog(restore);
+    }
+
+    @Test
+    void restoreWaitsForTheSessionOfAKilledNode() {
+        ZooKeeperMetadataClient node = ensemble.connect("node");
+        node.joinCluster();
+        ZooKeeperMetadataClient restore =
+                ensemble.connect(TestEnsemble.createMember("restore"), Map.of("metadata.session-timeout", "100s"));
+
+        CompletableFuture<Void> result =
+                CompletableFuture.runAsync(() -> restoreCatalog(restore), Thread::startVirtualThread);
+        assertThatThrownBy(() -> result.get(1, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+        node.close();
+
+        assertThat(result).succeedsWithin(TIMEOUT);
     }
 
     @Test
