@@ -38,11 +38,13 @@ class StoredClusterTest {
         try (StoredCluster cluster = StoredCluster.start(directory, "1h");
                 SqlClient client = cluster.openClient("sonmar");
                 SqlClient analyst = cluster.openClient("analyst")) {
-            retryStoredWrites(client);
             if (version == 2) {
+                // A retry must have the time zone of its first attempt.
+                client.execute("SET TimeZone = 'UTC'");
                 assertThat(client.queryValue("SELECT /*+ cut('%s') */ random()".formatted(VERSION_2_TOKEN)))
                         .isEqualTo(VERSION_2_RANDOM_VALUE);
             }
+            retryStoredWrites(client);
             assertContent(client, "870 870");
             assertThat(client.queryValue("SELECT obj_description('orders'::regclass)"))
                     .isEqualTo("One row for each order");
