@@ -5,4 +5,4 @@
 - **Cause:** That of [the late append](bug-kafka-dropped-source-writes-after-truncate.md). The new source has another stream name, so nothing deduplicated the batch.
 - **Fix:** The same.
 - **Cost:** None further.
-- **Test:** `KafkaFencingTest.aBatchThatDropCannotCompleteIsNotAppendedLater`.
+- **Test:** `StreamFenceTest`. `KafkaFencingTest.aBatchThatDropCannotCompleteIsNotAppendedLater` runs the race on a cluster, but does not always hit it.

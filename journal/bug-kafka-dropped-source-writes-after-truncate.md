@@ -6,4 +6,4 @@
 - **Fix:** Each part is sent only with a catalog version that has its source. `DROP` returns after its barrier, so the shards refuse every older version. Before that, `DROP` pauses the source and completes its batches.
 - **Rejected:** Comparing the table's `truncateVersion` misses a late batch without a `TRUNCATE`. Waiting for the task's gateway never ends if it hangs.
 - **Cost:** `DROP` makes two catalog versions, and may read one batch for each task from Kafka.
-- **Test:** `KafkaFencingTest.aBatchThatDropCannotCompleteIsNotAppendedLater`.
+- **Test:** `StreamFenceTest`. `KafkaFencingTest.aBatchThatDropCannotCompleteIsNotAppendedLater` runs the race on a cluster, but does not always hit it.

@@ -17,6 +17,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,11 +38,14 @@ public final class Jsonb {
             .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
             .build();
 
+    /** Numbers are stored without an exponent, so the 8 characters of 1e131071 become 131,072 digits. */
+    private static final long MAX_EXPANDED_DIGIT_COUNT = 16 << 20;
+
     private Jsonb() {}
 
     public static Object parse(String text) {
         try (JsonParser parser = FACTORY.createParser(text)) {
-            Object tree = readValue(parser, parser.nextToken());
+            Object tree = readValue(parser, parser.nextToken(), new AtomicLong());
             if (parser.nextToken() != null) {
                 throw new IOException("more than one JSON value");
             }
@@ -96,28 +100,41 @@ public final class Jsonb {
         };
     }
 
-    private static Object readValue(JsonParser parser, @Nullable JsonToken token) throws IOException {
+    private static Object readValue(JsonParser parser, @Nullable JsonToken token, AtomicLong expandedDigitCount)
+            throws IOException {
         return switch (token) {
             case START_OBJECT -> {
                 Map<String, Object> members = createObject();
                 while (parser.nextToken() == JsonToken.FIELD_NAME) {
-                    members.put(checkString(parser.currentName()), readValue(parser, parser.nextToken()));
+                    members.put(
+                            checkString(parser.currentName()),
+                            readValue(parser, parser.nextToken(), expandedDigitCount));
                 }
                 yield members;
             }
             case START_ARRAY -> {
                 List<Object> elements = new ArrayList<>();
                 while (parser.nextToken() != JsonToken.END_ARRAY) {
-                    elements.add(readValue(parser, parser.currentToken()));
+                    elements.add(readValue(parser, parser.currentToken(), expandedDigitCount));
                 }
                 yield elements;
             }
             case VALUE_STRING -> checkString(parser.getText());
-            case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> Numerics.parse(parser.getText());
+            case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> parseNumber(parser.getText(), expandedDigitCount);
             case VALUE_TRUE, VALUE_FALSE -> token == JsonToken.VALUE_TRUE;
             case VALUE_NULL -> NULL;
             case null, default -> throw new IOException("unexpected token " + token);
         };
+    }
+
+    private static BigDecimal parseNumber(String text, AtomicLong expandedDigitCount) {
+        BigDecimal number = Numerics.parse(text);
+        int addedCount = Math.max(number.precision(), number.scale()) - text.length();
+        if (addedCount > 0 && expandedDigitCount.addAndGet(addedCount) > MAX_EXPANDED_DIGIT_COUNT) {
+            throw SqlState.PROGRAM_LIMIT_EXCEEDED.toException(
+                    "jsonb value exceeds a limit: its exponents add more than %d digits", MAX_EXPANDED_DIGIT_COUNT);
+        }
+        return number;
     }
 
     private static String checkString(String text) throws IOException {

@@ -22,6 +22,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +52,7 @@ final class RowAssembler {
     private boolean rowHasOperation;
     private int rowCount;
     private long byteCount;
+    private long jsonbByteCount;
     private long rowNumber = 1;
 
     /** Reads one row into the assembler. */
@@ -200,14 +202,17 @@ final class RowAssembler {
         VectorBuilder[] usedBuilders = new VectorBuilder[types.length - convertedColumns.size()];
         for (int column = 0, usedCount = 0; column < types.length; column++) {
             if (!convertedColumns.containsKey(column)) {
-                builders[column] = VectorBuilder.createWithDictionary(types[column], capacity);
+                builders[column] = createBuilder(types[column], capacity);
                 usedBuilders[usedCount++] = builders[column];
             }
         }
         deletes = null;
         rowCount = 0;
         byteCount = 0;
-        while (rowCount < Batch.TARGET_ROW_COUNT && byteCount < MAX_BATCH_BYTES && source.readRow()) {
+        jsonbByteCount = 0;
+        while (rowCount < Batch.TARGET_ROW_COUNT
+                && Math.max(byteCount, jsonbByteCount) < MAX_BATCH_BYTES
+                && source.readRow()) {
             for (VectorBuilder builder : usedBuilders) {
                 if (builder.size() == rowCount) {
                     builder.appendNull();
@@ -242,6 +247,21 @@ final class RowAssembler {
 
     SonmarException toRowError(SqlState state, String reason) {
         return state.toException("row %d: %s", rowNumber, reason);
+    }
+
+    /** A jsonb value can be far longer than its input, so its stored bytes are counted whenever its builder grows. */
+    private VectorBuilder createBuilder(DataType type, int capacity) {
+        if (type.kind() != TypeKind.JSONB) {
+            return VectorBuilder.createWithDictionary(type, capacity);
+        }
+        AtomicLong countedBytes = new AtomicLong();
+        return VectorBuilder.createChecked(type, capacity, size -> {
+            jsonbByteCount += size - countedBytes.getAndSet(size);
+            if (jsonbByteCount > 2L * InputRows.MAX_ROW_BYTES) {
+                throw SqlState.PROGRAM_LIMIT_EXCEEDED.toException(
+                        "the row is longer than %d bytes", InputRows.MAX_ROW_BYTES);
+            }
+        });
     }
 
     private void setOperation(byte[] data, int start, int end) {

@@ -5,7 +5,9 @@ import static com.sonmar.ingest.format.ReaderFixture.readRows;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sonmar.common.error.SqlState;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import org.junit.jupiter.api.Test;
 
 class JsonLinesReaderTest {
@@ -23,6 +25,17 @@ class JsonLinesReaderTest {
                         "id=7 amount=9007199254740993.01 at=2024-05-01 08:00:00.000001+00",
                         "name=é\n amount=0.10 details={\"a\": \"x\", \"b\": [1.10, null]}",
                         "delete id=1 details=5");
+    }
+
+    @Test
+    void boundsJsonbValuesThatExpand() throws IOException {
+        byte[] input = "{\"details\": [1e-16000]}\n".repeat(1000).getBytes(StandardCharsets.UTF_8);
+        try (RowReader reader =
+                RowReader.open(JSON, new ByteArrayInputStream(input), ReaderFixture.TABLE, "UTC", _ -> {})) {
+            assertThat(reader.readNext().rows().rowCount()).isBetween(100, 300);
+        }
+        assertRefused(JSON, "{\"details\": [" + "1e-16000,".repeat(2000) + "1]}", SqlState.PROGRAM_LIMIT_EXCEEDED)
+                .hasMessageContaining("exponents");
     }
 
     @Test

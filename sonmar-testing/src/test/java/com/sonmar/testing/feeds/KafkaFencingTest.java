@@ -3,9 +3,13 @@ package com.sonmar.testing.feeds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.sonmar.common.concurrent.Futures;
 import com.sonmar.testing.SqlClient;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.AfterEach;
@@ -27,15 +31,23 @@ class KafkaFencingTest extends KafkaFixture {
     @Test
     void offsetsAreFinalWhenAPauseReturns() throws Exception {
         createBusySource("moved");
-        for (int round = 0; round < 5; round++) {
-            sendRound("moved");
-            cluster.execute("ALTER KAFKA SOURCE moved SET (paused = true)");
-            String offsets =
-                    queryText("SELECT string_agg(offsets, ',') FROM sonmar.kafka_tasks WHERE source_name = 'moved'");
-            assertBatchesAreComplete("moved");
-            cluster.execute("DROP KAFKA SOURCE moved");
-            createSource("moved", ", start = '" + offsets + "'");
+        AtomicBoolean isStopped = new AtomicBoolean();
+        CompletableFuture<Void> sender =
+                CompletableFuture.runAsync(() -> sendContinuously("moved", isStopped), Thread::startVirtualThread);
+        try {
+            for (int round = 0; round < 3; round++) {
+                waitUntilTrue("SELECT min(record_count) > 0 FROM sonmar.kafka_tasks WHERE source_name = 'moved'");
+                cluster.execute("ALTER KAFKA SOURCE moved SET (paused = true)");
+                String offsets = queryText(
+                        "SELECT string_agg(offsets, ',') FROM sonmar.kafka_tasks WHERE source_name = 'moved'");
+                assertBatchesAreComplete("moved");
+                cluster.execute("DROP KAFKA SOURCE moved");
+                createSource("moved", ", start = '" + offsets + "'");
+            }
+        } finally {
+            isStopped.set(true);
         }
+        sender.join();
 
         waitUntilTrue("SELECT count(DISTINCT id) = " + sentCount + " FROM moved");
         assertThat(queryText("SELECT count(*) FROM moved")).isEqualTo(Integer.toString(sentCount));
@@ -71,6 +83,16 @@ class KafkaFencingTest extends KafkaFixture {
         waitUntilTrue(
                 "SELECT count(DISTINCT gateway) = 2 AND count(lag) = count(*) FROM sonmar.kafka_tasks WHERE source_name = '"
                         + name + "'");
+    }
+
+    private void sendContinuously(String topic, AtomicBoolean isStopped) {
+        try (var producer = broker.createProducer(Map.of())) {
+            for (; !isStopped.get(); sentCount++) {
+                producer.send(
+                        new ProducerRecord<>(topic, sentCount % PARTITION_COUNT, null, "{\"id\": " + sentCount + "}"));
+                Futures.sleep(Duration.ofMillis(1));
+            }
+        }
     }
 
     private void sendRound(String topic) {
