@@ -1,5 +1,6 @@
 package com.sonmar.gateway;
 
+import com.sonmar.gateway.schema.CopiedTableGuard;
 import com.google.common.base.Ticker;
 import com.sonmar.archive.Archive;
 import com.sonmar.archive.ArchiveSettings;
@@ -74,7 +75,7 @@ public final class GatewayNode implements RoleService {
         context.meterRegistry().gauge("sonmar.query.memory.queued", queryMemory, MemoryPool::getQueuedCount);
         Archive archive = new Archive(objectStore);
         coordinator = Coordinator.start(metadata, context.rpcClient(), log, archive, queryMemory, settings);
-        writeService = new LogWriteService(log, coordinator.getCutResolver(), coordinator.getQueryRunner(), settings);
+        writeService = new LogWriteService(log, metadata.getCatalogStore(), coordinator.getCutResolver(), coordinator.getQueryRunner(), settings);
         context.meterRegistry().gauge("sonmar.write.queued", writeService, LogWriteService::getQueuedCount);
         readinessProbe = new ReadinessProbe(coordinator.getCutResolver(), metadata.getMembership());
         SystemTables systemTables = new SystemTables();
@@ -103,6 +104,7 @@ public final class GatewayNode implements RoleService {
                 coordinator.getQueryRunner(),
                 writeService,
                 metadata.getCatalogStore(),
+                new CopiedTableGuard(metadata.getCatalogStore(), coordinator.getCutResolver(), log, archive),
                 new MaintenanceClient(context.rpcClient(), metadata),
                 new StatementMetrics(context.meterRegistry()),
                 systemTables,

@@ -1,5 +1,7 @@
 package com.sonmar.ingest;
 
+import static java.util.Objects.requireNonNull;
+import com.sonmar.union.Cut;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.sonmar.common.error.SonmarException;
@@ -40,6 +42,7 @@ final class BufferedTransaction implements WriteTransaction {
 
     private boolean hasStartedCommit;
     private int appendedWriteCount;
+    private @Nullable CutEvaluator lastStatementCut;
 
     /** The entry of {@code memoryBySavepoint} for new writes. */
     private WriteMemoryPool.Reservation memory;
@@ -66,6 +69,7 @@ final class BufferedTransaction implements WriteTransaction {
         int writeIndex = writes.size();
         try {
             long rowCount = addCommand(command, options, cut);
+            lastStatementCut = cut;
             usable = true;
             return rowCount;
         } catch (SonmarException e) {
@@ -76,6 +80,13 @@ final class BufferedTransaction implements WriteTransaction {
                 cut.close();
             }
         }
+    }
+
+    @Override
+    public Cut getLastReadCut() {
+        return writes.getLast() instanceof RegisteredWrite retry && retry.findRegisteredCut() instanceof Cut cut
+                ? cut
+                : requireNonNull(lastStatementCut).getCut();
     }
 
     @Override

@@ -1,5 +1,6 @@
 package com.sonmar.ingest;
 
+import com.sonmar.metadata.CatalogStore;
 import com.google.common.hash.Hashing;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SqlState;
@@ -36,7 +37,7 @@ public final class LogWriteService implements WriteService {
         void close();
     }
 
-    public LogWriteService(LogClient log, CutResolver cuts, QueryRunner queries, Settings settings) {
+    public LogWriteService(LogClient log, CatalogStore store, CutResolver cuts, QueryRunner queries, Settings settings) {
         context = new WriteContext(
                 log,
                 new RecentPositions(log),
@@ -44,6 +45,7 @@ public final class LogWriteService implements WriteService {
                 queries,
                 new AppendCoalescer(log),
                 new KeyLocks(),
+                new WriteLockWaiter(store, cuts),
                 new StatementCombiner(),
                 encoders,
                 settings.get(IngestSettings.CONFLICT_TIMEOUT));

@@ -92,9 +92,12 @@ final class PartAppender {
         this.context = context;
         this.table = table;
         this.outcome = outcome;
-        this.catalogVersion = readVersion == null
-                ? context.getCatalogVersion(table, isConditional)
-                : readVersion.cut().catalogVersion();
+        if (readVersion == null) {
+            catalogVersion = context.getCatalogVersion(table, isConditional);
+        } else {
+            // The lock's barrier makes the leaders refuse version 0, and the refresh then waits for the lock.
+            catalogVersion = readVersion.isWriteLocked() ? 0 : readVersion.cut().catalogVersion();
+        }
     }
 
     static Result appendAll(WriteContext context, TableDefinition table, List<Append> appends, WriteOutcome outcome) {

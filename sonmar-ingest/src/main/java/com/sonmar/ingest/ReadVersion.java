@@ -14,9 +14,9 @@ import java.util.Optional;
  *
  * @param snapshotId the table's snapshot at {@code cut}, or 0
  */
-record ReadVersion(Cut cut, long snapshotId, Optional<TableVersion> tableVersion) {
+record ReadVersion(Cut cut, long snapshotId, boolean isWriteLocked, Optional<TableVersion> tableVersion) {
     static ReadVersion of(PinnedCut cut, TableDefinition table) {
-        return new ReadVersion(cut.getCut(), getSnapshotId(cut.getCatalog(), table), cut.findTableVersion(table.id()));
+        return new ReadVersion(cut.getCut(), getSnapshotId(cut.getCatalog(), table), cut.getCatalog().isWriteLocked(table.id()), cut.findTableVersion(table.id()));
     }
 
     /** Returns whether only the log can have changed the rows of {@code table} up to {@code later}. */

@@ -1,5 +1,6 @@
 package com.sonmar.ingest;
 
+import com.sonmar.union.Cut;
 import static java.util.Objects.requireNonNull;
 
 import com.sonmar.common.error.SonmarException;
@@ -88,6 +89,11 @@ final class RegisteredWrite implements BufferedWrite {
         registration = earlier;
         remainder = evaluateRemainder(earlier);
         reportedRowCount = remainder.getRowCount();
+    }
+
+    @Nullable
+    Cut findRegisteredCut() {
+        return registration == null ? null : registration.attempt().cut();
     }
 
     long getReportedRowCount() {

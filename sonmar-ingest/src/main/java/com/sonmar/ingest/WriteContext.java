@@ -20,6 +20,7 @@ record WriteContext(
         QueryRunner queries,
         AppendCoalescer coalescer,
         KeyLocks keyLocks,
+        WriteLockWaiter lockWaiter,
         StatementCombiner combiner,
         Executor encoders,
         Duration conflictTimeout) {
@@ -31,12 +32,13 @@ record WriteContext(
                 .definition();
     }
 
-    /** Returns a catalog version that has {@code table}. Leaders refuse it if it is stale. */
+    /** Returns a catalog version that has {@code table}, without a write lock. Leaders refuse it if it is stale. */
     long getCatalogVersion(TableDefinition table, boolean isConditional) {
         Catalog catalog = cuts.getCatalog();
         return catalog.findTable(table.id())
                         .filter(entry -> entry.definition().equals(table))
                         .isPresent()
+                && !catalog.isWriteLocked(table.id())
                 ? catalog.getVersion()
                 : refreshCatalog(table, isConditional).getVersion();
     }
@@ -46,12 +48,19 @@ record WriteContext(
      * entry for them, so it invalidates the rows of a conditional append.
      */
     Catalog refreshCatalog(TableDefinition table, boolean isConditional) {
-        try (PinnedCut cut = cuts.resolveFreshCut()) {
-            getCurrentDefinition(cut.getCatalog(), table);
-            if (isConditional) {
-                checkNotTruncated(cut.getCatalog(), table);
+        while (true) {
+            Catalog catalog;
+            try (PinnedCut cut = cuts.resolveFreshCut()) {
+                catalog = cut.getCatalog();
             }
-            return cut.getCatalog();
+            getCurrentDefinition(catalog, table);
+            if (isConditional) {
+                checkNotTruncated(catalog, table);
+            }
+            if (!catalog.isWriteLocked(table.id())) {
+                return catalog;
+            }
+            lockWaiter.waitForRemoval(catalog, table.id());
         }
     }
 

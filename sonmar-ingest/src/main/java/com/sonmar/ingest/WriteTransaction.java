@@ -1,5 +1,6 @@
 package com.sonmar.ingest;
 
+import com.sonmar.union.Cut;
 import com.sonmar.coordinator.PinnedCut;
 import java.util.List;
 import java.util.function.Supplier;
@@ -23,6 +24,9 @@ public interface WriteTransaction extends AutoCloseable {
 
     /** Releases the pins of the statements' cuts, for a transaction that becomes idle. The commit takes them again. */
     void releaseCuts();
+
+    /** Returns the cut at which the last write, which must scan a table, read it. For a retry that is the first attempt's cut. */
+    Cut getLastReadCut();
 
     boolean hasWrites(long tableId);
 

@@ -1,5 +1,12 @@
 package com.sonmar.ingest;
 
+import com.sonmar.execution.plan.PlanNode;
+import com.sonmar.common.type.DataType;
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.common.schema.Column;
+import java.util.stream.IntStream;
+import java.lang.management.ManagementFactory;
+import com.sun.management.ThreadMXBean;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sonmar.common.error.SqlState;
@@ -79,5 +86,29 @@ class BufferedDependencyTest extends WriteFixture {
             transaction.commitReportedCounts();
         }
         assertThat(readCounters()).isEqualTo(Map.of(-1L, 0L));
+    }
+
+    /** Objects for each cell would take several times as much, outside the accounted memory. */
+    @Test
+    void updateReadsBufferedRowsAsVectors() {
+        int rowCount = 50_000;
+        List<Column> columns = IntStream.rangeClosed(1, 50)
+                .mapToObj(id -> new Column(id, id == 1 ? "id" : id == 2 ? "n" : "c" + id, DataType.BIGINT, id > 1))
+                .toList();
+        TableDefinition table = new TableDefinition(4, "wide", columns, List.of(0), 64, List.of(0), null);
+        cluster.setTables(table);
+        PlanNode source = new PlanNode.Filter(
+                new PlanNode.Scan(table, IntStream.range(0, columns.size()).boxed().toList()),
+                Expressions.compare("<", ID, createConstant(10)));
+        ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+        try (WriteTransaction transaction = gateway.beginTransaction()) {
+            transaction.add(createLoad(table, rowCount), NO_KEY);
+            transaction.add(new WriteCommand.Update(table, source), NO_KEY);
+            long startBytes = threads.getCurrentThreadAllocatedBytes();
+            assertThat(transaction.add(new WriteCommand.Update(table, source), NO_KEY))
+                    .isEqualTo(10);
+            assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes)
+                    .isLessThan(32L * rowCount * columns.size());
+        }
     }
 }

@@ -36,7 +36,7 @@ class IdempotentRequestTest extends WriteFixture {
         FakeCluster otherCluster = new FakeCluster();
         otherCluster.setTables(EVENTS);
         try (WriteService writer =
-                new LogWriteService(otherCluster, otherCluster, otherCluster, new Settings(Map.of()))) {
+                new LogWriteService(otherCluster, null, otherCluster, otherCluster, new Settings(Map.of()))) {
             writer.execute(createLoad(EVENTS, 100), WITH_KEY);
         }
         byte[] context = MessageCodec.encode(Map.of("formatVersion", 1, "attemptId", "first"));

@@ -26,7 +26,7 @@ class WriteAdmissionTest extends WriteFixture {
 
     private final Settings settings =
             new Settings(Map.of("ingest.cores", "1", "ingest.max-in-flight-size", "64KiB", "ingest.memory", "64KiB"));
-    private final LogWriteService limited = new LogWriteService(cluster, cluster, cluster, settings);
+    private final LogWriteService limited = new LogWriteService(cluster, null, cluster, cluster, settings);
     private final ExecutorService clients = Executors.newVirtualThreadPerTaskExecutor();
     private final CompletableFuture<Void> resumed = new CompletableFuture<>();
     private final AtomicInteger appendCount = new AtomicInteger();

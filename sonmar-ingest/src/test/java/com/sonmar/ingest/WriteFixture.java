@@ -50,7 +50,7 @@ abstract class WriteFixture {
     }
 
     final WriteService startGateway(Map<String, String> settings) {
-        return new LogWriteService(cluster, cluster, cluster, new Settings(settings));
+        return new LogWriteService(cluster, null, cluster, cluster, new Settings(settings));
     }
 
     @AfterEach

@@ -32,6 +32,7 @@ public final class Catalog {
     private final NavigableMap<Long, CatalogObject> objectsById = new TreeMap<>();
     private final Map<String, CatalogObject.View> viewsByName = new HashMap<>();
     private final Map<String, CatalogObject.Account> accountsByName = new LinkedHashMap<>();
+    private final List<CatalogObject.WriteLock> writeLocks = new ArrayList<>();
 
     public Catalog(long version, long contentVersion, Collection<TableEntry> tables) {
         this(
@@ -86,6 +87,8 @@ public final class Catalog {
         for (CatalogObject object : catalog.objectsById.values()) {
             if (object instanceof CatalogObject.Account account) {
                 catalog.accountsByName.put(account.name(), account);
+            } else if (object instanceof CatalogObject.WriteLock lock) {
+                catalog.writeLocks.add(lock);
             }
         }
         return catalog;
@@ -171,6 +174,14 @@ public final class Catalog {
 
     public List<CatalogObject.KafkaSource> getKafkaSources() {
         return listObjects(CatalogObject.KafkaSource.class);
+    }
+
+    public List<CatalogObject.WriteLock> getWriteLocks() {
+        return Collections.unmodifiableList(writeLocks);
+    }
+
+    public boolean isWriteLocked(long tableId) {
+        return !writeLocks.isEmpty() && writeLocks.stream().anyMatch(lock -> lock.tableId() == tableId);
     }
 
     public List<IdleGroup> getIdleGroups() {

@@ -128,4 +128,7 @@ public sealed interface CatalogObject {
             return "KafkaSource[" + name + "]";
         }
     }
+
+    /** Delays the writes to a table while a commit checks that it may drop or truncate it. */
+    record WriteLock(long id, long tableId) implements CatalogObject {}
 }

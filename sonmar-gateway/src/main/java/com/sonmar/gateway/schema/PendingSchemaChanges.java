@@ -55,19 +55,20 @@ public final class PendingSchemaChanges {
      * @param stagingName the table that the command renames, if the step creates one
      * @param changedTables the committed definitions of the tables that the command changed when it first ran
      * @param newLayoutTableIds the tables that the command drops or truncates, or whose columns it changes
+     * @param emptiedTableIds those of them that it drops or truncates
      */
     private record Step(
             SchemaCommand command,
             @Nullable String stagingName,
             List<TableDefinition> changedTables,
-            Set<Long> newLayoutTableIds) {
+            Set<Long> newLayoutTableIds, Set<Long> emptiedTableIds) {
         /** Returns this step after the transaction's earlier steps have resulted in {@code catalog}. */
         Step withCommittedTables(Catalog catalog) {
             List<TableDefinition> tables = changedTables.stream()
                     .flatMap(table -> catalog.findTable(table.id()).stream())
                     .map(TableEntry::definition)
                     .toList();
-            return new Step(command, stagingName, tables, newLayoutTableIds);
+            return new Step(command, stagingName, tables, newLayoutTableIds, emptiedTableIds);
         }
     }
 
@@ -100,6 +101,12 @@ public final class PendingSchemaChanges {
     /** Like {@link #findFirstLayoutChange}, for the last such step. */
     public int findLastLayoutChange(Set<Long> tableIds) {
         return listLayoutChanges(tableIds).max().orElse(-1);
+    }
+
+    /** Returns whether one of the first {@code stepCount} steps drops or truncates the table. */
+    public boolean emptiesTable(int stepCount, long tableId) {
+        return steps.subList(0, stepCount).stream()
+                .anyMatch(step -> step.emptiedTableIds().contains(tableId));
     }
 
     private IntStream listLayoutChanges(Set<Long> tableIds) {
@@ -148,8 +155,12 @@ public final class PendingSchemaChanges {
                             edit.entry() == null || !edit.entry().definition().hasSameLayout(table.definition()))
                     .ifPresent(_ -> newLayoutTableIds.add(edit.id()));
         }
+        Set<Long> emptiedTableIds = newLayoutTableIds.stream()
+                .filter(id -> command instanceof SchemaCommand.Truncate
+                        || draft.getCatalog().findTable(id).isEmpty())
+                .collect(Collectors.toSet());
         if (!draft.getEdits().isEmpty()) {
-            steps.add(new Step(command, null, changedTables, newLayoutTableIds));
+            steps.add(new Step(command, null, changedTables, newLayoutTableIds, emptiedTableIds));
         }
     }
 
@@ -167,7 +178,7 @@ public final class PendingSchemaChanges {
                         List.of(new SchemaCommand.RenameRelation(table.name()))),
                 stagingName,
                 List.of(),
-                Set.of()));
+                Set.of(), Set.of()));
         Catalog catalog = store.createTable(
                 table.withIdentity(0, stagingName), cut.getCut().positions());
         cuts.publish(catalog.getContentVersion());
@@ -181,10 +192,14 @@ public final class PendingSchemaChanges {
     }
 
     /** Applies the first {@code stepCount} steps atomically, and returns when every gateway's next cut shows them. */
-    public void commitSteps(int stepCount, boolean hasWrites) {
+    public void commitSteps(int stepCount, boolean hasWrites, CopiedTableGuard.HeldLocks locks) {
         List<Step> committed = steps.subList(0, stepCount);
-        Catalog catalog = store.editCatalog(
-                latest -> createEdits(committed, latest, hasWrites, Suppliers.memoize(this::readEndPositions)));
+        Catalog catalog = store.editCatalog(latest -> {
+            List<CatalogEdit> edits = new ArrayList<>(
+                    createEdits(committed, latest, hasWrites, Suppliers.memoize(this::readEndPositions)));
+            edits.addAll(locks.createRemovals(latest));
+            return edits;
+        });
         committed.clear();
         steps.replaceAll(step -> step.withCommittedTables(catalog));
         publishChange(cuts, catalog);

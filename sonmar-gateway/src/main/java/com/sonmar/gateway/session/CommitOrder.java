@@ -1,5 +1,11 @@
 package com.sonmar.gateway.session;
 
+import java.util.TreeMap;
+import java.util.HashMap;
+import java.util.Map;
+import com.sonmar.union.Cut;
+import com.sonmar.ingest.WriteCommand;
+import com.sonmar.gateway.schema.CopiedTableGuard;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.gateway.schema.PendingSchemaChanges;
@@ -10,23 +16,46 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * Commits a transaction that has both DDL and writes. A step of DDL that drops, truncates or changes the columns of a table
+ * Commits a transaction that has DDL. A step of DDL that drops, truncates or changes the columns of a table
  * that the transaction has read follows all earlier writes. A write follows the steps that gave its table its layout. Within those
  * rules the DDL is one change of the catalog, before all writes but those to new tables, which thus appear whole.
  */
 final class CommitOrder {
     private final PendingSchemaChanges schemaChanges;
+    private final CopiedTableGuard guard;
     private final List<Segment> segments = new ArrayList<>();
+    private final Set<Long> readTableIds = new HashSet<>();
+
+    /** By table ID, the first cut at which a write read it as a source. */
+    private final Map<Long, Cut> copyCuts = new HashMap<>();
+
+    /** By table ID, the last cut at which a query read it. The client may have copied those rows. */
+    private final Map<Long, Cut> queryCuts = new HashMap<>();
 
     /** The writes from {@code writeMarker} on that follow {@code stepCount} steps of DDL. */
     private record Segment(int stepCount, int writeMarker, Set<Long> writtenTableIds) {}
 
-    CommitOrder(PendingSchemaChanges schemaChanges) {
+    CommitOrder(PendingSchemaChanges schemaChanges, CopiedTableGuard guard) {
+        this.guard = guard;
         this.schemaChanges = schemaChanges;
     }
 
-    /** Call it before the write is added to {@code writes}. */
-    void recordWrite(WriteTransaction writes, long tableId) {
+    void recordQuery(long tableId, Cut cut) {
+        readTableIds.add(tableId);
+        queryCuts.put(tableId, cut);
+    }
+
+    void recordCopy(long tableId, Cut cut) {
+        readTableIds.add(tableId);
+        copyCuts.putIfAbsent(tableId, cut);
+    }
+
+    /** Call it before {@code command} is added to {@code writes}. */
+    void recordWrite(WriteTransaction writes, WriteCommand command) {
+        long tableId = command.table().id();
+        if (command.readsTargetRows()) {
+            readTableIds.add(tableId);
+        }
         int stepCount = schemaChanges.getStepCount();
         if (segments.isEmpty() || segments.getLast().stepCount() != stepCount) {
             segments.add(new Segment(stepCount, writes.createSavepoint(), new HashSet<>()));
@@ -38,7 +67,20 @@ final class CommitOrder {
         segments.removeIf(segment -> segment.writeMarker() >= writeMarker);
     }
 
-    void commitAll(WriteTransaction writes, Set<Long> readTableIds) {
+    void clear() {
+        segments.clear();
+        readTableIds.clear();
+        copyCuts.clear();
+        queryCuts.clear();
+    }
+
+    void commitSchemaChanges() {
+        try (CopiedTableGuard.HeldLocks locks = lockCopiedTables(schemaChanges.getStepCount())) {
+            schemaChanges.commitSteps(schemaChanges.getStepCount(), false, locks);
+        }
+    }
+
+    void commitAll(WriteTransaction writes) {
         int totalStepCount = schemaChanges.getStepCount();
         int endMarker = writes.createSavepoint();
         boolean hasVisibleChange = false;
@@ -46,17 +88,26 @@ final class CommitOrder {
         try {
             for (int start = 0; schemaChanges.getStepCount() > 0; ) {
                 int committedStepCount = totalStepCount - schemaChanges.getStepCount();
-                int requiredEnd = findRequiredEnd(committedStepCount, readTableIds);
+                int requiredEnd = findRequiredEnd(committedStepCount);
                 int end = start;
                 while (end < segments.size()
                         && (end < requiredEnd || isStaged(segments.get(end)))
                         && !needsSteps(segments.get(end), committedStepCount)) {
                     end++;
                 }
-                writes.commitUpTo(end < segments.size() ? segments.get(end).writeMarker() : endMarker);
-                hasVisibleChange |= !segments.subList(start, end).stream().allMatch(this::isStaged);
-                int stepEnd = end < requiredEnd ? segments.get(end).stepCount() : totalStepCount;
-                schemaChanges.commitSteps(stepEnd - committedStepCount, true);
+                int stepCount =
+                        (end < requiredEnd ? segments.get(end).stepCount() : totalStepCount) - committedStepCount;
+                // Writers need not wait for rows that stay invisible if the check fails.
+                int visibleStart = start;
+                while (visibleStart < end && isStaged(segments.get(visibleStart))) {
+                    visibleStart++;
+                }
+                writes.commitUpTo(getWriteMarker(visibleStart, endMarker));
+                try (CopiedTableGuard.HeldLocks locks = lockCopiedTables(stepCount)) {
+                    writes.commitUpTo(getWriteMarker(end, endMarker));
+                    hasVisibleChange |= visibleStart < end;
+                    schemaChanges.commitSteps(stepCount, true, locks);
+                }
                 hasVisibleChange = true;
                 start = end;
             }
@@ -73,8 +124,22 @@ final class CommitOrder {
         }
     }
 
-    /** Returns the number of segments that precede an uncommitted step which changes the layout of one of {@code readTableIds}. */
-    private int findRequiredEnd(int committedStepCount, Set<Long> readTableIds) {
+    private int getWriteMarker(int segmentIndex, int endMarker) {
+        return segmentIndex < segments.size() ? segments.get(segmentIndex).writeMarker() : endMarker;
+    }
+
+    /** Locks the tables that were read, and that the next {@code stepCount} steps drop or truncate. */
+    private CopiedTableGuard.HeldLocks lockCopiedTables(int stepCount) {
+        Map<Long, Cut> readCuts = new TreeMap<>(queryCuts);
+        readCuts.putAll(copyCuts);
+        readCuts.keySet().removeIf(tableId -> !schemaChanges.emptiesTable(stepCount, tableId));
+        queryCuts.keySet().removeAll(readCuts.keySet());
+        copyCuts.keySet().removeAll(readCuts.keySet());
+        return guard.lockUnchangedTables(readCuts);
+    }
+
+    /** Returns the number of segments that precede an uncommitted step which changes the layout of a table that was read. */
+    private int findRequiredEnd(int committedStepCount) {
         int lastStepIndex = committedStepCount + schemaChanges.findLastLayoutChange(readTableIds);
         return (int) segments.stream()
                 .filter(segment -> lastStepIndex >= committedStepCount && segment.stepCount() <= lastStepIndex)

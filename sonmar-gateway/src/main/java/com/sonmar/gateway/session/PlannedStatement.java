@@ -205,7 +205,7 @@ final class PlannedStatement implements SessionStatement {
     }
 
     private BatchStream startQuery(BoundStatement.Query query, List<Value> parameters, PinnedCut cut) {
-        session.getTransaction().startQuery(query.plan());
+        session.getTransaction().startQuery(query.plan(), findCutToken() == null ? cut.getCut() : null);
         session.setLastQueryPlan(query.plan());
         if (query.parameters().sessionValues().contains(new SessionValue.WriteNonce())) {
             throw SqlState.FEATURE_NOT_SUPPORTED.toException(

@@ -77,7 +77,18 @@ record Procedures(GatewaySession session) {
         // The pin ends before the procedure starts, or it would keep sonmar.expire from expiring this version.
         try (PinnedCut pinnedCut = session.getCuts().takeFreshCut()) {
             cut = pinnedCut.getCut();
-            TableDefinition table = getTable(pinnedCut.getCatalog(), name).definition();
+            TableDefinition table = getTable(
+                            session.getTransaction().getSchemaChanges().getCatalog(pinnedCut), name)
+                    .definition();
+            if (pinnedCut
+                    .getCatalog()
+                    .findTable(table.id())
+                    .filter(committed -> committed.definition().equals(table))
+                    .isEmpty()) {
+                throw SqlState.FEATURE_NOT_SUPPORTED.toException(
+                        "%s takes effect at once, so it is not supported while this transaction has created or altered table \"%s\"; COMMIT first",
+                        call.procedure(), table.name());
+            }
             session.getPermissions().checkPrivilege(table, Privilege.ADMIN);
             tableId = table.id();
         }

@@ -1,5 +1,6 @@
 package com.sonmar.gateway.session;
 
+import com.sonmar.gateway.schema.CopiedTableGuard;
 import com.sonmar.archive.maintenance.MaintenanceClient;
 import com.sonmar.coordinator.CutResolver;
 import com.sonmar.coordinator.QueryRunner;
@@ -29,6 +30,7 @@ public record SessionServices(
         QueryRunner queryRunner,
         WriteService writeService,
         CatalogStore catalogStore,
+        CopiedTableGuard copiedTableGuard,
         MaintenanceClient maintenanceClient,
         StatementMetrics metrics,
         SystemTables systemTables,

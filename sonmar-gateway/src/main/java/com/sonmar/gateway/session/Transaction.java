@@ -1,5 +1,6 @@
 package com.sonmar.gateway.session;
 
+import com.sonmar.union.Cut;
 import static java.util.Objects.requireNonNull;
 
 import com.sonmar.common.error.SqlState;
@@ -13,7 +14,6 @@ import com.sonmar.ingest.WriteOptions;
 import com.sonmar.ingest.WriteTransaction;
 import com.sonmar.pgwire.TransactionStatus;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -37,7 +37,6 @@ final class Transaction {
     /** The command tag of each buffered write, without its row count. */
     private final List<String> tagPrefixes = new ArrayList<>();
 
-    private final Set<Long> readTableIds = new HashSet<>();
     private final PendingSchemaChanges schemaChanges;
     private final CommitOrder commitOrder;
     private final Cursors cursors = new Cursors();
@@ -64,7 +63,7 @@ final class Transaction {
     Transaction(SessionServices services, User user, SessionVariables variables, SessionCuts cuts) {
         schemaChanges = new PendingSchemaChanges(
                 services.catalogStore(), services.cutResolver(), services.systemTables(), user);
-        commitOrder = new CommitOrder(schemaChanges);
+        commitOrder = new CommitOrder(schemaChanges, services.copiedTableGuard());
         this.services = services;
         this.variables = variables;
         this.cuts = cuts;
@@ -153,8 +152,8 @@ final class Transaction {
         }
     }
 
-    /** Records a query, after checking that {@code plan} reads no table with buffered writes. */
-    void startQuery(PlanNode plan) {
+    /** Records a query, after checking that {@code plan} reads no table with buffered writes. {@code cut} is null if the client chose it. */
+    void startQuery(PlanNode plan, @Nullable Cut cut) {
         hasRunQuery = true;
         for (TableDefinition table : Plans.listScannedTables(plan)) {
             if (hasWrites(table.id())) {
@@ -162,7 +161,9 @@ final class Transaction {
                         "cannot read table \"%s\" while this transaction has buffered writes to it; COMMIT first",
                         table.name());
             }
-            readTableIds.add(table.id());
+            if (cut != null && isInBlock()) {
+                commitOrder.recordQuery(table.id(), cut);
+            }
         }
     }
 
@@ -179,14 +180,15 @@ final class Transaction {
     String addWrite(String tagPrefix, WriteCommand command, WriteOptions options) {
         if (command.readsTargetRows()) {
             checkLayoutUnchanged(command.table());
-            readTableIds.add(command.table().id());
         }
-        command.listSourceTables().forEach(table -> readTableIds.add(table.id()));
         if (writes == null) {
             writes = services.writeService().beginTransaction();
         }
-        commitOrder.recordWrite(writes, command.table().id());
+        commitOrder.recordWrite(writes, command);
         long rowCount = writes.add(command, options, isRepeatableRead() ? cuts::getTransactionCutForWrite : null);
+        for (TableDefinition source : command.listSourceTables()) {
+            commitOrder.recordCopy(source.id(), writes.getLastReadCut());
+        }
         provisionalRowCount += rowCount;
         tagPrefixes.add(tagPrefix);
         return tagPrefix + rowCount;
@@ -238,9 +240,9 @@ final class Transaction {
         if (schemaChanges.getStepCount() > 0) {
             cuts.releaseSharedCut();
             if (writes == null) {
-                schemaChanges.commitSteps(schemaChanges.getStepCount(), false);
+                commitOrder.commitSchemaChanges();
             } else {
-                commitOrder.commitAll(writes, readTableIds);
+                commitOrder.commitAll(writes);
             }
         } else if (writes != null) {
             writes.commitReportedCounts();
@@ -308,8 +310,7 @@ final class Transaction {
     private void closeWrites() {
         tagPrefixes.clear();
         reportedTagCount = 0;
-        readTableIds.clear();
-        commitOrder.rollBackTo(0);
+        commitOrder.clear();
         provisionalRowCount = 0;
         if (writes != null) {
             writes.close();

@@ -38,6 +38,7 @@ class GatewaySessionTest {
                     null,
                     null,
                     null,
+                    null,
                     new StatementMetrics(new SimpleMeterRegistry()),
                     new SystemTables(),
                     null,

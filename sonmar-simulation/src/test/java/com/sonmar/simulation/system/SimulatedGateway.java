@@ -1,5 +1,6 @@
 package com.sonmar.simulation.system;
 
+import com.sonmar.gateway.schema.CopiedTableGuard;
 import com.google.common.base.Defaults;
 import com.google.common.base.Ticker;
 import com.google.common.reflect.Reflection;
@@ -72,7 +73,7 @@ final class SimulatedGateway implements AutoCloseable {
                 MemoryPool.create(context.settings(), context.dataDirectory()),
                 context.settings());
         LogWriteService writeService = new LogWriteService(
-                log, coordinator.getCutResolver(), coordinator.getQueryRunner(), context.settings());
+                log, metadata.getCatalogStore(), coordinator.getCutResolver(), coordinator.getQueryRunner(), context.settings());
         services = new SessionServices(
                 new Planner(),
                 new QueryAdmission(2, Ticker.systemTicker()),
@@ -82,6 +83,7 @@ final class SimulatedGateway implements AutoCloseable {
                 coordinator.getQueryRunner(),
                 writeService,
                 metadata.getCatalogStore(),
+                new CopiedTableGuard(metadata.getCatalogStore(), coordinator.getCutResolver(), log, archive),
                 new MaintenanceClient(context.rpcClient(), metadata),
                 new StatementMetrics(context.meterRegistry()),
                 systemTables,

@@ -1,0 +1,121 @@
+package com.sonmar.testing.gateway;
+
+import static com.sonmar.testing.gateway.WireClient.createMessage;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.primitives.Bytes;
+import com.sonmar.metadata.Role;
+import com.sonmar.testing.TestCluster;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The writes of one message or pipeline without BEGIN commit together. */
+class WriteGroupTest {
+    private static final String DELETE = "DELETE FROM prices WHERE id = 2";
+    private static final short NONE = 0;
+
+    private static TestCluster cluster;
+
+    private WireClient client;
+
+    @BeforeAll
+    static void startCluster() throws SQLException {
+        cluster = TestCluster.start(options -> options.setNodeCount(Role.WORKER, 1));
+        cluster.execute(
+                "CREATE TABLE prices (id int PRIMARY KEY, price int NOT NULL)",
+                "CREATE TABLE new_prices AS SELECT 1 AS id, NULL::int AS price");
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        cluster.close();
+    }
+
+    @BeforeEach
+    void connectClient() throws SQLException, IOException {
+        cluster.execute("DELETE FROM prices", "INSERT INTO prices VALUES (1, 10), (2, 20)");
+        client = new WireClient(cluster, TestCluster.FIRST_GATEWAY);
+        client.sendBytes(WireClient.STARTUP);
+        client.readUntil('Z');
+        client.sendBytes(createMessage('Q', "PREPARE add(int) AS INSERT INTO prices VALUES (3, $1)"));
+        client.readUntil('Z');
+    }
+
+    @AfterEach
+    void closeClient() throws IOException {
+        client.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "INSERT INTO prices SELECT * FROM new_prices",
+                "UPDATE prices SET price = n.price FROM new_prices n WHERE n.id = prices.id",
+                "EXECUTE add(NULL)"
+            })
+    void failedWriteDiscardsTheEarlierOnes(String write) throws Exception {
+        client.sendBytes(createMessage('Q', DELETE + ";" + write));
+        assertOutcome(false);
+    }
+
+    @Test
+    void writeThatReadsTheGroupsRowsSeesThem() throws Exception {
+        client.sendBytes(createMessage('Q', DELETE + "; INSERT INTO prices SELECT 2 + count(*), 0 FROM prices"));
+        assertOutcome(true);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void copyCommitsWithTheEarlierWrites(boolean isValid) throws Exception {
+        client.sendBytes(createMessage('Q', DELETE + "; COPY prices FROM STDIN (FORMAT csv)"));
+        assertThat(readText('C')).startsWith("DELETE 1");
+        client.readUntil('G');
+        client.sendBytes(
+                Bytes.concat(createMessage('d', (Object) (isValid ? "3,30\n" : "3,\n").getBytes(UTF_8)), createMessage('c')));
+        assertOutcome(isValid);
+    }
+
+    /** The row descriptions between the two writes exceed the output that a connection holds back. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void pipelineWithMuchOutputCommitsAsOne(boolean isValid) throws Exception {
+        String wideQuery = "SELECT " + String.join(",", Collections.nCopies(1000, "1 AS " + "c".repeat(60)));
+        client.sendBytes(Bytes.concat(
+                createMessage('P', "wide", wideQuery, NONE),
+                createExecution(DELETE),
+                Bytes.concat(Collections.nCopies(60, createMessage('D', "Swide")).toArray(byte[][]::new)),
+                createExecution("INSERT INTO prices VALUES (3, %s)".formatted(isValid ? "30" : "NULL")),
+                createMessage('S')));
+        assertOutcome(isValid);
+    }
+
+    private static byte[] createExecution(String sql) {
+        return Bytes.concat(
+                createMessage('P', "", sql, NONE),
+                createMessage('B', "", "", NONE, NONE, NONE),
+                createMessage('E', "", 0));
+    }
+
+    private String readText(char type) throws IOException {
+        return new String(client.readUntil(type), UTF_8);
+    }
+
+    private void assertOutcome(boolean isCommitted) throws IOException, SQLException {
+        if (!isCommitted) {
+            assertThat(readText('E')).contains("23502");
+        }
+        client.readUntil('Z');
+        assertThat(cluster.queryRows("SELECT id FROM prices ORDER BY id"))
+                .containsExactly(List.of("1"), List.of(isCommitted ? "3" : "2"));
+    }
+}

@@ -1,0 +1,159 @@
+package com.sonmar.testing.promises;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sonmar.testing.SqlClient;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Transactions that have both DDL and writes. */
+class SchemaCommitTest extends TwoSessionFixture {
+    private static final String MOVE = "BEGIN; INSERT INTO target SELECT * FROM source; TRUNCATE source";
+    private static final String REBUILD = """
+            BEGIN;
+            ALTER TABLE source RENAME TO old_source;
+            CREATE TABLE source (id bigint PRIMARY KEY, n bigint);
+            INSERT INTO source SELECT * FROM old_source;
+            DROP TABLE old_source""";
+
+    @ParameterizedTest
+    @ValueSource(strings = {"TRUNCATE source", "DROP TABLE source", "ALTER TABLE source DROP COLUMN n"})
+    void storesWritesBeforeTheirSourceIsDestroyed(String definition) throws SQLException {
+        first.execute("INSERT INTO source VALUES (1, 10), (2, 20)");
+        first.execute("""
+                BEGIN;
+                INSERT INTO target SELECT id, 0 FROM source;
+                UPDATE target SET n = target.n + source.n FROM source WHERE source.id = target.id;
+                %s;
+                COMMIT""".formatted(definition));
+        assertRows("target", "1:10 2:20");
+    }
+
+    @Test
+    void alternatesWritesAndTheChangesOfTheirColumns() throws SQLException {
+        first.execute("INSERT INTO source VALUES (1, 10); INSERT INTO target VALUES (2, 20)");
+        first.execute("""
+                BEGIN;
+                UPDATE target SET n = n + 1;
+                ALTER TABLE target ADD COLUMN note text;
+                INSERT INTO target SELECT id, n, 'copied' FROM source;
+                ALTER TABLE target ADD COLUMN rank int;
+                TRUNCATE source;
+                INSERT INTO source VALUES (3, 30)""");
+        second.execute("UPDATE target SET n = 200");
+        first.execute("COMMIT");
+        assertRows("target", "1:10:copied:null 2:201:null:null");
+        assertRows("source", "3:30");
+    }
+
+    @Test
+    void destroysNothingIfAWriteFails() throws SQLException {
+        first.execute("INSERT INTO source VALUES (1, 10); INSERT INTO target VALUES (1, 0)");
+        first.execute("BEGIN; UPDATE target SET n = source.n FROM source WHERE source.id = target.id; DROP TABLE source");
+        second.execute("DELETE FROM target");
+        first.assertFails("40001", "COMMIT");
+        assertRows("source", "1:10");
+    }
+
+    @Test
+    void storesNothingIfTheSchemaChangeFails() throws SQLException {
+        first.execute("INSERT INTO source VALUES (1, 10)");
+        first.execute(MOVE + "; ALTER TABLE source RENAME TO first_copy");
+        second.execute("CREATE TABLE first_copy (id int)");
+        first.assertFails("42P07", "COMMIT");
+        assertRows("source", "1:10");
+        assertRows("target", "");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {MOVE, REBUILD, "BEGIN; SELECT * FROM source; DROP TABLE source"})
+    void keepsARowThatArrivesAfterItsTableWasRead(String transaction) throws SQLException {
+        first.execute("INSERT INTO source VALUES (1, 10)");
+        first.execute(transaction);
+        second.execute("INSERT INTO source VALUES (2, 20)");
+        first.assertFails("40001", "COMMIT");
+        assertRows("source", "1:10 2:20");
+        assertRows("target", "");
+
+        first.execute(transaction);
+        second.execute("CALL sonmar.tier('source'); INSERT INTO target VALUES (3, 30)");
+        first.execute("COMMIT");
+    }
+
+    @Test
+    void keepsARowThatIsImportedAfterItsTableWasRead(@TempDir Path directory) throws SQLException, IOException {
+        first.execute(MOVE);
+        importRow(directory, "source", 1, 10);
+        first.assertFails("40001", "COMMIT");
+        assertRows("source", "1:10");
+    }
+
+    @Test
+    void retryDoesNotTruncateRowsThatItsFirstAttemptHasNotCopied() throws SQLException {
+        String transaction = MOVE.replace("BEGIN;", "BEGIN; SET sonmar.idempotency_key = 'move';");
+        first.execute("INSERT INTO source VALUES (1, 10)");
+        first.execute(transaction + "; COMMIT");
+        second.execute("INSERT INTO source VALUES (2, 20)");
+        first.execute(transaction);
+        first.assertFails("40001", "COMMIT");
+        assertRows("source", "2:20");
+        assertRows("target", "1:10");
+    }
+
+    /** The writer's pauses vary, so that some of its rows arrive during a commit. */
+    @Test
+    void losesNoRowThatRacesWithTheCommit() throws Exception {
+        AtomicBoolean isDone = new AtomicBoolean();
+        try (ExecutorService threads = Executors.newSingleThreadExecutor()) {
+            Future<Integer> insertedCount = threads.submit(() -> insertUntil(isDone));
+            try {
+                for (int attempt = 0; attempt < 40; attempt++) {
+                    try {
+                        first.execute(MOVE + "; COMMIT");
+                    } catch (SQLException e) {
+                        assertThat(e.getSQLState()).as(e.getMessage()).isIn("40001", "40003");
+                    }
+                }
+            } finally {
+                isDone.set(true);
+            }
+            int expectedCount = insertedCount.get();
+            first.execute(MOVE + "; COMMIT");
+            assertRows("(SELECT count(*) FROM target) total", Integer.toString(expectedCount));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"TRUNCATE target", "ALTER TABLE target ADD COLUMN note text"})
+    void refusesOnConflictAfterAChangeOfItsTable(String definition) throws SQLException {
+        first.execute("BEGIN; " + definition);
+        first.assertFails("0A000", "INSERT INTO target VALUES (1, 10) ON CONFLICT DO NOTHING");
+    }
+
+    @Test
+    void refusesAProcedureOnATableThatTheTransactionHasAltered() throws SQLException {
+        first.execute("BEGIN; ALTER TABLE source RENAME TO first_copy; ALTER TABLE target RENAME TO source");
+        first.assertFails("0A000", "CALL sonmar.pause_tiering('source')");
+        assertThat(database.readHead("source").tieringPaused()).isFalse();
+    }
+
+    private static int insertUntil(AtomicBoolean isDone) throws SQLException, InterruptedException {
+        int count = 0;
+        try (SqlClient client = database.openClient()) {
+            do {
+                client.execute("INSERT INTO source VALUES (" + count++ + ", 0)");
+                Thread.sleep(count % 8 * 20L);
+            } while (!isDone.get());
+        }
+        return count;
+    }
+}
