@@ -14,8 +14,6 @@ import java.util.stream.Collectors;
  * and its end and after its predecessors, with the result that it reported. An operation of unknown outcome need not take effect.
  */
 final class KeyHistory {
-    static final long UNKNOWN_END = Long.MAX_VALUE;
-
     private final List<Operation> operations = new ArrayList<>();
 
     /** {@code value} is null if the key has no row. */
@@ -23,10 +21,15 @@ final class KeyHistory {
 
     /** {@code transition} returns null for a row on which the operation could not have had its result. */
     record Operation(
-            String description, long start, long end, List<Operation> predecessors, Function<Row, Row> transition) {
+            String description,
+            long start,
+            long end,
+            boolean isOptional,
+            List<Operation> predecessors,
+            Function<Row, Row> transition) {
         @Override
         public String toString() {
-            return start + "-" + (end == UNKNOWN_END ? "?" : end) + " " + description;
+            return start + "-" + end + " " + description;
         }
     }
 
@@ -38,7 +41,6 @@ final class KeyHistory {
 
     boolean isLinearizable() {
         List<BitSet> prerequisites = new ArrayList<>();
-        BitSet required = new BitSet();
         for (Operation operation : operations) {
             BitSet earlier = new BitSet();
             for (int index = 0; index < operations.size(); index++) {
@@ -48,10 +50,9 @@ final class KeyHistory {
                         other.end() < operation.start()
                                 || operation.predecessors().stream().anyMatch(predecessor -> predecessor == other));
             }
-            required.set(prerequisites.size(), operation.end() != UNKNOWN_END);
             prerequisites.add(earlier);
         }
-        return canComplete(new State(new BitSet(), new Row(null)), prerequisites, required, new HashSet<>());
+        return canComplete(new State(new BitSet(), new Row(null)), prerequisites, new HashSet<>());
     }
 
     @Override
@@ -62,24 +63,23 @@ final class KeyHistory {
                 .collect(Collectors.joining("\n"));
     }
 
-    private boolean canComplete(State state, List<BitSet> prerequisites, BitSet required, Set<State> visited) {
-        if (containsAll(state.appliedIndexes(), required)) {
-            return true;
-        }
-        if (!visited.add(state)) {
+    private boolean canComplete(State state, List<BitSet> prerequisites, Set<State> visited) {
+        if (state.row() == null || !visited.add(state)) {
             return false;
         }
         for (int index = 0; index < operations.size(); index++) {
             if (!state.appliedIndexes().get(index) && containsAll(state.appliedIndexes(), prerequisites.get(index))) {
-                Row row = operations.get(index).transition().apply(state.row());
+                Operation operation = operations.get(index);
                 BitSet applied = (BitSet) state.appliedIndexes().clone();
                 applied.set(index);
-                if (row != null && canComplete(new State(applied, row), prerequisites, required, visited)) {
+                if (canComplete(new State(applied, operation.transition().apply(state.row())), prerequisites, visited)
+                        || (operation.isOptional()
+                                && canComplete(new State(applied, state.row()), prerequisites, visited))) {
                     return true;
                 }
             }
         }
-        return false;
+        return state.appliedIndexes().cardinality() == operations.size();
     }
 
     private static boolean containsAll(BitSet set, BitSet subset) {

@@ -197,7 +197,7 @@ class TransactionHistoryTest extends WriteFixture {
                         .isIn(SqlState.SERIALIZATION_FAILURE, SqlState.STATEMENT_COMPLETION_UNKNOWN);
                 boolean isUnknown = e.getState() == SqlState.STATEMENT_COMPLETION_UNKNOWN;
                 if (isUnknown) {
-                    recordExecutions(Collections.nCopies(writes.size(), null), KeyHistory.UNKNOWN_END);
+                    recordExecutions(Collections.nCopies(writes.size(), null), ++time);
                 }
                 isRetry = hasIdempotencyKey && isUnknown && !isRetry;
             } finally {
@@ -284,11 +284,11 @@ class TransactionHistoryTest extends WriteFixture {
             histories
                     .get(key)
                     .addOperation(new Operation(
-                            "read " + read.value(), time, time, List.of(), row -> row.equals(read) ? row : null));
+                            "read " + read.value(), time, time, false, List.of(), row -> row.equals(read) ? row : null));
         }
     }
 
-    /** A statement with an idempotency key takes effect once, between its first attempt and its first acknowledgement. */
+    /** A statement with an idempotency key takes effect once, between its first attempt and its first acknowledgement, if any. */
     private void addWrites(int key) {
         Map<Statement, Operation> operations = new HashMap<>();
         for (Statement statement : statements) {
@@ -299,7 +299,7 @@ class TransactionHistoryTest extends WriteFixture {
             Execution decisive = statement.executions.stream()
                     .filter(execution -> execution.rowCount() != null)
                     .findFirst()
-                    .orElse(first);
+                    .orElse(statement.executions.getLast());
             assertThat(statement.executions)
                     .allMatch(execution ->
                             execution.rowCount() == null || execution.rowCount().equals(decisive.rowCount()));
@@ -314,6 +314,7 @@ class TransactionHistoryTest extends WriteFixture {
                             .formatted(statement.kind, statement.token, statement.keys, decisive.rowCount()),
                     first.start(),
                     decisive.end(),
+                    decisive.rowCount() == null,
                     predecessors,
                     row -> statement.applyToRow(row, decisive.rowCount()));
             operations.put(statement, operation);
