@@ -1,6 +1,5 @@
 package com.sonmar.gateway;
 
-import com.sonmar.gateway.schema.CopiedTableGuard;
 import com.google.common.base.Ticker;
 import com.sonmar.archive.Archive;
 import com.sonmar.archive.ArchiveSettings;
@@ -14,6 +13,7 @@ import com.sonmar.execution.memory.MemoryPool;
 import com.sonmar.gateway.http.HttpApi;
 import com.sonmar.gateway.http.IcebergCatalog;
 import com.sonmar.gateway.pgcatalog.PostgresCatalog;
+import com.sonmar.gateway.schema.CopiedTableGuard;
 import com.sonmar.gateway.security.AccountTables;
 import com.sonmar.gateway.security.Authenticator;
 import com.sonmar.gateway.session.ClusterSessions;
@@ -75,7 +75,8 @@ public final class GatewayNode implements RoleService {
         context.meterRegistry().gauge("sonmar.query.memory.queued", queryMemory, MemoryPool::getQueuedCount);
         Archive archive = new Archive(objectStore);
         coordinator = Coordinator.start(metadata, context.rpcClient(), log, archive, queryMemory, settings);
-        writeService = new LogWriteService(log, metadata.getCatalogStore(), coordinator.getCutResolver(), coordinator.getQueryRunner(), settings);
+        writeService = new LogWriteService(
+                log, metadata.getCatalogStore(), coordinator.getCutResolver(), coordinator.getQueryRunner(), settings);
         context.meterRegistry().gauge("sonmar.write.queued", writeService, LogWriteService::getQueuedCount);
         readinessProbe = new ReadinessProbe(coordinator.getCutResolver(), metadata.getMembership());
         SystemTables systemTables = new SystemTables();

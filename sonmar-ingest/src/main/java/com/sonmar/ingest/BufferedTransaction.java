@@ -1,13 +1,13 @@
 package com.sonmar.ingest;
 
-import static java.util.Objects.requireNonNull;
-import com.sonmar.union.Cut;
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.coordinator.PinnedCut;
+import com.sonmar.union.Cut;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -1,6 +1,5 @@
 package com.sonmar.ingest;
 
-import com.sonmar.metadata.CatalogStore;
 import com.google.common.hash.Hashing;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SqlState;
@@ -14,6 +13,7 @@ import com.sonmar.log.AppendResult;
 import com.sonmar.log.IdempotentPart;
 import com.sonmar.log.LogClient;
 import com.sonmar.log.RefusalReason;
+import com.sonmar.metadata.CatalogStore;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -37,7 +37,8 @@ public final class LogWriteService implements WriteService {
         void close();
     }
 
-    public LogWriteService(LogClient log, CatalogStore store, CutResolver cuts, QueryRunner queries, Settings settings) {
+    public LogWriteService(
+            LogClient log, CatalogStore store, CutResolver cuts, QueryRunner queries, Settings settings) {
         context = new WriteContext(
                 log,
                 new RecentPositions(log),

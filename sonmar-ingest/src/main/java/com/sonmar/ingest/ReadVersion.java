@@ -16,7 +16,11 @@ import java.util.Optional;
  */
 record ReadVersion(Cut cut, long snapshotId, boolean isWriteLocked, Optional<TableVersion> tableVersion) {
     static ReadVersion of(PinnedCut cut, TableDefinition table) {
-        return new ReadVersion(cut.getCut(), getSnapshotId(cut.getCatalog(), table), cut.getCatalog().isWriteLocked(table.id()), cut.findTableVersion(table.id()));
+        return new ReadVersion(
+                cut.getCut(),
+                getSnapshotId(cut.getCatalog(), table),
+                cut.getCatalog().isWriteLocked(table.id()),
+                cut.findTableVersion(table.id()));
     }
 
     /** Returns whether only the log can have changed the rows of {@code table} up to {@code later}. */

@@ -1,6 +1,5 @@
 package com.sonmar.ingest;
 
-import com.sonmar.union.Cut;
 import static java.util.Objects.requireNonNull;
 
 import com.sonmar.common.error.SonmarException;
@@ -9,6 +8,7 @@ import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.coordinator.PinnedCut;
 import com.sonmar.ingest.RepeatableSource.Evaluation;
 import com.sonmar.log.IdempotentPart;
+import com.sonmar.union.Cut;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Function;

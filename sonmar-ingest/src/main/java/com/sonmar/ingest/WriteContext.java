@@ -36,9 +36,9 @@ record WriteContext(
     long getCatalogVersion(TableDefinition table, boolean isConditional) {
         Catalog catalog = cuts.getCatalog();
         return catalog.findTable(table.id())
-                        .filter(entry -> entry.definition().equals(table))
-                        .isPresent()
-                && !catalog.isWriteLocked(table.id())
+                                .filter(entry -> entry.definition().equals(table))
+                                .isPresent()
+                        && !catalog.isWriteLocked(table.id())
                 ? catalog.getVersion()
                 : refreshCatalog(table, isConditional).getVersion();
     }

@@ -1,7 +1,7 @@
 package com.sonmar.ingest;
 
-import com.sonmar.union.Cut;
 import com.sonmar.coordinator.PinnedCut;
+import com.sonmar.union.Cut;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;

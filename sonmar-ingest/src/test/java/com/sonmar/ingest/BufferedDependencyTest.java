@@ -1,18 +1,18 @@
 package com.sonmar.ingest;
 
-import com.sonmar.execution.plan.PlanNode;
-import com.sonmar.common.type.DataType;
-import com.sonmar.common.schema.TableDefinition;
-import com.sonmar.common.schema.Column;
-import java.util.stream.IntStream;
-import java.lang.management.ManagementFactory;
-import com.sun.management.ThreadMXBean;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.Column;
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.common.type.DataType;
+import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.functions.expression.Expressions;
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -98,7 +98,8 @@ class BufferedDependencyTest extends WriteFixture {
         TableDefinition table = new TableDefinition(4, "wide", columns, List.of(0), 64, List.of(0), null);
         cluster.setTables(table);
         PlanNode source = new PlanNode.Filter(
-                new PlanNode.Scan(table, IntStream.range(0, columns.size()).boxed().toList()),
+                new PlanNode.Scan(
+                        table, IntStream.range(0, columns.size()).boxed().toList()),
                 Expressions.compare("<", ID, createConstant(10)));
         ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
         try (WriteTransaction transaction = gateway.beginTransaction()) {

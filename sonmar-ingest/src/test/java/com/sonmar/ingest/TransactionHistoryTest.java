@@ -284,7 +284,12 @@ class TransactionHistoryTest extends WriteFixture {
             histories
                     .get(key)
                     .addOperation(new Operation(
-                            "read " + read.value(), time, time, false, List.of(), row -> row.equals(read) ? row : null));
+                            "read " + read.value(),
+                            time,
+                            time,
+                            false,
+                            List.of(),
+                            row -> row.equals(read) ? row : null));
         }
     }
 

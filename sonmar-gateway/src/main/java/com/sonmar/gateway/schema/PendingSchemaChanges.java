@@ -61,7 +61,8 @@ public final class PendingSchemaChanges {
             SchemaCommand command,
             @Nullable String stagingName,
             List<TableDefinition> changedTables,
-            Set<Long> newLayoutTableIds, Set<Long> emptiedTableIds) {
+            Set<Long> newLayoutTableIds,
+            Set<Long> emptiedTableIds) {
         /** Returns this step after the transaction's earlier steps have resulted in {@code catalog}. */
         Step withCommittedTables(Catalog catalog) {
             List<TableDefinition> tables = changedTables.stream()
@@ -178,7 +179,8 @@ public final class PendingSchemaChanges {
                         List.of(new SchemaCommand.RenameRelation(table.name()))),
                 stagingName,
                 List.of(),
-                Set.of(), Set.of()));
+                Set.of(),
+                Set.of()));
         Catalog catalog = store.createTable(
                 table.withIdentity(0, stagingName), cut.getCut().positions());
         cuts.publish(catalog.getContentVersion());

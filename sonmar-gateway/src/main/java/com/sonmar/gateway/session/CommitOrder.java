@@ -1,19 +1,19 @@
 package com.sonmar.gateway.session;
 
-import java.util.TreeMap;
-import java.util.HashMap;
-import java.util.Map;
-import com.sonmar.union.Cut;
-import com.sonmar.ingest.WriteCommand;
-import com.sonmar.gateway.schema.CopiedTableGuard;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.gateway.schema.CopiedTableGuard;
 import com.sonmar.gateway.schema.PendingSchemaChanges;
+import com.sonmar.ingest.WriteCommand;
 import com.sonmar.ingest.WriteTransaction;
+import com.sonmar.union.Cut;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 
 /**
  * Commits a transaction that has DDL. A step of DDL that drops, truncates or changes the columns of a table

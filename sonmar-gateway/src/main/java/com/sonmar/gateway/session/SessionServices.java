@@ -1,10 +1,10 @@
 package com.sonmar.gateway.session;
 
-import com.sonmar.gateway.schema.CopiedTableGuard;
 import com.sonmar.archive.maintenance.MaintenanceClient;
 import com.sonmar.coordinator.CutResolver;
 import com.sonmar.coordinator.QueryRunner;
 import com.sonmar.gateway.pgcatalog.PostgresCatalog;
+import com.sonmar.gateway.schema.CopiedTableGuard;
 import com.sonmar.gateway.security.Authenticator;
 import com.sonmar.gateway.security.Permissions;
 import com.sonmar.gateway.security.User;

@@ -1,6 +1,5 @@
 package com.sonmar.gateway.session;
 
-import com.sonmar.union.Cut;
 import static java.util.Objects.requireNonNull;
 
 import com.sonmar.common.error.SqlState;
@@ -13,6 +12,7 @@ import com.sonmar.ingest.WriteCommand;
 import com.sonmar.ingest.WriteOptions;
 import com.sonmar.ingest.WriteTransaction;
 import com.sonmar.pgwire.TransactionStatus;
+import com.sonmar.union.Cut;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;

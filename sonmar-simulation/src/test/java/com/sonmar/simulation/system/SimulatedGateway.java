@@ -1,6 +1,5 @@
 package com.sonmar.simulation.system;
 
-import com.sonmar.gateway.schema.CopiedTableGuard;
 import com.google.common.base.Defaults;
 import com.google.common.base.Ticker;
 import com.google.common.reflect.Reflection;
@@ -13,6 +12,7 @@ import com.sonmar.coordinator.Coordinator;
 import com.sonmar.execution.memory.MemoryPool;
 import com.sonmar.gateway.GatewaySettings;
 import com.sonmar.gateway.pgcatalog.PostgresCatalog;
+import com.sonmar.gateway.schema.CopiedTableGuard;
 import com.sonmar.gateway.security.Authenticator;
 import com.sonmar.gateway.security.User;
 import com.sonmar.gateway.session.ClusterSessions;
@@ -73,7 +73,11 @@ final class SimulatedGateway implements AutoCloseable {
                 MemoryPool.create(context.settings(), context.dataDirectory()),
                 context.settings());
         LogWriteService writeService = new LogWriteService(
-                log, metadata.getCatalogStore(), coordinator.getCutResolver(), coordinator.getQueryRunner(), context.settings());
+                log,
+                metadata.getCatalogStore(),
+                coordinator.getCutResolver(),
+                coordinator.getQueryRunner(),
+                context.settings());
         services = new SessionServices(
                 new Planner(),
                 new QueryAdmission(2, Ticker.systemTicker()),

@@ -80,8 +80,8 @@ class WriteGroupTest {
         client.sendBytes(createMessage('Q', DELETE + "; COPY prices FROM STDIN (FORMAT csv)"));
         assertThat(readText('C')).startsWith("DELETE 1");
         client.readUntil('G');
-        client.sendBytes(
-                Bytes.concat(createMessage('d', (Object) (isValid ? "3,30\n" : "3,\n").getBytes(UTF_8)), createMessage('c')));
+        client.sendBytes(Bytes.concat(
+                createMessage('d', (Object) (isValid ? "3,30\n" : "3,\n").getBytes(UTF_8)), createMessage('c')));
         assertOutcome(isValid);
     }
 
@@ -93,7 +93,8 @@ class WriteGroupTest {
         client.sendBytes(Bytes.concat(
                 createMessage('P', "wide", wideQuery, NONE),
                 createExecution(DELETE),
-                Bytes.concat(Collections.nCopies(60, createMessage('D', "Swide")).toArray(byte[][]::new)),
+                Bytes.concat(
+                        Collections.nCopies(60, createMessage('D', "Swide")).toArray(byte[][]::new)),
                 createExecution("INSERT INTO prices VALUES (3, %s)".formatted(isValid ? "30" : "NULL")),
                 createMessage('S')));
         assertOutcome(isValid);

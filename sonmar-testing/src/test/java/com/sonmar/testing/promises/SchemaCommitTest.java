@@ -58,7 +58,8 @@ class SchemaCommitTest extends TwoSessionFixture {
     @Test
     void destroysNothingIfAWriteFails() throws SQLException {
         first.execute("INSERT INTO source VALUES (1, 10); INSERT INTO target VALUES (1, 0)");
-        first.execute("BEGIN; UPDATE target SET n = source.n FROM source WHERE source.id = target.id; DROP TABLE source");
+        first.execute(
+                "BEGIN; UPDATE target SET n = source.n FROM source WHERE source.id = target.id; DROP TABLE source");
         second.execute("DELETE FROM target");
         first.assertFails("40001", "COMMIT");
         assertRows("source", "1:10");

@@ -1,17 +1,17 @@
 package com.sonmar.testing.promises;
 
-import com.sonmar.tiering.importer.ChangedFilePolicy;
-import com.sonmar.tiering.importer.Importer;
-import com.sonmar.common.batch.LongVector;
-import com.sonmar.common.batch.Batch;
-import com.sonmar.common.type.DataType;
-import com.sonmar.common.schema.Column;
-import com.sonmar.archive.parquet.ParquetFileWriter;
-import java.nio.file.Files;
-import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sonmar.archive.parquet.ParquetFileWriter;
+import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.LongVector;
+import com.sonmar.common.schema.Column;
+import com.sonmar.common.type.DataType;
 import com.sonmar.testing.SqlClient;
+import com.sonmar.tiering.importer.ChangedFilePolicy;
+import com.sonmar.tiering.importer.Importer;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
