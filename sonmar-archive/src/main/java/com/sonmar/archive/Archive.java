@@ -1,5 +1,7 @@
 package com.sonmar.archive;
 
+import java.time.Duration;
+import com.sonmar.common.memory.HeapLimiter;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.Column;
@@ -22,6 +24,7 @@ public final class Archive {
     private static final double COVERAGE_CACHE_FRACTION = 0.02;
 
     private final ObjectStore store;
+    private final HeapLimiter manifestMemory = new HeapLimiter("manifest rewrites", 0.25, Duration.ofMinutes(10));
     private final FileIO fileIo;
     private final LruCache<DecodedObject, ArchiveSnapshot> snapshots =
             new LruCache<>(SNAPSHOT_CACHE_FRACTION, ArchiveSnapshot::estimateSizeInBytes);
@@ -112,5 +115,10 @@ public final class Archive {
         return indexes.loadValue(
                 new DecodedObject(manifest.path(), manifests.table().columns()),
                 () -> ManifestIndex.read(manifests, manifest));
+    }
+
+    /** Returns the bound on the manifests that all commits rewrite at once. */
+    HeapLimiter getManifestMemory() {
+        return manifestMemory;
     }
 }

@@ -41,6 +41,14 @@ public final class DataFileWriter {
     /** Smaller, since the rows of such a file are sparse in time and a query needs few of them. */
     private static final int MULTI_DAY_ROW_GROUP_SIZE = 1 << 15;
 
+    /** A reader decodes a whole page, so this bounds the variable-length values of a row group with several rows. */
+    private static final int MAX_ROW_GROUP_VARIABLE_BYTES = 16 << 20;
+
+    private static final int MAX_ROW_GROUP_BYTES = 64 << 20;
+
+    /** A batch that is larger than this part of the buffer is divided. */
+    private static final int MIN_BATCHES_PER_BUFFER = 16;
+
     private final ObjectStore store;
     private final ObjectLocations locations;
     private final TableDefinition table;
@@ -87,10 +95,25 @@ public final class DataFileWriter {
 
     /** Like {@link #appendRows}. The columns must stay readable until {@link #finishFiles}. */
     public void appendEncodedRows(EncodedBatch rows) {
-        if (buffer.getRowCount() + rows.rowCount() > MAX_ROW_COUNT || buffer.getFlatSizeInBytes() >= maxBufferBytes) {
+        int rowCount = rows.rowCount();
+        if (rowCount == 0) {
+            return;
+        }
+        RowBuffer.MeasuredRows measured = buffer.measureRows(rows);
+        int partCount = Math.clamp(
+                Math.ceilDiv(measured.flatBytes() * MIN_BATCHES_PER_BUFFER, Math.max(1, maxBufferBytes)), 1, rowCount);
+        if (partCount > 1) {
+            int partRowCount = Math.ceilDiv(rowCount, partCount);
+            for (int start = 0; start < rowCount; start += partRowCount) {
+                int end = Math.min(rowCount, start + partRowCount);
+                appendEncodedRows(rows.selectRows(IntStream.range(start, end).toArray(), end - start));
+            }
+            return;
+        }
+        if (buffer.getRowCount() + rowCount > MAX_ROW_COUNT || buffer.getSizeInBytes() >= maxBufferBytes) {
             flushBuffer();
         }
-        buffer.appendRows(rows);
+        buffer.appendRows(measured);
     }
 
     /** Writes the remaining rows, waits for all uploads and returns the files. */
@@ -138,14 +161,15 @@ public final class DataFileWriter {
 
     private List<FilePlan> planFiles() {
         Integer sortColumn = StoredColumns.findSortColumn(table);
+        int[] variableBytesByRow = buffer.getVariableBytesByRow();
         if (table.timeColumn() != null) {
-            return planFilesByDay((LongVector) buffer.readColumn(table.timeColumn()));
+            return planFilesByDay((LongVector) buffer.readColumn(table.timeColumn()), variableBytesByRow);
         }
         return List.of(planFile(
                 sortColumn == null
                         ? IntStream.range(0, buffer.getRowCount()).toArray()
                         : RadixSorter.sortRows((LongVector) buffer.readColumn(sortColumn)),
-                null));
+                null, variableBytesByRow));
     }
 
     /** The last column, the row identities, is stored only for imported rows. */
@@ -169,7 +193,7 @@ public final class DataFileWriter {
                 : vector.select(rows, rows.length);
     }
 
-    private List<FilePlan> planFilesByDay(LongVector times) {
+    private List<FilePlan> planFilesByDay(LongVector times, int[] variableBytesByRow) {
         List<FilePlan> plans = new ArrayList<>();
         int[] order = RadixSorter.sortRows(times);
         List<TimePeriod.DayRows> days = new ArrayList<>();
@@ -179,7 +203,7 @@ public final class DataFileWriter {
                     findPartitionPoint(start, order.length, index -> Objects.equals(day, getDay(times, order[index])));
             int denseStart = day == null ? end : findDenseStart(times.values(), order, start, end);
             if (end - denseStart >= SMALL_FILE_ROW_COUNT) {
-                plans.add(planFile(Arrays.copyOfRange(order, denseStart, end), day));
+                plans.add(planFile(Arrays.copyOfRange(order, denseStart, end), day, variableBytesByRow));
             } else {
                 denseStart = end;
             }
@@ -193,7 +217,7 @@ public final class DataFileWriter {
             fileDays.forEach(day -> fileOrder.put(order, day.firstRow(), day.rowCount()));
             plans.add(planFile(
                     fileOrder.array(),
-                    fileDays.size() == 1 ? fileDays.getFirst().day() : null));
+                    fileDays.size() == 1 ? fileDays.getFirst().day() : null, variableBytesByRow));
         }
         return plans;
     }
@@ -212,13 +236,22 @@ public final class DataFileWriter {
         return times.isNull(row) ? null : TimePeriod.toDay(table, times.values()[row]);
     }
 
-    private FilePlan planFile(int[] order, @Nullable Integer day) {
+    private FilePlan planFile(int[] order, @Nullable Integer day, int[] variableBytesByRow) {
         List<RowGroupPlan> rowGroups = new ArrayList<>();
         int maxRowGroupSize = day == null && table.timeColumn() != null ? MULTI_DAY_ROW_GROUP_SIZE : DAY_ROW_GROUP_SIZE;
         int rowGroupSize = Math.ceilDiv(order.length, Math.ceilDiv(order.length, maxRowGroupSize));
-        for (int start = 0; start < order.length; start += rowGroupSize) {
-            int[] rowGroup = Arrays.copyOfRange(order, start, Math.min(order.length, start + rowGroupSize));
-            rowGroups.add(new RowGroupPlan(rowGroup, new ArrayList<>()));
+        for (int start = 0, end = 0; start < order.length; start = end) {
+            int maxEnd = Math.min(order.length, start + rowGroupSize);
+            for (long variableBytes = 0; end < maxEnd; end++) {
+                variableBytes += variableBytesByRow[order[end]];
+                long fixedBytes = (end + 1L - start) * buffer.getFixedRowBytes();
+                if (end > start
+                        && (variableBytes > MAX_ROW_GROUP_VARIABLE_BYTES
+                                || variableBytes + fixedBytes > MAX_ROW_GROUP_BYTES)) {
+                    break;
+                }
+            }
+            rowGroups.add(new RowGroupPlan(Arrays.copyOfRange(order, start, end), new ArrayList<>()));
         }
         return new FilePlan(day, rowGroups);
     }

@@ -3,6 +3,7 @@ package com.sonmar.archive;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
+import com.sonmar.common.memory.HeapLimiter;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
@@ -37,9 +38,17 @@ final class GroupRewriter {
     /** A group that shrinks below this joins its predecessor. */
     private static final int MIN_FILE_COUNT = MAX_FILE_COUNT / 4;
 
+    private static final int FILE_BYTES = 1024;
+    private static final int COLUMN_STATISTICS_BYTES = 400;
+
     private final ArchiveSnapshot parent;
     private final Manifests manifests;
     private final ObjectLocations locations;
+    private final HeapLimiter memory;
+    private final Set<Integer> manifestColumnIds;
+
+    /** The groups of one edit that are written at once. */
+    private final int splitParallelism;
 
     /** For each partition spec, an edit for each of the parent's groups, or one if it has none. */
     private final List<List<Edit>> editsBySpec = new ArrayList<>();
@@ -68,10 +77,14 @@ final class GroupRewriter {
         }
     }
 
-    GroupRewriter(ArchiveSnapshot parent, Manifests manifests, ObjectLocations locations) {
+    GroupRewriter(ArchiveSnapshot parent, Manifests manifests, ObjectLocations locations, HeapLimiter memory) {
         this.parent = parent;
         this.manifests = manifests;
         this.locations = locations;
+        this.memory = memory;
+        manifestColumnIds = StoredColumns.getManifestColumnIds(manifests.table());
+        splitParallelism = Math.clamp(
+                memory.getCapacityBytes() / getFileBytes() / MAX_FILE_COUNT - 1, 1, SPLIT_PARALLELISM);
         for (List<FileGroup> groups : parent.getGroupsBySpec()) {
             List<Edit> edits =
                     Stream.generate(Edit::new).limit(Math.max(1, groups.size())).toList();
@@ -113,10 +126,25 @@ final class GroupRewriter {
         try (TaskGroup tasks = new TaskGroup(Manifests.PARALLELISM)) {
             edits.stream()
                     .filter(edit -> edit.changesFiles() || !edit.pathsWithNewDeletes.isEmpty())
-                    .forEach(edit -> tasks.submit(() -> applyEdit(edit)));
+                    .forEach(edit -> tasks.submit(() -> {
+try (var _ = memory.reserveBytes(countLoadedFiles(edit) * getFileBytes())) { applyEdit(edit); }
+}));
             tasks.awaitCompletion();
         }
         return edits.stream().flatMap(edit -> edit.groups.stream()).toList();
+    }
+
+    /** Returns the heap that Iceberg's object for a data file takes. */
+    private long getFileBytes() {
+        return FILE_BYTES + (long) COLUMN_STATISTICS_BYTES * manifestColumnIds.size();
+    }
+
+    /** Returns how many data files {@link #applyEdit} has on the heap at once, at most. */
+    private long countLoadedFiles(Edit edit) {
+        return edit.changesFiles()
+                ? edit.groups.stream().mapToLong(FileGroup::getFileCount).sum()
+                        + Math.min(edit.addedFiles.size(), splitParallelism * MAX_FILE_COUNT)
+                : 0;
     }
 
     private Map<ArchiveFile, Edit> findEdits(Collection<ArchiveFile> files) {
@@ -165,7 +193,8 @@ final class GroupRewriter {
                         file -> oldDeletionVectors.put(((DeleteFile) file).referencedDataFile(), (DeleteFile) file));
             }
             if (edit.changesFiles()) {
-                manifests.readFiles(group.getDataManifest(), Manifests.ALL_FIELDS, file -> files.add((DataFile) file));
+                // A manifest of layout version 1 has statistics of all columns.
+                manifests.readFiles(group.getDataManifest(), Manifests.ALL_FIELDS, file -> files.add((DataFile) file.copyWithStats(manifestColumnIds)));
             }
         }
         if (!edit.changesFiles()) {
@@ -184,7 +213,7 @@ final class GroupRewriter {
                                         () -> file)),
                         edit.addedFiles.stream()
                                 .map(added -> new SortedFile(
-                                        added.file().sortRange().min(), () -> manifests.toDataFile(added))))
+                                        added.file().sortRange().min(), () -> manifests.toDataFile(added, manifestColumnIds))))
                 .sorted(Comparator.comparingLong(SortedFile::minSortValue))
                 .toList();
         int fileCount = sortedFiles.size();
@@ -196,7 +225,7 @@ final class GroupRewriter {
         int groupCount = fileCount <= MAX_FILE_COUNT ? 1 : fileCount / (MAX_FILE_COUNT / 2);
         List<List<SortedFile>> filesByGroup = Lists.partition(sortedFiles, Math.ceilDiv(fileCount, groupCount));
         FileGroup[] groups = new FileGroup[filesByGroup.size()];
-        try (TaskGroup tasks = new TaskGroup(SPLIT_PARALLELISM)) {
+        try (TaskGroup tasks = new TaskGroup(splitParallelism)) {
             IntStream.range(0, groups.length)
                     .forEach(index -> tasks.submit(
                             () -> groups[index] = writeGroup(filesByGroup.get(index), oldDeletionVectors)));

@@ -1,5 +1,6 @@
 package com.sonmar.archive;
 
+import java.util.Set;
 import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.common.schema.TableDefinition;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The live entries of one manifest, in about a tenth of the memory of Iceberg's objects. It keeps the bounds of the
- * columns that are held as integers, and of the primary key.
+ * columns that are held as integers, as far as manifests have them, and of the primary key.
  */
 final class ManifestIndex {
     private static final int ESTIMATED_ENTRY_BYTES = 280;
@@ -94,7 +95,11 @@ final class ManifestIndex {
         TableDefinition table = manifests.table();
         int fileCount = manifest.addedFilesCount() + manifest.existingFilesCount();
         sequenceNumbers = new long[fileCount];
+        Set<Integer> columnIds = StoredColumns.getManifestColumnIds(table);
         for (int column = 0; column < table.columns().size(); column++) {
+            if (!columnIds.contains(table.columns().get(column).id())) {
+                continue;
+            }
             if (table.getColumnType(column).getRepresentation() == Representation.LONG) {
                 boundsByColumn.put(column, new IntegerBounds(new long[2 * fileCount], new BitSet()));
             } else if (table.primaryKey().contains(column)) {

@@ -23,7 +23,10 @@ import org.apache.iceberg.types.Types;
 /** Iceberg's manifest list, in which each delete manifest directly follows the data manifest of its {@link FileGroup}. */
 final class ManifestList {
     static final String VERSION_PROPERTY = "sonmar.layout-version";
-    static final String VERSION = "1";
+    static final String VERSION = "2";
+
+    /** Version 1 differs only in that its manifests have statistics of all columns. */
+    private static final List<String> READABLE_VERSIONS = List.of("1", VERSION);
 
     private static final Set<Types.NestedField> OPTIONAL_FIELDS =
             Set.of(ManifestFile.PARTITION_SUMMARIES, ManifestFile.KEY_METADATA, ManifestFile.FIRST_ROW_ID);
@@ -35,7 +38,7 @@ final class ManifestList {
 
     static List<FileGroup> readGroups(Snapshot snapshot, FileIO fileIo) {
         String version = snapshot.summary().get(VERSION_PROPERTY);
-        if (!VERSION.equals(version)) {
+        if (version == null || !READABLE_VERSIONS.contains(version)) {
             throw SqlState.DATA_CORRUPTED.toException(
                     "%s has layout version %s, but %s was expected",
                     snapshot.manifestListLocation(), String.valueOf(version), VERSION);

@@ -1,5 +1,6 @@
 package com.sonmar.archive;
 
+import java.util.Set;
 import com.google.common.hash.Hashing;
 import com.sonmar.archive.parquet.ColumnStatistics;
 import com.sonmar.common.schema.Column;
@@ -121,7 +122,8 @@ record Manifests(TableDefinition table, TableMetadata metadata, FileIO fileIo) {
                 .build();
     }
 
-    DataFile toDataFile(WrittenFile written) {
+    /** Returns a file that has the statistics of only the columns with {@code columnIds}. */
+    DataFile toDataFile(WrittenFile written, Set<Integer> columnIds) {
         Map<Integer, Long> valueCounts = new HashMap<>();
         Map<Integer, Long> nullCounts = new HashMap<>();
         Map<Integer, ByteBuffer> lowerBounds = new HashMap<>();
@@ -129,6 +131,9 @@ record Manifests(TableDefinition table, TableMetadata metadata, FileIO fileIo) {
         List<Column> columns = written.columns();
         for (int index = 0; index < columns.size(); index++) {
             Column column = columns.get(index);
+            if (!columnIds.contains(column.id())) {
+                continue;
+            }
             ColumnStatistics statistics = written.statistics().get(index);
             valueCounts.put(column.id(), statistics.valueCount());
             nullCounts.put(column.id(), statistics.nullCount());

@@ -1,5 +1,12 @@
 package com.sonmar.archive;
 
+import org.jspecify.annotations.Nullable;
+import com.sonmar.common.batch.VectorBuilder;
+import com.sonmar.common.batch.ObjectVector;
+import com.sonmar.common.batch.BytesVector;
+import com.sonmar.common.batch.BinaryVector;
+import java.util.Arrays;
+import com.google.common.primitives.Ints;
 import com.sonmar.common.batch.ArrayPool;
 import com.sonmar.common.batch.ColumnConcatenator;
 import com.sonmar.common.batch.DictionaryVector;
@@ -18,8 +25,14 @@ import java.util.stream.IntStream;
  * read: decoding all of them first would make the garbage collector copy each row several times.
  */
 final class RowBuffer {
-    /** These rows give the size of a column with a small dictionary. */
-    private static final int[] SAMPLE_ROWS = IntStream.range(0, 16).toArray();
+    /** A column with a small dictionary of values up to this length is sized by its longest value, and not decoded. */
+    private static final int MAX_SHORT_VALUE_BYTES = 64;
+
+    /** The heap that an encoded column of a batch takes without its values. */
+    private static final int COLUMN_OVERHEAD_BYTES = 150;
+
+    /** While a variable-length column is concatenated, its array and that array's predecessor are on the heap. */
+    private static final int CONCATENATION_FACTOR = 2;
 
     private static final int MAX_SAMPLED_DICTIONARY_BYTES = 1024;
 
@@ -27,49 +40,87 @@ final class RowBuffer {
     private final List<EncodedBatch> batches = new ArrayList<>();
 
     private final ColumnConcatenator concatenator = new ColumnConcatenator();
+    private final List<int[]> variableBytesByBatch = new ArrayList<>();
+    private final long[] variableBytesByColumn;
+    private final int fixedRowBytes;
     private int rowCount;
-    private long flatBytes;
+    private long sizeInBytes;
+    private long maxColumnBytes;
+
+    /** Rows with the sizes of their variable-length values, without any encoding. */
+    record MeasuredRows(EncodedBatch rows, int[] variableBytesByRow, long[] variableBytesByColumn, long flatBytes) {}
 
     RowBuffer(List<DataType> types) {
         this.types = types;
+        variableBytesByColumn = new long[types.size()];
+        fixedRowBytes = Long.BYTES
+                * (int) types.stream().filter(RowBuffer::isFixedLength).count();
     }
 
     int getRowCount() {
         return rowCount;
     }
 
-    /** Returns the size of the rows without any encoding. */
-    long getFlatSizeInBytes() {
-        return flatBytes;
+    /** Returns the size of a row's fixed-length values. */
+    int getFixedRowBytes() {
+        return fixedRowBytes;
     }
 
-    void appendRows(EncodedBatch rows) {
+    /** Returns the size of the variable-length values of each row. */
+    int[] getVariableBytesByRow() {
+        return Ints.concat(variableBytesByBatch.toArray(int[][]::new));
+    }
+
+    /** Returns the size of the rows without any encoding, and of the copies that {@link #readColumn} makes. */
+    long getSizeInBytes() {
+        return sizeInBytes + CONCATENATION_FACTOR * maxColumnBytes;
+    }
+
+    MeasuredRows measureRows(EncodedBatch rows) {
         List<EncodedColumn> columns = new ArrayList<>(rows.columns());
+        int[] rowBytes = new int[rows.rowCount()];
+        long[] columnBytes = new long[types.size()];
+        int shortValueBytes = 0;
         ArrayPool allocator = ArrayPool.createAllocating();
         for (int column = 0; column < types.size(); column++) {
-            if (isLongColumn(column)) {
-                flatBytes += (long) Long.BYTES * rows.rowCount();
-            } else {
-                Vector sample = columns.get(column)
-                        .decodeRows(
-                                Objects.requireNonNullElse(rows.rows(), SAMPLE_ROWS),
-                                Math.min(SAMPLE_ROWS.length, rows.rowCount()),
-                                allocator);
-                if (sample instanceof DictionaryVector encoded
-                        && encoded.dictionary().getSizeInBytes() <= MAX_SAMPLED_DICTIONARY_BYTES) {
-                    flatBytes += sample.getFlatSizeInBytes() * rows.rowCount() / Math.max(1, sample.size());
-                    continue;
-                }
-                Vector vector = rows.decodeColumn(column, allocator);
-                if (!(vector instanceof DictionaryVector)) {
-                    // The encoded column may hold a decompressed copy, with the rows that are not selected.
-                    columns.set(column, (_, _, _) -> vector);
-                }
-                flatBytes += vector.getFlatSizeInBytes();
+            if (types.get(column).getRepresentation() == Representation.LONG) {
+                continue;
             }
+            Vector firstRow = columns.get(column)
+                    .decodeRows(Objects.requireNonNullElseGet(rows.rows(), () -> new int[1]), 1, allocator);
+            if (findShortValueBytes(firstRow) instanceof Integer valueBytes) {
+                shortValueBytes += valueBytes;
+                columnBytes[column] = (long) valueBytes * rows.rowCount();
+                continue;
+            }
+            Vector decoded = rows.decodeColumn(column, allocator);
+            columnBytes[column] = isFixedLength(types.get(column)) ? 0 : addValueSizes(decoded, rowBytes);
+            // A selection of few rows must not keep its batch's whole dictionary on the heap.
+            Vector vector = decoded instanceof DictionaryVector && decoded.getSizeInBytes() > columnBytes[column]
+                    ? flattenVector(decoded, types.get(column))
+                    : decoded;
+            // The encoded column may hold a decompressed copy, with the rows that are not selected.
+            columns.set(column, (_, _, _) -> vector);
         }
-        batches.add(new EncodedBatch(columns, rows.rows(), rows.rowCount()));
-        rowCount += rows.rowCount();
+        for (int row = 0; row < rowBytes.length; row++) {
+            rowBytes[row] += shortValueBytes;
+        }
+        return new MeasuredRows(
+                rows.withColumns(columns),
+                rowBytes,
+                columnBytes,
+                (long) fixedRowBytes * rows.rowCount() + Arrays.stream(columnBytes).sum());
+    }
+
+    void appendRows(MeasuredRows measured) {
+        batches.add(measured.rows());
+        variableBytesByBatch.add(measured.variableBytesByRow());
+        rowCount += measured.rows().rowCount();
+        sizeInBytes += measured.flatBytes() + (long) COLUMN_OVERHEAD_BYTES * types.size();
+        for (int column = 0; column < types.size(); column++) {
+            variableBytesByColumn[column] += measured.variableBytesByColumn()[column];
+            maxColumnBytes = Math.max(maxColumnBytes, variableBytesByColumn[column]);
+        }
     }
 
     /** Returns all rows of {@code column}. The vector is valid until the next call. */
@@ -77,7 +128,40 @@ final class RowBuffer {
         return concatenator.readColumn(batches, column, types.get(column));
     }
 
-    private boolean isLongColumn(int column) {
-        return types.get(column).getRepresentation() == Representation.LONG;
+    /** Returns an upper bound of a value's size, or null unless {@code vector} has a small dictionary of short values. */
+    private static @Nullable Integer findShortValueBytes(Vector vector) {
+        if (!(vector instanceof DictionaryVector encoded)
+                || encoded.dictionary().getSizeInBytes() > MAX_SAMPLED_DICTIONARY_BYTES) {
+            return null;
+        }
+        BytesVector entries = encoded.dictionary();
+        int maxLength = IntStream.range(0, entries.size())
+                .map(entry -> entries.getEnd(entry) - entries.getStart(entry))
+                .max()
+                .orElse(0);
+        return maxLength <= MAX_SHORT_VALUE_BYTES ? Integer.BYTES + maxLength : null;
+    }
+
+    /** Adds the size of each value to its element of {@code rowBytes}, and returns the sum of the sizes. */
+    private static long addValueSizes(Vector vector, int[] rowBytes) {
+        long totalBytes = 0;
+        for (int row = 0; row < rowBytes.length; row++) {
+            int valueBytes = vector instanceof BinaryVector strings
+                    ? Integer.BYTES + (strings.isNull(row) ? 0 : strings.getEnd(row) - strings.getStart(row))
+                    : Math.toIntExact(ObjectVector.estimateSize(vector.getObject(row)));
+            rowBytes[row] += valueBytes;
+            totalBytes += valueBytes;
+        }
+        return totalBytes;
+    }
+
+    private static Vector flattenVector(Vector vector, DataType type) {
+        VectorBuilder builder = new VectorBuilder(type, vector.size());
+        builder.appendAll(vector);
+        return builder.build();
+    }
+
+    private static boolean isFixedLength(DataType type) {
+        return type.getRepresentation() == Representation.LONG || type.getRepresentation() == Representation.DOUBLE;
     }
 }

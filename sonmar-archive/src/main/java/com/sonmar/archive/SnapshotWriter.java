@@ -51,7 +51,7 @@ final class SnapshotWriter {
 
     ArchivePointer writeSnapshot(SnapshotChange change) {
         Map<ArchiveFile, DeleteFile> deletionVectors = writeDeletionVectors(change.deletedRows());
-        GroupRewriter rewriter = new GroupRewriter(parentSnapshot, manifests, locations);
+        GroupRewriter rewriter = new GroupRewriter(parentSnapshot, manifests, locations, archive.getManifestMemory());
         rewriter.removeFiles(change.removedFiles());
         rewriter.setDeletionVectors(deletionVectors);
         change.addedFiles().forEach(rewriter::addFile);

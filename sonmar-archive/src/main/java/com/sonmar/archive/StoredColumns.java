@@ -2,6 +2,8 @@ package com.sonmar.archive;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.stream.Collectors;
+import java.util.Set;
 import com.google.common.collect.Iterables;
 import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.HiddenColumn;
@@ -21,6 +23,9 @@ public final class StoredColumns {
     static final Column OFFSET = new Column(1_000_002, "_offset", DataType.BIGINT, true);
     /** The row identity of an imported row; null for a logged row, whose bucket and offset determine its identity. */
     static final Column IMPORT_IDENTITY = new Column(1_000_003, "_sonmar_import_id", DataType.BIGINT, true);
+
+    /** Iceberg's objects take about 400 bytes of heap for each column of each file, and its own writers stop at 100 too. */
+    private static final int MAX_MANIFEST_COLUMN_ID = 100;
 
     private StoredColumns() {}
 
@@ -61,6 +66,17 @@ public final class StoredColumns {
     /** Returns the column that orders rows and files: the time column, or else the first key column if it holds integers. */
     static @Nullable Integer findSortColumn(TableDefinition table) {
         return Iterables.getFirst(listBoundedColumns(table), null);
+    }
+
+    /** Returns the IDs of the columns that have statistics in manifests. Whether a column is among them never changes. */
+    static Set<Integer> getManifestColumnIds(TableDefinition table) {
+        return getWholeRowColumns(table).stream()
+                .filter(index -> index < 0
+                        || getColumn(table, index).id() <= MAX_MANIFEST_COLUMN_ID
+                        || index.equals(table.timeColumn())
+                        || table.primaryKey().contains(index))
+                .map(index -> getColumn(table, index).id())
+                .collect(Collectors.toUnmodifiableSet());
     }
 
     /** Returns the columns whose bounds prune whole manifests. */

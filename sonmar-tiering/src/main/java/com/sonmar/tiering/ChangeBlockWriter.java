@@ -5,7 +5,6 @@ import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.codec.BatchCodec;
 import com.sonmar.common.codec.ByteSink;
-import com.sonmar.common.collect.Transforms;
 import com.sonmar.common.memory.SpillableMemory;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.log.DataEntry;
@@ -20,6 +19,12 @@ import java.util.stream.IntStream;
 final class ChangeBlockWriter {
     /** Smaller entries are merged, because an open block takes about 150 bytes of heap for each column. */
     private static final int MIN_BLOCK_ROW_COUNT = 128;
+
+    /** Entries are merged on the heap, until their decoded size reaches this. */
+    private static final int MAX_MERGED_BYTES = 2 << 20;
+
+    /** The heap that a decoded column takes without its values. */
+    private static final int VECTOR_OVERHEAD_BYTES = 64;
 
     private final TableDefinition table;
     private final long[] nextOffsets;
@@ -76,24 +81,39 @@ final class ChangeBlockWriter {
 
     private List<byte[]> mergeSmallEntries(List<DataEntry> entries) {
         List<byte[]> payloads = new ArrayList<>();
-        for (int start = 0, end = 0; start < entries.size(); start = end) {
-            long rowCount = 0;
-            while (end < entries.size()
-                    && entries.get(end).rowCount() < MIN_BLOCK_ROW_COUNT
-                    && rowCount < Batch.TARGET_ROW_COUNT) {
-                rowCount += entries.get(end++).rowCount();
+        List<RowChanges> parts = new ArrayList<>();
+        long rowCount = 0;
+        long mergedBytes = 0;
+        for (DataEntry entry : entries) {
+            RowChanges changes = entry.rowCount() < MIN_BLOCK_ROW_COUNT ? RowChanges.decode(table, entry) : null;
+            long entryBytes = changes == null ? MAX_MERGED_BYTES : estimateFlatBytes(changes.rows());
+            if (rowCount >= Batch.TARGET_ROW_COUNT || mergedBytes + entryBytes >= MAX_MERGED_BYTES) {
+                flushParts(parts, payloads);
+                rowCount = 0;
+                mergedBytes = 0;
             }
-            end = Math.max(end, start + 1);
-            payloads.add(
-                    end == start + 1
-                            ? entries.get(start).payload()
-                            : RowChanges.concatenate(
-                                            table.getColumnTypes(),
-                                            Transforms.mapList(
-                                                    entries.subList(start, end),
-                                                    entry -> RowChanges.decode(table, entry)))
-                                    .encode(table));
+            if (changes == null || entryBytes >= MAX_MERGED_BYTES) {
+                payloads.add(entry.payload());
+            } else {
+                parts.add(changes);
+                rowCount += entry.rowCount();
+                mergedBytes += entryBytes;
+            }
         }
+        flushParts(parts, payloads);
         return payloads;
+    }
+
+    private void flushParts(List<RowChanges> parts, List<byte[]> payloads) {
+        if (!parts.isEmpty()) {
+            payloads.add(RowChanges.concatenate(table.getColumnTypes(), parts).encode(table));
+            parts.clear();
+        }
+    }
+
+    private static long estimateFlatBytes(Batch rows) {
+        return rows.columns().stream()
+                .mapToLong(column -> VECTOR_OVERHEAD_BYTES + column.getFlatSizeInBytes())
+                .sum();
     }
 }

@@ -41,14 +41,12 @@ final class EntryColumns {
     }
 
     static List<EncodedColumn> toTableColumns(TableDefinition table, List<EncodedColumn> entryColumns) {
-        return Transforms.mapList(
-                table.columns(),
-                column -> (rows, count, pool) -> toTableVector(
-                        column.type(),
-                        column.id() <= entryColumns.size()
-                                ? entryColumns.get(column.id() - 1).decodeRows(rows, count, pool)
-                                : null,
-                        count));
+        return Transforms.mapList(table.columns(), column -> {
+            // A result must not retain the other columns, which keep their decompressed values.
+            EncodedColumn stored = column.id() <= entryColumns.size() ? entryColumns.get(column.id() - 1) : null;
+            return (rows, count, pool) ->
+                    toTableVector(column.type(), stored == null ? null : stored.decodeRows(rows, count, pool), count);
+        });
     }
 
     private static Vector toTableVector(DataType type, @Nullable Vector stored, int rowCount) {
