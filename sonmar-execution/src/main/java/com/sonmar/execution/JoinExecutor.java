@@ -43,24 +43,18 @@ final class JoinExecutor {
     private final PipelineRunner runner;
     private final AggregateExecutor aggregateExecutor;
     private final EvaluationContext context;
-    private final boolean usesEstimates;
     private final int partitionLevel;
 
-    /**
-     * @param usesEstimates if false, the build side depends only on the plan and its data, as the input of {@code random()} must
-     * @param partitionLevel how often the sides have been partitioned already
-     */
+    /** @param partitionLevel how often the sides have been partitioned already */
     JoinExecutor(
             PipelineRunner runner,
             AggregateExecutor aggregateExecutor,
             EvaluationContext context,
-            boolean usesEstimates,
             int partitionLevel) {
         this.partitionLevel = partitionLevel;
         this.runner = runner;
         this.aggregateExecutor = aggregateExecutor;
         this.context = context;
-        this.usesEstimates = usesEstimates;
     }
 
     PipelineRelation executeJoin(
@@ -89,7 +83,7 @@ final class JoinExecutor {
             return new Sides(prepareProbe(joinType, probe, cached), cached, buildSide.getTypes(), buildsLeft, condition)
                     .join(joinType);
         }
-        List<Comparison> keys = usesEstimates && partitionLevel <= HashPartitioner.MAX_LEVEL
+        List<Comparison> keys = partitionLevel <= HashPartitioner.MAX_LEVEL
                 ? BroadcastJoin.findKeys(condition, left.getTypes().size())
                 : List.of();
         BufferedRelation buffered =
@@ -130,6 +124,26 @@ final class JoinExecutor {
                 .join(joinType);
     }
 
+    /**
+     * Like {@link #executeJoin}, but the values of the output's order keys do not depend on how the join runs, as the
+     * input of {@code random()} must not: they are the order keys of both sides, which travel as columns.
+     */
+    PipelineRelation executeJoinWithOrderKeys(
+            JoinType joinType, PipelineRelation leftInput, PipelineRelation rightInput, Expression condition) {
+        PartitionedJoin.Side left = PartitionedJoin.Side.create(leftInput, List.of(), 0);
+        PartitionedJoin.Side right = PartitionedJoin.Side.create(rightInput, List.of(), left.getColumnCount());
+        List<Expression> pairOutputs = Lists.concatenate(left.outputs(), right.outputs());
+        List<OrderKey> pairOrder = Lists.concatenate(left.order(), right.order());
+        Expression boundCondition = RandomCalls.sealCalls(RandomCalls.bindExpression(condition, pairOutputs, pairOrder));
+        return executeJoin(joinType, left.rows().withoutOrder(), right.rows().withoutOrder(), boundCondition)
+                .mapBranches(branch -> branch.withOutputs(Plans.rewriteAll(
+                                joinType.outputsPairs() ? pairOutputs : left.outputs(),
+                                column -> Expressions.substituteColumns(column, branch.outputs())))
+                        .withOrder((joinType.outputsPairs() ? pairOrder : left.order()).stream()
+                                .map(key -> key.withValue(Expressions.substituteColumns(key.value(), branch.outputs())))
+                                .toList()));
+    }
+
     private PipelineRelation prepareProbe(JoinType joinType, PipelineRelation probe, Batch build) {
         PipelineRelation located = !probe.isLocal() && build.getSizeInBytes() > BuildQuota.MAX_BROADCAST_BYTES
                 ? runner.moveToGateway(probe)
@@ -167,12 +181,9 @@ final class JoinExecutor {
     private boolean isSmaller(PipelineRelation left, PipelineRelation right) {
         if (left.isLocal() != right.isLocal()) {
             PipelineRelation local = left.isLocal() ? left : right;
-            if (!usesEstimates || runner.estimateRowCount(local) <= PREFERRED_LOCAL_ROW_COUNT) {
+            if (runner.estimateRowCount(local) <= PREFERRED_LOCAL_ROW_COUNT) {
                 return left.isLocal();
             }
-        }
-        if (!usesEstimates && !left.isLocal()) {
-            return false;
         }
         long leftCount = runner.estimateRowCount(left);
         long rightCount = runner.estimateRowCount(right);

@@ -27,6 +27,9 @@ public final class PartitionExecutor {
     /** The memory that merging or sorting takes, relative to its rows. */
     private static final int BUFFER_SIZE_FACTOR = 3;
 
+    /** Buffers that can spill take up to 70% of the limit, so what a window cannot spill has to fit in the rest. */
+    private static final double MAX_UNSPILLABLE_FRACTION = 0.25;
+
     private static final int ASSUMED_STATES_PER_GROUP = 2;
 
     private static final FragmentRunner NO_TABLES = new FragmentRunner() {
@@ -62,10 +65,24 @@ public final class PartitionExecutor {
         int factor = fragment.operator() instanceof PartitionOperator.Join
                 ? PartitionedJoin.BUILD_SIZE_FACTOR
                 : BUFFER_SIZE_FACTOR;
-        return Math.clamp(
-                budget.getLimitBytes() / 2 / Math.max(1, factor * inputBytes / HashPartitioner.PARTITION_COUNT),
-                1,
-                Runtime.getRuntime().availableProcessors());
+        long concurrency = budget.getLimitBytes() / 2 / Math.max(1, factor * inputBytes / HashPartitioner.PARTITION_COUNT);
+        if (fragment.operator() instanceof PartitionOperator.Window window) {
+            concurrency = Math.min(
+                    concurrency,
+                    (long) (MAX_UNSPILLABLE_FRACTION * budget.getLimitBytes()) / estimateUnspillableBytes(window));
+        }
+        return Math.clamp(concurrency, 1, Runtime.getRuntime().availableProcessors());
+    }
+
+    /** Returns what the merge of a partition's sorted runs and the evaluation of its rows hold at once; at least 1. */
+    private long estimateUnspillableBytes(PartitionOperator.Window window) {
+        Shuffle.Summary input = window.rows().summary();
+        return 1
+                + Math.min(input.sizeInBytes() / HashPartitioner.PARTITION_COUNT, TopNBuffer.getMaxMergeBytes(budget))
+                + WindowEvaluator.estimateStreamBytes(
+                        window.window(),
+                        input.rowCount() / HashPartitioner.PARTITION_COUNT,
+                        input.sizeInBytes() / Math.max(1, input.rowCount()));
     }
 
     /**
@@ -95,7 +112,7 @@ public final class PartitionExecutor {
                             new TopNBuffer(window.rows().types(), window.sortKeys(), TopNBuffer.UNLIMITED, phase);
                     reader.apply(window.rows()).forEach(buffer::addRows);
                     WindowEvaluator.evaluateStream(
-                            window.window(), buffer.takeSortedRows(), fragment.context(), phase, wholeRowSink);
+                            window.window(), window.rankLimit().filterRows(window.window(), buffer.takeSortedRows()), fragment.context(), phase, wholeRowSink);
                 }
             }
         }

@@ -47,7 +47,7 @@ final class PartitionedJoin {
     private final Expression condition;
 
     /** One side, whose columns are its outputs, a constant that is NULL in NULL-extended rows, and its order keys. */
-    private record Side(PipelineRelation rows, List<Expression> keys, List<Expression> outputs, List<OrderKey> order) {
+    record Side(PipelineRelation rows, List<Expression> keys, List<Expression> outputs, List<OrderKey> order) {
         static Side create(PipelineRelation input, List<Expression> keys, int firstColumn) {
             PipelineRelation marked = PipelineRelation.concatenate(List.of(input));
             PipelineRelation rows = marked.mapBranches(branch -> branch.withOutputs(Lists.concatenate(
@@ -141,7 +141,7 @@ final class PartitionedJoin {
             List<Integer> columns,
             Consumer<Batch> consumer) {
         AggregateExecutor aggregates = new AggregateExecutor(runner, runner.getContext(), runner.getBudget());
-        PipelineRelation joined = new JoinExecutor(runner, aggregates, runner.getContext(), true, level)
+        PipelineRelation joined = new JoinExecutor(runner, aggregates, runner.getContext(), level)
                 .executeJoin(
                         joinType,
                         sides.getFirst().withoutOrder(),

@@ -1,5 +1,6 @@
 package com.sonmar.execution;
 
+import com.sonmar.execution.window.RankLimit;
 import com.google.common.math.LongMath;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BatchStream;
@@ -152,14 +153,16 @@ public final class PlanExecutor {
                 new JoinOrderer(
                                 new Subplans(order),
                                 runner,
-                                new JoinExecutor(runner, aggregateExecutor, context, true, 0),
+                                new JoinExecutor(runner, aggregateExecutor, context, 0),
                                 context,
                                 join)
                         .execute();
             case PlanNode.Join join -> {
                 List<PipelineRelation> sides = executeJoinSides(List.of(join.left(), join.right()), order);
-                yield new JoinExecutor(runner, aggregateExecutor, context, !randomCalls.hasCalls(), 0)
-                        .executeJoin(join.joinType(), sides.getFirst(), sides.getLast(), join.condition());
+                JoinExecutor executor = new JoinExecutor(runner, aggregateExecutor, context, 0);
+                yield randomCalls.hasCalls()
+                        ? executor.executeJoinWithOrderKeys(join.joinType(), sides.getFirst(), sides.getLast(), join.condition())
+                        : executor.executeJoin(join.joinType(), sides.getFirst(), sides.getLast(), join.condition());
             }
         };
     }
@@ -185,7 +188,7 @@ public final class PlanExecutor {
     }
 
     private PipelineRelation executeFilterInput(PlanNode.Filter filter, RowOrder order) {
-        WindowLimit limit = randomCalls.hasCalls() ? null : WindowLimit.matchFilter(filter);
+        WindowLimit limit = WindowLimit.matchFilter(filter);
         return limit == null ? executeNode(filter.input(), order) : executeWindow(limit.window(), limit);
     }
 
@@ -196,6 +199,7 @@ public final class PlanExecutor {
         // The values of random() depend on the order keys, which must therefore not depend on where the window runs.
         Partitioning partitioning =
                 new Partitioning(layout.getTypes(), randomCalls.hasCalls() ? List.of() : window.partitionColumns());
+        RankLimit rankLimit = limit == null ? RankLimit.NONE : limit.rankLimit();
         Shuffle rows = runner.shuffleBranches(
                 input,
                 branch -> limit == null
@@ -204,7 +208,7 @@ public final class PlanExecutor {
                 partitioning,
                 buffered.rows()::addRows);
         if (rows == null) {
-            BatchStream sortedRows = runner.streamRows(buffered.toRelation());
+            BatchStream sortedRows = rankLimit.filterRows(window, runner.streamRows(buffered.toRelation()));
             buffered.rows().close();
             SpillBuffer results = new SpillBuffer(budget);
             WindowEvaluator.evaluateStream(window, sortedRows, context, budget, results::addRows);
@@ -217,7 +221,7 @@ public final class PlanExecutor {
                 window.calls());
         List<Expression> columns = Plans.getColumns(overLayout);
         Pipeline sorted = layout.createPipeline(
-                Source.Exchange.of(new PartitionOperator.Window(rows, layout.keys(), overLayout), columns.size()));
+                Source.Exchange.of(new PartitionOperator.Window(rows, layout.keys(), overLayout, rankLimit), columns.size()));
         return PipelineRelation.of(sorted.withOutputs(
                 Lists.concatenate(sorted.outputs(), columns.subList(rows.types().size(), columns.size()))));
     }
@@ -234,9 +238,21 @@ public final class PlanExecutor {
 
     /** Only a row number identifies a group for random(). */
     private PipelineRelation numberGroups(PipelineRelation groups) {
-        return randomCalls.hasCalls()
-                ? PipelineRelation.of(runner.collectRows(groups, TopNBuffer.UNLIMITED), groups.getTypes())
-                : groups;
+        return randomCalls.hasCalls() ? numberRows(groups, 0) : groups;
+    }
+
+    /** Returns the rows of {@code relation} from index {@code offset} on, ordered by their row numbers. They may spill. */
+    private PipelineRelation numberRows(PipelineRelation relation, long offset) {
+        SpillBuffer rows = new SpillBuffer(budget);
+        try (BatchStream stream = runner.streamRows(relation)) {
+            long remainingOffset = offset;
+            for (Batch batch = stream.readNext(); batch != null; batch = stream.readNext()) {
+                int skippedCount = (int) Math.min(remainingOffset, batch.rowCount());
+                rows.addRows(batch.slice(skippedCount, batch.rowCount()));
+                remainingOffset -= skippedCount;
+            }
+        }
+        return PipelineRelation.of(rows, relation.getTypes());
     }
 
     private PipelineRelation executeLimit(PlanNode.Limit node) {
@@ -246,6 +262,9 @@ public final class PlanExecutor {
         List<DataType> types = node.getOutputTypes();
         if (count == 0) {
             return PipelineRelation.of(Batch.concatenate(types, List.of()), types);
+        }
+        if (count == TopNBuffer.UNLIMITED) {
+            return numberRows(executeNode(node.input()), offset);
         }
         long endRow = LongMath.saturatedAdd(offset, count);
         Batch rows = runner.collectRows(executeFirstRows(node.input(), null, endRow), endRow);

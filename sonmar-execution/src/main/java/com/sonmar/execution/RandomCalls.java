@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 public final class RandomCalls {
     private static final String FUNCTION = "random";
 
+    /** The last argument of a call that has its whole row identity. */
+    private static final Expression SEAL = new Expression.Constant(Value.ofBigint(Long.MAX_VALUE));
+
     private long callCount;
 
     /** Gives each call in {@code expression} that has no call site yet the next number as its call site. */
@@ -95,6 +98,11 @@ public final class RandomCalls {
         return new PlanNode.Project(result, outputs);
     }
 
+    /** Makes {@link #bindExpression} leave the calls in {@code expression} with the arguments that they have. */
+    static Expression sealCalls(Expression expression) {
+        return bindArguments(expression, () -> List.of(SEAL));
+    }
+
     boolean hasCalls() {
         return callCount > 0;
     }
@@ -104,7 +112,7 @@ public final class RandomCalls {
         return Expressions.rewrite(expression, node -> switch (node) {
             case Expression.ColumnReference column -> columns.get(column.index());
             case Expression.Call call
-            when call.function().equals(FUNCTION) -> appendArguments(call, getIdentity(order));
+            when call.function().equals(FUNCTION) && !call.arguments().contains(SEAL) -> appendArguments(call, getIdentity(order));
             default -> node;
         });
     }

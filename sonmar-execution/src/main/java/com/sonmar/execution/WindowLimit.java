@@ -1,5 +1,7 @@
 package com.sonmar.execution;
 
+import com.sonmar.execution.sort.TopNBuffer;
+import com.sonmar.execution.window.RankLimit;
 import com.google.common.collect.Iterables;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Value;
@@ -10,15 +12,16 @@ import com.sonmar.functions.expression.Expressions;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A query keeps only the first {@code count} rows of each partition of {@code window}, as {@code DISTINCT ON} does. */
-record WindowLimit(PlanNode.Window window, int count) {
+/** A query keeps only the first rows of each partition of {@code window}, as {@code DISTINCT ON} and {@code WITH TIES} do. */
+record WindowLimit(PlanNode.Window window, RankLimit rankLimit) {
+    /** Up to this row number, rows are dropped before they are sorted. */
     private static final int MAX_COUNT = 100;
 
     static @Nullable WindowLimit matchFilter(PlanNode.Filter filter) {
         // An earlier conjunct could fail on a row that is omitted.
         return filter.input() instanceof PlanNode.Window window
                         && window.calls().size() == 1
-                        && window.calls().getFirst().function().function().equals("row_number")
+                        && List.of("row_number", "rank").contains(getFunctionName(window))
                         && Iterables.getFirst(Expressions.splitConjuncts(filter.predicate()), Expressions.TRUE)
                                 instanceof Expression.Call(String symbol, List<Expression> operands, DataType _)
                         && List.of("<", "<=", "=").contains(symbol)
@@ -27,18 +30,24 @@ record WindowLimit(PlanNode.Window window, int count) {
                         && operands.getLast() instanceof Expression.Constant(Value value)
                         && value.object() instanceof Long count
                         && count > 0
-                        && count <= MAX_COUNT
-                ? new WindowLimit(window, count.intValue())
+                ? new WindowLimit(window, new RankLimit(count, getFunctionName(window).equals("rank")))
                 : null;
     }
 
     FragmentOutput createOutput(RowLayout layout, Pipeline branch) {
+        if (rankLimit.hasTies() || rankLimit.maxRank() > MAX_COUNT) {
+            return layout.createOutput(branch, TopNBuffer.UNLIMITED);
+        }
         return new FragmentOutput.PartitionTopN(
                 layout.getExpressions(branch),
                 window.partitionColumns(),
                 layout.keys().stream()
                         .filter(key -> !window.partitionColumns().contains(key.column()))
                         .toList(),
-                count);
+                (int) rankLimit.maxRank());
+    }
+
+    private static String getFunctionName(PlanNode.Window window) {
+        return window.calls().getFirst().function().function();
     }
 }

@@ -1,5 +1,6 @@
 package com.sonmar.execution.exchange;
 
+import com.sonmar.execution.window.RankLimit;
 import com.sonmar.common.type.DataType;
 import com.sonmar.execution.plan.AggregateCall;
 import com.sonmar.execution.plan.JoinType;
@@ -30,7 +31,7 @@ public sealed interface PartitionOperator {
     }
 
     /** Sorts the rows by {@code sortKeys}, and appends the results of the calls of {@code window}, whose input is not run. */
-    record Window(Shuffle rows, List<SortKey> sortKeys, PlanNode.Window window) implements PartitionOperator {
+    record Window(Shuffle rows, List<SortKey> sortKeys, PlanNode.Window window, RankLimit rankLimit) implements PartitionOperator {
         @Override
         public List<Shuffle> getInputs() {
             return List.of(rows);

@@ -50,6 +50,11 @@ public final class TopNBuffer implements AutoCloseable {
         reservation = budget.createReservation();
     }
 
+    /** Returns the most memory that the merge of a buffer's runs reserves. It cannot spill. */
+    public static long getMaxMergeBytes(MemoryBudget budget) {
+        return MAX_MERGED_RUN_COUNT * getRunBatchBytes(budget);
+    }
+
     public void addRows(Batch batch) {
         if (lastKeptRow == null && limit < SAMPLE_ROW_COUNT && batch.rowCount() > 2 * SAMPLE_ROW_COUNT) {
             addRows(batch.slice(0, SAMPLE_ROW_COUNT));
@@ -118,19 +123,23 @@ public final class TopNBuffer implements AutoCloseable {
 
     private void spillRun(BatchStream sortedRows) {
         SpillBuffer run = new SpillBuffer(budget);
-        run.spillRows(sortedRows.flatMap(rows -> Batches.splitBySize(rows, getRunBatchBytes())));
+        run.spillRows(sortedRows.flatMap(rows -> Batches.splitBySize(rows, getRunBatchBytes(budget))));
         runs.add(run);
     }
 
     /** Returns the size at which the batches that a merge holds take at most an eighth of the limit. */
-    private long getRunBatchBytes() {
+    private static long getRunBatchBytes(MemoryBudget budget) {
         return Math.min(budget.getLimitBytes() / (8 * MAX_MERGED_RUN_COUNT), MAX_RUN_BATCH_BYTES);
     }
 
     private BatchStream mergeRuns() {
         spillRun(Batches.splitRows(takeRowsInMemory()));
         reservation.close();
-        reservation.resize(Math.min(runs.size(), MAX_MERGED_RUN_COUNT) * getRunBatchBytes());
+        reservation.resize(Math.min(
+                getMaxMergeBytes(budget),
+                runs.stream()
+                        .mapToLong(run -> Math.min(run.getSizeInBytes(), getRunBatchBytes(budget)))
+                        .sum()));
         while (runs.size() > MAX_MERGED_RUN_COUNT) {
             spillRun(mergeFirstRuns(Math.min(MAX_MERGED_RUN_COUNT, runs.size() - MAX_MERGED_RUN_COUNT + 1)));
         }

@@ -72,6 +72,12 @@ public final class WindowEvaluator {
                                 .forEach(output));
     }
 
+    /** Estimates the memory of {@link #evaluateStream} for small partitions, of which it holds up to two batches. */
+    public static long estimateStreamBytes(PlanNode.Window window, long rowCount, long rowBytes) {
+        return Math.min(rowCount, 2L * Batch.TARGET_ROW_COUNT)
+                * (rowBytes + INDEX_BYTES_PER_ROW * (1L + window.calls().size()));
+    }
+
     /** Appends the result of each call to {@code rows}, which are sorted by {@link PlanNode.Window#getSortKeys}. */
     public static Batch appendResults(
             PlanNode.Window window, Batch rows, EvaluationContext context, MemoryBudget budget) {

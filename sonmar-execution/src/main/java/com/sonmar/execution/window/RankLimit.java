@@ -1,0 +1,69 @@
+package com.sonmar.execution.window;
+
+import org.jspecify.annotations.Nullable;
+import java.util.function.IntPredicate;
+import java.util.List;
+import com.sonmar.execution.sort.RowComparator;
+import com.sonmar.execution.plan.SortKey;
+import com.sonmar.execution.plan.PlanNode;
+import com.sonmar.common.batch.BatchStream;
+import com.sonmar.common.batch.Batch;
+/**
+ * Only the rows up to {@code maxRank} of each partition of a window are needed.
+ *
+ * @param hasTies whether peers share a rank, as for {@code rank}; otherwise the rank is the row number
+ */
+public record RankLimit(long maxRank, boolean hasTies) {
+    public static final RankLimit NONE = new RankLimit(Long.MAX_VALUE, false);
+
+    /** Drops the other rows of {@code sortedRows}, so that no whole partition has to fit in memory. */
+    public BatchStream filterRows(PlanNode.Window window, BatchStream sortedRows) {
+        if (equals(NONE)) {
+            return sortedRows;
+        }
+        RowFilter filter = new RowFilter(this, window);
+        return sortedRows.flatMap(rows -> BatchStream.of(List.of(filter.selectRows(rows))));
+    }
+
+    private static final class RowFilter {
+        private final RankLimit limit;
+        private final List<SortKey> sortKeys;
+        private final List<SortKey> partitionKeys;
+        private @Nullable Batch previousRow;
+        private long rowNumber;
+        private long rank;
+
+        RowFilter(RankLimit limit, PlanNode.Window window) {
+            this.limit = limit;
+            sortKeys = window.getSortKeys();
+            partitionKeys = sortKeys.subList(0, window.partitionColumns().size());
+        }
+
+        Batch selectRows(Batch rows) {
+            if (rows.rowCount() == 0) {
+                return rows;
+            }
+            IntPredicate continuesPartition = createEqualityTest(rows, partitionKeys);
+            IntPredicate isPeer = createEqualityTest(rows, sortKeys);
+            int[] selected = new int[rows.rowCount()];
+            int count = 0;
+            for (int row = 0; row < selected.length; row++) {
+                rowNumber = continuesPartition.test(row) ? rowNumber + 1 : 1;
+                rank = limit.hasTies && isPeer.test(row) ? rank : rowNumber;
+                if (rank <= limit.maxRank) {
+                    selected[count++] = row;
+                }
+            }
+            previousRow = rows.slice(rows.rowCount() - 1, rows.rowCount());
+            return count == selected.length ? rows : rows.select(selected, count);
+        }
+
+        /** Returns whether a row equals its predecessor by {@code keys}. */
+        private IntPredicate createEqualityTest(Batch rows, List<SortKey> keys) {
+            boolean isFirstEqual = previousRow != null
+                    && RowComparator.create(previousRow, rows, keys).compareRows(0, 0) == 0;
+            RowComparator comparator = RowComparator.create(rows, rows, keys);
+            return row -> row == 0 ? isFirstEqual : comparator.compareRows(row - 1, row) == 0;
+        }
+    }
+}

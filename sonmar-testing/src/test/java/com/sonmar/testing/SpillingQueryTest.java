@@ -1,0 +1,61 @@
+package com.sonmar.testing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import java.sql.SQLException;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import java.util.List;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import com.sonmar.metadata.Role;
+/** Queries whose results are small, or whose operators can spill, succeed with a limit far below their input. */
+class SpillingQueryTest {
+    private static TestCluster cluster;
+
+    @BeforeAll
+    static void loadTables() throws SQLException {
+        cluster = TestCluster.start(
+                options -> options.setNodeCount(Role.WORKER, 1).putSetting("query.memory-limit", "24MiB"));
+        cluster.execute(
+                "CREATE TABLE stores (store_id int PRIMARY KEY, region text)",
+                "INSERT INTO stores SELECT i, 'region ' || i % 5 FROM generate_series(0, 199) i",
+                "CREATE TABLE sales (id bigint, store_id int, order_id bigint, customer bigint, note text)");
+        for (int start = 0; start < 400_000; start += 100_000) {
+            cluster.execute("""
+                    INSERT INTO sales SELECT i, i %% 200, i / 3, CASE WHEN i < 100000 THEN i END, md5(i::text)
+                    FROM generate_series(%d, %d) i""".formatted(start, start + 99_999));
+        }
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        cluster.close();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            4      | SELECT * FROM sales ORDER BY order_id DESC FETCH FIRST 2 ROWS WITH TIES
+            3997   | SELECT * FROM sales ORDER BY store_id OFFSET 3 FETCH FIRST 1998 ROWS WITH TIES
+            100001 | SELECT DISTINCT ON (customer) * FROM sales ORDER BY customer, id
+            399990 | SELECT * FROM sales ORDER BY note OFFSET 10
+            400000 | SELECT s.* FROM stores TABLESAMPLE BERNOULLI (100) JOIN sales s USING (store_id)
+            400000 | SELECT b.* FROM sales a TABLESAMPLE BERNOULLI (100) JOIN sales b USING (id)
+            400000 | SELECT b.* FROM sales a LEFT JOIN sales b ON a.id = b.id AND random() < 2
+            400000 | SELECT * FROM sales WHERE note IN (SELECT note FROM sales) AND random() < 2
+            400000 | SELECT note, random() FROM sales GROUP BY note, id
+            """)
+    void returnsAllRows(String expectedCount, String query) throws SQLException {
+        assertThat(cluster.queryRows("SELECT count(note) FROM (" + query + ") q"))
+                .containsExactly(List.of(expectedCount));
+    }
+
+    @Test
+    void evaluatesWindowBelowLargeLimit() throws SQLException {
+        for (int attempt = 0; attempt < 5; attempt++) {
+            assertThat(cluster.queryRows(
+                            "SELECT id, sum(id * 7919 % 100000) OVER (PARTITION BY order_id ORDER BY id) FROM sales ORDER BY 2 DESC, 1 LIMIT 10000"))
+                    .hasSize(10_000);
+        }
+    }
+}
