@@ -142,7 +142,7 @@ public final class GatewayNode implements RoleService {
                 new HttpApi.Limits(maxMessageBytes, getBufferLimit(settings, GatewaySettings.MAX_HTTP_RESULT_SIZE));
         IcebergCatalog icebergCatalog =
                 new IcebergCatalog(services, archive, metadata.getClusterInfo().getObjectPrefix(), settings);
-        context.httpServer().setRoleHandler(new HttpApi(services, icebergCatalog, httpLimits));
+        context.httpServer().setRoleHandler(new HttpApi(services, icebergCatalog, httpLimits, queryMemory));
     }
 
     public static GatewayNode start(NodeContext context) {

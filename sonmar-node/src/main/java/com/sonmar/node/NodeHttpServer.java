@@ -35,6 +35,7 @@ import javax.net.ssl.SSLPeerUnverifiedException;
 /** A node's HTTP server, with {@code /health}, {@code /metrics} and the role's handler. */
 public final class NodeHttpServer implements AutoCloseable {
     private static final int ACCEPT_BACKLOG = 4096;
+    private static final int MAX_WRITE_BYTES = 16 << 10;
 
     /** A starting node must not answer 404, which tells an S3 client that the object does not exist. */
     private static final HttpHandler STARTING_HANDLER =
@@ -157,6 +158,13 @@ public final class NodeHttpServer implements AutoCloseable {
         sendResponse(exchange, status, "text/plain; version=0.0.4; charset=utf-8", text);
     }
 
+    /** Writes in slices, because the JDK's server keeps a buffer of twice the longest write for each connection. */
+    public static void writeBody(HttpExchange exchange, byte[] bytes) throws IOException {
+        for (int start = 0; start < bytes.length; start += MAX_WRITE_BYTES) {
+            exchange.getResponseBody().write(bytes, start, Math.min(MAX_WRITE_BYTES, bytes.length - start));
+        }
+    }
+
     static void sendResponse(HttpExchange exchange, int status, String contentType, String text) throws IOException {
         try (exchange) {
             byte[] body = text.getBytes(StandardCharsets.UTF_8);
@@ -165,7 +173,7 @@ public final class NodeHttpServer implements AutoCloseable {
                 exchange.sendResponseHeaders(status, -1);
             } else {
                 exchange.sendResponseHeaders(status, body.length);
-                exchange.getResponseBody().write(body);
+                writeBody(exchange, body);
             }
         }
     }

@@ -251,7 +251,9 @@ final class Connection implements Client {
         try {
             cancellation.startOperation(session.getStatementTimeout());
             throwIfTerminated();
-            dispatchMessage(type, handler);
+            try (var _ = reader.reserveBodyMemory(maxMessageBytes)) {
+                dispatchMessage(type, handler);
+            }
         } catch (ConnectionLostException e) {
             throw e;
         } catch (RuntimeException | StackOverflowError e) {

@@ -1,5 +1,6 @@
 package com.sonmar.pgwire;
 
+import com.sonmar.common.memory.HeapLimiter;
 import com.sonmar.common.error.SqlState;
 import java.io.EOFException;
 import java.io.IOException;
@@ -46,6 +47,15 @@ final class MessageReader {
             throw new ConnectionLostException(new IOException("invalid message length " + length));
         }
         remainingBodyBytes = length - Integer.BYTES;
+    }
+
+    /** Waits until the heap has room for the body, unless {@link #readBody} will refuse it for exceeding {@code maxBytes}. */
+    HeapLimiter.Reservation reserveBodyMemory(int maxBytes) {
+        if (remainingBodyBytes > MessageMemory.MAX_UNRESERVED_BYTES) {
+            // The session must not wait while it holds memory for earlier messages.
+            beforeSocketRead.run();
+        }
+        return MessageMemory.reserveForMessage(remainingBodyBytes > maxBytes ? 0 : remainingBodyBytes);
     }
 
     /** Reads the whole body. Memory grows with the bytes received, not with the declared length. */

@@ -1,5 +1,7 @@
 package com.sonmar.gateway.http;
 
+import com.sonmar.execution.memory.MemoryBudget;
+import com.sonmar.execution.memory.MemoryPool;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.io.ByteStreams;
@@ -29,11 +31,13 @@ public final class HttpApi implements HttpHandler {
     private final QueryEndpoint queryEndpoint;
     private final EventsEndpoint eventsEndpoint;
     private final IcebergCatalog icebergCatalog;
+    private final MemoryPool queryMemory;
 
     /** The largest request and the largest result of {@code /v1/query}. */
     public record Limits(int maxRequestBytes, int maxResultBytes) {}
 
-    public HttpApi(SessionServices services, IcebergCatalog icebergCatalog, Limits limits) {
+    public HttpApi(SessionServices services, IcebergCatalog icebergCatalog, Limits limits, MemoryPool queryMemory) {
+        this.queryMemory = queryMemory;
         this.icebergCatalog = icebergCatalog;
         metrics = services.metrics();
         authentication = new BasicAuthentication(services.authenticator());
@@ -44,10 +48,10 @@ public final class HttpApi implements HttpHandler {
 
     @Override
     public void handle(HttpExchange exchange) throws IOException {
-        try (exchange) {
+        try (exchange; MemoryBudget resultBudget = queryMemory.createBudget()) {
             HttpReply reply;
             try {
-                reply = routeRequest(exchange);
+                reply = routeRequest(exchange, resultBudget);
             } catch (RuntimeException | StackOverflowError e) {
                 reply = handleError(exchange, SonmarException.from(e));
             }
@@ -55,12 +59,12 @@ public final class HttpApi implements HttpHandler {
         }
     }
 
-    private HttpReply routeRequest(HttpExchange exchange) throws IOException {
+    private HttpReply routeRequest(HttpExchange exchange, MemoryBudget resultBudget) throws IOException {
         User user = authentication.authenticateRequest(exchange.getRequestHeaders());
         String path = exchange.getRequestURI().getPath();
         if (path.equals("/v1/query")) {
             requireMethod(exchange, "POST");
-            return new HttpReply(HttpURLConnection.HTTP_OK, HttpReply.JSON, queryEndpoint.runQuery(user, exchange));
+            return queryEndpoint.runQuery(user, exchange, resultBudget);
         }
         Matcher eventsPath = EVENTS_PATH.matcher(path);
         if (eventsPath.matches()) {

@@ -1,17 +1,24 @@
 package com.sonmar.gateway.http;
 
+import java.util.function.Supplier;
+import java.util.List;
+import com.sonmar.node.NodeHttpServer;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 
-/** A complete response. */
-record HttpReply(int status, String contentType, byte[] body) {
+/** A complete response, whose body of {@code bodyBytes} consists of {@code bodyParts}. */
+record HttpReply(int status, String contentType, long bodyBytes, List<Supplier<byte[]>> bodyParts) {
     static final String JSON = "application/json";
     /** The console loads nothing from elsewhere, runs no inline script, and cannot be framed. */
     private static final String CONTENT_SECURITY_POLICY =
             "default-src 'self'; img-src data:; frame-ancestors 'none'; base-uri 'none'; form-action 'none'";
+
+    HttpReply(int status, String contentType, byte[] body) {
+        this(status, contentType, body.length, List.of(() -> body));
+    }
 
     static HttpReply ofJson(int status, JsonNode body) {
         return new HttpReply(status, JSON, body.toString().getBytes(StandardCharsets.UTF_8));
@@ -23,11 +30,11 @@ record HttpReply(int status, String contentType, byte[] body) {
         headers.set("X-Content-Type-Options", "nosniff");
         headers.set("Content-Security-Policy", CONTENT_SECURITY_POLICY);
         headers.set("Cache-Control", "no-store");
-        if (body.length == 0 || exchange.getRequestMethod().equals("HEAD")) {
+        if (bodyBytes == 0 || exchange.getRequestMethod().equals("HEAD")) {
             exchange.sendResponseHeaders(status, -1);
         } else {
-            exchange.sendResponseHeaders(status, body.length);
-            exchange.getResponseBody().write(body);
+            exchange.sendResponseHeaders(status, bodyBytes);
+            for (Supplier<byte[]> part : bodyParts) { NodeHttpServer.writeBody(exchange, part.get()); }
         }
     }
 }

@@ -1,5 +1,8 @@
 package com.sonmar.gateway.http;
 
+import com.google.common.primitives.Bytes;
+import com.sonmar.pgwire.MessageMemory;
+import com.sonmar.execution.memory.MemoryBudget;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadFeature;
@@ -18,7 +21,6 @@ import com.sonmar.pgwire.StatementResult;
 import com.sonmar.sql.statement.DataStatement;
 import com.sonmar.sql.statement.Statement;
 import com.sun.net.httpserver.HttpExchange;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
@@ -33,19 +35,33 @@ record QueryEndpoint(SessionServices services, HttpApi.Limits limits) {
             .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
             .build();
 
-    byte[] runQuery(User user, HttpExchange exchange) throws IOException {
-        JsonNode request = readRequest(exchange.getRequestBody());
+    /** The reply is valid until {@code resultBudget} is closed. */
+    HttpReply runQuery(User user, HttpExchange exchange, MemoryBudget resultBudget) throws IOException {
+        String length = exchange.getRequestHeaders().getFirst("Content-Length");
+        // A chunked body's length is unknown until it has been read.
+        byte[] prefix = exchange.getRequestBody().readNBytes(MessageMemory.MAX_UNRESERVED_BYTES + 1);
+        long maxBodyBytes = prefix.length <= MessageMemory.MAX_UNRESERVED_BYTES
+                ? prefix.length
+                : Math.min(limits.maxRequestBytes(), length == null ? Long.MAX_VALUE : Long.parseLong(length));
+        try (var _ = MessageMemory.reserveForMessage(maxBodyBytes)) {
+            JsonNode request =
+                    readRequest(prefix, exchange.getRequestBody());
+            return runRequest(user, exchange, request, new ResultBuffer(resultBudget));
+        }
+    }
+
+    private HttpReply runRequest(User user, HttpExchange exchange, JsonNode request, ResultBuffer output) throws IOException {
         String sql = getText(request, "sql");
         String cut = request.hasNonNull("cut") ? getText(request, "cut") : "";
         String key = exchange.getRequestHeaders().getFirst("Idempotency-Key");
         Map<String, String> settings =
                 Map.of("sonmar.cut", cut, "sonmar.idempotency_key", Objects.requireNonNullElse(key, ""));
-        ByteArrayOutputStream output = new ByteArrayOutputStream();
         try (var _ = services.sessions().trackHttpStatement(user, exchange.getRemoteAddress(), sql);
                 GatewaySession session = new GatewaySession(services, user, settings, new RequestClient());
                 JsonGenerator json = MAPPER.createGenerator(output)) {
             session.startLogEntry(sql);
             try {
+                session.reserveStatementMemory(sql);
                 Statement statement = RequestStatements.parseStatement(sql, cut);
                 if (key != null) {
                     RequestStatements.checkIdempotencyKey(statement, key);
@@ -70,7 +86,7 @@ record QueryEndpoint(SessionServices services, HttpApi.Limits limits) {
                 throw e;
             }
         }
-        return output.toByteArray();
+        return output.toReply();
     }
 
     /** Cancels a query whose client disconnects. A write goes on, since its client need not wait for the reply. */
@@ -82,8 +98,8 @@ record QueryEndpoint(SessionServices services, HttpApi.Limits limits) {
         }
     }
 
-    private JsonNode readRequest(InputStream body) throws IOException {
-        byte[] bytes = body.readNBytes(limits.maxRequestBytes() + 1);
+    private JsonNode readRequest(byte[] prefix, InputStream body) throws IOException {
+        byte[] bytes = Bytes.concat(prefix, body.readNBytes(Math.max(0, limits.maxRequestBytes() + 1 - prefix.length)));
         if (bytes.length > limits.maxRequestBytes()) {
             throw new HttpFailure(
                     HttpURLConnection.HTTP_ENTITY_TOO_LARGE,
@@ -116,7 +132,7 @@ record QueryEndpoint(SessionServices services, HttpApi.Limits limits) {
     }
 
     private void writeRows(
-            List<ResultColumn> columns, BatchStream batches, JsonGenerator json, ByteArrayOutputStream output)
+            List<ResultColumn> columns, BatchStream batches, JsonGenerator json, ResultBuffer output)
             throws IOException {
         try (batches) {
             json.writePOJOField(
@@ -133,7 +149,7 @@ record QueryEndpoint(SessionServices services, HttpApi.Limits limits) {
                         values.writeValue(columns.get(column).type(), batch.getColumn(column), row);
                     }
                     json.writeEndArray();
-                    if (output.size() > limits.maxResultBytes()) {
+                    if (output.getSizeInBytes() > limits.maxResultBytes()) {
                         throw SqlState.PROGRAM_LIMIT_EXCEEDED.toException(
                                 "the result exceeds the limit of %d bytes; add a LIMIT or use the PostgreSQL protocol",
                                 limits.maxResultBytes());

@@ -41,6 +41,7 @@ public final class GatewaySession implements Session {
     private final SessionCuts cuts;
     private final Transaction transaction;
     private final LoadShedder.Ticket loadTicket;
+    private final StatementMemory statementMemory = new StatementMemory();
     private @Nullable PlanNode lastQueryPlan;
     private QueryLog.@Nullable Entry logEntry;
     private QueryLog.@Nullable Entry lastExecutedEntry;
@@ -71,15 +72,24 @@ public final class GatewaySession implements Session {
         startLogEntry(sql);
         // A refusal must come before the costs of parsing, of a cut and of planning.
         loadTicket.startQuery(QueryAdmission.hashShape(sql));
+        reserveStatementMemory(sql);
         List<Statement> statements;
         try {
             statements = services.planner().parseStatements(sql);
         } catch (SqlException e) {
             throw new PositionedException(e, e.getPosition(sql));
         }
+        if (statements.size() == 1 && StatementMemory.isLarge(sql)) {
+            return List.of(new LargeStatement(this, sql, createStatement(statements.getFirst(), sql)));
+        }
         return statements.stream()
                 .map(statement -> createStatement(statement, sql))
                 .toList();
+    }
+
+    /** Waits until the heap has room for the syntax tree and plan of {@code sql}. */
+    public void reserveStatementMemory(String sql) {
+        statementMemory.reserveForText(sql);
     }
 
     /** Returns the executable form of {@code statement}, which was parsed from {@code sql}. */
@@ -124,6 +134,7 @@ public final class GatewaySession implements Session {
 
     @Override
     public void endImplicitTransaction() {
+        statementMemory.releaseMemory();
         logEntry = null;
         loadTicket.endQuery();
         if (transaction.isInBlock()) {
@@ -145,6 +156,7 @@ public final class GatewaySession implements Session {
 
     @Override
     public void onInputExhausted() {
+        statementMemory.releaseMemory();
         loadTicket.endQuery();
         cuts.releaseSharedCut();
     }
@@ -222,6 +234,7 @@ public final class GatewaySession implements Session {
 
     @Override
     public void close() {
+        statementMemory.releaseMemory();
         loadTicket.endQuery();
         transaction.rollBack();
         transaction.getCursors().closeAll();

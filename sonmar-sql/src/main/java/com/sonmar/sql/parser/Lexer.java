@@ -16,6 +16,10 @@ import java.util.TreeMap;
 final class Lexer {
     static final int MAX_TEXT_LENGTH = 64 << 20;
     static final int MAX_TOKEN_COUNT = 8_000_000;
+
+    /** With its share of the syntax tree and the plan a token takes about 128 bytes, and one text may take half of the heap. */
+    private static final long MAX_TOKEN_COUNT_IN_HEAP = Runtime.getRuntime().maxMemory() / 256;
+
     private static final int MAX_IDENTIFIER_BYTES = 63;
     private static final String PUNCTUATION = "(),;[].:";
     private static final String[] PUNCTUATION_TEXTS = PUNCTUATION.split("");
@@ -41,6 +45,11 @@ final class Lexer {
             if (tokens.size() == MAX_TOKEN_COUNT) {
                 throw SqlState.PROGRAM_LIMIT_EXCEEDED.toException(
                         "SQL text exceeds the limit of %d tokens; use COPY for bulk loads", MAX_TOKEN_COUNT);
+            }
+            if (tokens.size() == MAX_TOKEN_COUNT_IN_HEAP) {
+                throw SqlState.OUT_OF_MEMORY.toException(
+                        "SQL text has more than the %d tokens that fit in this node's heap; use COPY for bulk loads",
+                        MAX_TOKEN_COUNT_IN_HEAP);
             }
             tokens.add(readToken());
         }

@@ -1,0 +1,20 @@
+package com.sonmar.pgwire;
+
+import java.time.Duration;
+import com.sonmar.common.memory.HeapLimiter;
+/** Bounds the heap of the large messages and HTTP queries that a process reads or serves at once. */
+public final class MessageMemory {
+    public static final int MAX_UNRESERVED_BYTES = 64 << 10;
+
+    /** The bytes, their copy while the buffer grows, and their text in UTF-16. */
+    private static final int HEAP_BYTES_PER_BYTE = 4;
+
+    private static final HeapLimiter LIMITER = new HeapLimiter("large messages", 0.125, Duration.ofMinutes(2));
+
+    private MessageMemory() {}
+
+    /** Waits until a message of {@code byteCount} may be read. */
+    public static HeapLimiter.Reservation reserveForMessage(long byteCount) {
+        return byteCount <= MAX_UNRESERVED_BYTES ? () -> {} : LIMITER.reserveBytes(HEAP_BYTES_PER_BYTE * byteCount);
+    }
+}

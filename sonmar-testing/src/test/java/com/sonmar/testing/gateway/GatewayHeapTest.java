@@ -1,0 +1,104 @@
+package com.sonmar.testing.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import java.nio.charset.StandardCharsets;
+import java.net.http.HttpResponse;
+import java.net.http.HttpRequest;
+import java.net.http.HttpClient;
+import java.net.HttpURLConnection;
+import java.io.InputStream;
+import java.io.IOException;
+import java.util.concurrent.Future;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ExecutorService;
+import java.util.stream.Collectors;
+import java.util.ArrayList;
+import java.sql.SQLException;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import java.util.stream.IntStream;
+import java.util.List;
+import com.sonmar.common.concurrent.Futures;
+import com.sonmar.testing.SqlClient;
+import com.sonmar.testing.TestCluster;
+import com.sonmar.metadata.Role;
+/** Large statements and large HTTP results, which together exceed the gateway's heap, are all served. */
+class GatewayHeapTest {
+    private static final int CLIENT_COUNT = 16;
+    private static final int ROW_COUNT = 60_000;
+
+    private static TestCluster cluster;
+
+    @BeforeAll
+    static void startCluster() {
+        cluster = TestCluster.start(options -> options.setNodeCount(Role.WORKER, 1).addJvmOption(Role.GATEWAY, "-Xmx400m"));
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        cluster.close();
+    }
+
+    /** The connections stay open, and so do their unnamed prepared statements. */
+    @Test
+    void servesConcurrentLargeInserts() throws SQLException {
+        cluster.execute("CREATE TABLE events (id int, a int, b int, c int, d int)");
+        String sql = IntStream.range(0, ROW_COUNT)
+                .mapToObj("(%d,2,3,4,5)"::formatted)
+                .collect(Collectors.joining(",", "INSERT INTO events VALUES ", ""));
+        List<SqlClient> clients = new ArrayList<>();
+        for (int index = 0; index < CLIENT_COUNT; index++) {
+            clients.add(new SqlClient(cluster.openConnection()));
+        }
+
+        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            List<Future<Integer>> rowCounts = clients.stream()
+                    .map(client -> executor.submit(() -> client.execute(sql)))
+                    .toList();
+            assertThat(rowCounts).map(Futures::getResult).containsOnly(ROW_COUNT);
+        }
+
+        assertThat(clients.getFirst().queryValue("SELECT count(*) FROM events"))
+                .isEqualTo(Integer.toString(CLIENT_COUNT * ROW_COUNT));
+        for (SqlClient client : clients) {
+            client.close();
+        }
+    }
+
+    @Test
+    void executesPreparedStatementWithLargeArgument() throws SQLException {
+        try (SqlClient client = new SqlClient(cluster.openConnection())) {
+            client.execute("PREPARE measure (text) AS SELECT length($1)");
+
+            assertThat(client.queryValue("EXECUTE measure ('" + "x".repeat(100_000) + "')"))
+                    .isEqualTo("100000");
+        }
+    }
+
+    /** No client reads its result until all results are complete. */
+    @Test
+    void servesLargeHttpResultsToSlowReaders() throws IOException, InterruptedException {
+        int valueCount = 30_000;
+        HttpRequest request = HttpRequest.newBuilder(cluster.getProcesses().getNode(TestCluster.FIRST_GATEWAY).getHttpUri("/v1/query"))
+                .POST(HttpRequest.BodyPublishers.ofString(
+                        "{\"sql\": \"SELECT repeat('~', 1000) FROM generate_series(1, " + valueCount + ")\"}"))
+                .build();
+        try (HttpClient client = HttpClient.newHttpClient()) {
+            List<HttpResponse<InputStream>> responses = new ArrayList<>();
+            try {
+                for (int index = 0; index < CLIENT_COUNT; index++) {
+                    responses.add(client.send(request, HttpResponse.BodyHandlers.ofInputStream()));
+                }
+                for (HttpResponse<InputStream> response : responses) {
+                    assertThat(response.statusCode()).isEqualTo(HttpURLConnection.HTTP_OK);
+                    String body = new String(response.body().readAllBytes(), StandardCharsets.UTF_8);
+                    assertThat(body.chars().filter(character -> character == '~').count())
+                            .isEqualTo(1000L * valueCount);
+                }
+            } finally {
+                client.shutdownNow();
+            }
+        }
+    }
+}
