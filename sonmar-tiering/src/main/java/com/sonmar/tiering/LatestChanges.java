@@ -1,5 +1,10 @@
 package com.sonmar.tiering;
 
+import static java.util.Objects.requireNonNull;
+
+import com.sonmar.common.schema.ValueRange;
+import com.sonmar.common.batch.VectorBuilder;
+import com.sonmar.common.batch.BinaryVector;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.EncodedBatch;
 import com.sonmar.common.batch.Vector;
@@ -52,11 +57,26 @@ final class LatestChanges {
             }
             distinctDigests.add(new Batch(digests.toColumns(), digests.size()).select(newKeyRows, newKeyCount));
             leadingKeys.add(blockKeys.getColumn(0).select(newKeyRows, newKeyCount));
+            if (leadingKeys.getLast() instanceof BinaryVector) {
+                replaceByBounds(leadingKeys);
+            }
             firstRow += block.rowCount();
         }
         keys = KeyDigests.of(Batch.concatenate(
                 Collections.nCopies(distinctDigests.getFirst().columns().size(), DataType.BIGINT), distinctDigests));
         keyBounds = KeyRanges.findKeyBounds(table, leadingKeys);
+    }
+
+    /** Byte strings may be long, and only their lowest and their highest bound the lookup. */
+    private void replaceByBounds(List<Vector> leadingKeys) {
+        int column = table.primaryKey().getFirst();
+        VectorBuilder bounds = new VectorBuilder(table.getColumnType(column), 2);
+        for (ValueRange range : requireNonNull(KeyRanges.findKeyBounds(table, leadingKeys).ranges().get(column))) {
+            bounds.appendObject(range.low().object());
+            bounds.appendObject(range.high().object());
+        }
+        leadingKeys.clear();
+        leadingKeys.add(bounds.build());
     }
 
     /** Returns each written or deleted key once. */
