@@ -1,13 +1,13 @@
 package com.sonmar.archive;
 
-import java.time.Duration;
-import com.sonmar.common.memory.HeapLimiter;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.memory.HeapLimiter;
 import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.metadata.ArchivePointer;
 import com.sonmar.metadata.TableEntry;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;

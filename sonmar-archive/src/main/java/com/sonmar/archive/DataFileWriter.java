@@ -169,7 +169,8 @@ public final class DataFileWriter {
                 sortColumn == null
                         ? IntStream.range(0, buffer.getRowCount()).toArray()
                         : RadixSorter.sortRows((LongVector) buffer.readColumn(sortColumn)),
-                null, variableBytesByRow));
+                null,
+                variableBytesByRow));
     }
 
     /** The last column, the row identities, is stored only for imported rows. */
@@ -217,7 +218,8 @@ public final class DataFileWriter {
             fileDays.forEach(day -> fileOrder.put(order, day.firstRow(), day.rowCount()));
             plans.add(planFile(
                     fileOrder.array(),
-                    fileDays.size() == 1 ? fileDays.getFirst().day() : null, variableBytesByRow));
+                    fileDays.size() == 1 ? fileDays.getFirst().day() : null,
+                    variableBytesByRow));
         }
         return plans;
     }

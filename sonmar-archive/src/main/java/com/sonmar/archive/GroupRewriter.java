@@ -3,12 +3,12 @@ package com.sonmar.archive;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
-import com.sonmar.common.memory.HeapLimiter;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
 import com.sonmar.common.concurrent.TaskGroup;
+import com.sonmar.common.memory.HeapLimiter;
 import com.sonmar.common.schema.Column;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -83,8 +83,8 @@ final class GroupRewriter {
         this.locations = locations;
         this.memory = memory;
         manifestColumnIds = StoredColumns.getManifestColumnIds(manifests.table());
-        splitParallelism = Math.clamp(
-                memory.getCapacityBytes() / getFileBytes() / MAX_FILE_COUNT - 1, 1, SPLIT_PARALLELISM);
+        splitParallelism =
+                Math.clamp(memory.getCapacityBytes() / getFileBytes() / MAX_FILE_COUNT - 1, 1, SPLIT_PARALLELISM);
         for (List<FileGroup> groups : parent.getGroupsBySpec()) {
             List<Edit> edits =
                     Stream.generate(Edit::new).limit(Math.max(1, groups.size())).toList();
@@ -127,8 +127,10 @@ final class GroupRewriter {
             edits.stream()
                     .filter(edit -> edit.changesFiles() || !edit.pathsWithNewDeletes.isEmpty())
                     .forEach(edit -> tasks.submit(() -> {
-try (var _ = memory.reserveBytes(countLoadedFiles(edit) * getFileBytes())) { applyEdit(edit); }
-}));
+                        try (var _ = memory.reserveBytes(countLoadedFiles(edit) * getFileBytes())) {
+                            applyEdit(edit);
+                        }
+                    }));
             tasks.awaitCompletion();
         }
         return edits.stream().flatMap(edit -> edit.groups.stream()).toList();
@@ -194,7 +196,10 @@ try (var _ = memory.reserveBytes(countLoadedFiles(edit) * getFileBytes())) { app
             }
             if (edit.changesFiles()) {
                 // A manifest of layout version 1 has statistics of all columns.
-                manifests.readFiles(group.getDataManifest(), Manifests.ALL_FIELDS, file -> files.add((DataFile) file.copyWithStats(manifestColumnIds)));
+                manifests.readFiles(
+                        group.getDataManifest(),
+                        Manifests.ALL_FIELDS,
+                        file -> files.add((DataFile) file.copyWithStats(manifestColumnIds)));
             }
         }
         if (!edit.changesFiles()) {
@@ -213,7 +218,8 @@ try (var _ = memory.reserveBytes(countLoadedFiles(edit) * getFileBytes())) { app
                                         () -> file)),
                         edit.addedFiles.stream()
                                 .map(added -> new SortedFile(
-                                        added.file().sortRange().min(), () -> manifests.toDataFile(added, manifestColumnIds))))
+                                        added.file().sortRange().min(),
+                                        () -> manifests.toDataFile(added, manifestColumnIds))))
                 .sorted(Comparator.comparingLong(SortedFile::minSortValue))
                 .toList();
         int fileCount = sortedFiles.size();

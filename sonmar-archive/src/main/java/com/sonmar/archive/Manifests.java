@@ -1,6 +1,5 @@
 package com.sonmar.archive;
 
-import java.util.Set;
 import com.google.common.hash.Hashing;
 import com.sonmar.archive.parquet.ColumnStatistics;
 import com.sonmar.common.schema.Column;
@@ -11,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.DataFile;

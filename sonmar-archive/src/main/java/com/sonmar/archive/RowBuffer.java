@@ -1,24 +1,24 @@
 package com.sonmar.archive;
 
-import org.jspecify.annotations.Nullable;
-import com.sonmar.common.batch.VectorBuilder;
-import com.sonmar.common.batch.ObjectVector;
-import com.sonmar.common.batch.BytesVector;
-import com.sonmar.common.batch.BinaryVector;
-import java.util.Arrays;
 import com.google.common.primitives.Ints;
 import com.sonmar.common.batch.ArrayPool;
+import com.sonmar.common.batch.BinaryVector;
+import com.sonmar.common.batch.BytesVector;
 import com.sonmar.common.batch.ColumnConcatenator;
 import com.sonmar.common.batch.DictionaryVector;
 import com.sonmar.common.batch.EncodedBatch;
 import com.sonmar.common.batch.EncodedColumn;
+import com.sonmar.common.batch.ObjectVector;
 import com.sonmar.common.batch.Vector;
+import com.sonmar.common.batch.VectorBuilder;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Representation;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rows of a {@link DataFileWriter}. Longs and dictionary indexes stay encoded until their column is
@@ -109,7 +109,8 @@ final class RowBuffer {
                 rows.withColumns(columns),
                 rowBytes,
                 columnBytes,
-                (long) fixedRowBytes * rows.rowCount() + Arrays.stream(columnBytes).sum());
+                (long) fixedRowBytes * rows.rowCount()
+                        + Arrays.stream(columnBytes).sum());
     }
 
     void appendRows(MeasuredRows measured) {

@@ -2,8 +2,6 @@ package com.sonmar.archive;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.stream.Collectors;
-import java.util.Set;
 import com.google.common.collect.Iterables;
 import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.HiddenColumn;
@@ -13,6 +11,8 @@ import com.sonmar.common.type.Interval;
 import com.sonmar.common.type.Representation;
 import com.sonmar.common.type.TypeKind;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

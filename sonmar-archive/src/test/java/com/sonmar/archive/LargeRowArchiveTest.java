@@ -1,28 +1,30 @@
 package com.sonmar.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import java.util.stream.LongStream;
-import java.util.stream.IntStream;
-import java.util.Comparator;
-import java.util.Collections;
-import java.util.ArrayList;
-import java.util.Map;
-import java.util.List;
-import java.nio.file.Path;
+
+import com.sonmar.common.schema.Column;
+import com.sonmar.common.schema.ScanBounds;
+import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.common.schema.ValueRange;
+import com.sonmar.common.type.ByteString;
+import com.sonmar.common.type.DataType;
+import com.sonmar.common.type.Value;
+import com.sonmar.metadata.TableEntry;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import com.sonmar.common.type.ByteString;
-import com.sonmar.common.type.Value;
-import com.sonmar.common.schema.ValueRange;
-import com.sonmar.common.schema.ScanBounds;
-import com.sonmar.metadata.TableEntry;
-import com.sonmar.common.type.DataType;
-import com.sonmar.common.schema.Column;
-import com.sonmar.common.schema.TableDefinition;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
 /** Row groups, files and manifests are bounded by their decoded size. */
 class LargeRowArchiveTest {
     private static final TableDefinition DOCUMENTS = new TableDefinition(
@@ -44,12 +46,15 @@ class LargeRowArchiveTest {
         try (ArchiveFixture fixture = new ArchiveFixture(directory)) {
             TableEntry entry = appendRows(fixture, createEntry(DOCUMENTS), rows);
 
-            assertThat(fixture.listFiles(entry)).hasSizeGreaterThan(1).allSatisfy(file -> assertThat(
-                            fixture.reader.listRowGroups(DOCUMENTS, file, ScanBounds.ALL))
-                    .allMatch(rowGroup -> (long) rowGroup.rowCount() * valueBytes <= 16 << 20));
+            assertThat(fixture.listFiles(entry))
+                    .hasSizeGreaterThan(1)
+                    .allSatisfy(file -> assertThat(fixture.reader.listRowGroups(DOCUMENTS, file, ScanBounds.ALL))
+                            .allMatch(rowGroup -> (long) rowGroup.rowCount() * valueBytes <= 16 << 20));
             List<List<Object>> storedRows = fixture.readRows(entry, List.of(0, 1));
             storedRows.sort(Comparator.comparing(row -> (Long) row.getFirst()));
-            assertThat(storedRows.equals(rows)).as("the stored rows equal the written ones").isTrue();
+            assertThat(storedRows.equals(rows))
+                    .as("the stored rows equal the written ones")
+                    .isTrue();
         }
     }
 
@@ -92,7 +97,8 @@ class LargeRowArchiveTest {
     private static TableEntry appendRows(ArchiveFixture fixture, TableEntry entry, List<List<Object>> rows) {
         long firstOffset = fixture.archive.loadCoverage(entry).offsets()[1];
         return fixture.applyChange(
-                entry, fixture.createTiering(entry, fixture.writeRows(entry.definition(), rows, firstOffset), Map.of()));
+                entry,
+                fixture.createTiering(entry, fixture.writeRows(entry.definition(), rows, firstOffset), Map.of()));
     }
 
     private static ByteString createValue(long id, int valueBytes) {

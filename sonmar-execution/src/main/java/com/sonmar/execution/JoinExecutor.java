@@ -47,10 +47,7 @@ final class JoinExecutor {
 
     /** @param partitionLevel how often the sides have been partitioned already */
     JoinExecutor(
-            PipelineRunner runner,
-            AggregateExecutor aggregateExecutor,
-            EvaluationContext context,
-            int partitionLevel) {
+            PipelineRunner runner, AggregateExecutor aggregateExecutor, EvaluationContext context, int partitionLevel) {
         this.partitionLevel = partitionLevel;
         this.runner = runner;
         this.aggregateExecutor = aggregateExecutor;
@@ -134,14 +131,17 @@ final class JoinExecutor {
         PartitionedJoin.Side right = PartitionedJoin.Side.create(rightInput, List.of(), left.getColumnCount());
         List<Expression> pairOutputs = Lists.concatenate(left.outputs(), right.outputs());
         List<OrderKey> pairOrder = Lists.concatenate(left.order(), right.order());
-        Expression boundCondition = RandomCalls.sealCalls(RandomCalls.bindExpression(condition, pairOutputs, pairOrder));
+        Expression boundCondition =
+                RandomCalls.sealCalls(RandomCalls.bindExpression(condition, pairOutputs, pairOrder));
         return executeJoin(joinType, left.rows().withoutOrder(), right.rows().withoutOrder(), boundCondition)
                 .mapBranches(branch -> branch.withOutputs(Plans.rewriteAll(
                                 joinType.outputsPairs() ? pairOutputs : left.outputs(),
                                 column -> Expressions.substituteColumns(column, branch.outputs())))
-                        .withOrder((joinType.outputsPairs() ? pairOrder : left.order()).stream()
-                                .map(key -> key.withValue(Expressions.substituteColumns(key.value(), branch.outputs())))
-                                .toList()));
+                        .withOrder((joinType.outputsPairs() ? pairOrder : left.order())
+                                .stream()
+                                        .map(key -> key.withValue(
+                                                Expressions.substituteColumns(key.value(), branch.outputs())))
+                                        .toList()));
     }
 
     private PipelineRelation prepareProbe(JoinType joinType, PipelineRelation probe, Batch build) {

@@ -65,7 +65,8 @@ public final class PartitionExecutor {
         int factor = fragment.operator() instanceof PartitionOperator.Join
                 ? PartitionedJoin.BUILD_SIZE_FACTOR
                 : BUFFER_SIZE_FACTOR;
-        long concurrency = budget.getLimitBytes() / 2 / Math.max(1, factor * inputBytes / HashPartitioner.PARTITION_COUNT);
+        long concurrency =
+                budget.getLimitBytes() / 2 / Math.max(1, factor * inputBytes / HashPartitioner.PARTITION_COUNT);
         if (fragment.operator() instanceof PartitionOperator.Window window) {
             concurrency = Math.min(
                     concurrency,
@@ -112,7 +113,11 @@ public final class PartitionExecutor {
                             new TopNBuffer(window.rows().types(), window.sortKeys(), TopNBuffer.UNLIMITED, phase);
                     reader.apply(window.rows()).forEach(buffer::addRows);
                     WindowEvaluator.evaluateStream(
-                            window.window(), window.rankLimit().filterRows(window.window(), buffer.takeSortedRows()), fragment.context(), phase, wholeRowSink);
+                            window.window(),
+                            window.rankLimit().filterRows(window.window(), buffer.takeSortedRows()),
+                            fragment.context(),
+                            phase,
+                            wholeRowSink);
                 }
             }
         }

@@ -1,6 +1,5 @@
 package com.sonmar.execution;
 
-import com.sonmar.execution.window.RankLimit;
 import com.google.common.math.LongMath;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BatchStream;
@@ -25,6 +24,7 @@ import com.sonmar.execution.plan.Plans;
 import com.sonmar.execution.plan.PredicatePushdown;
 import com.sonmar.execution.plan.SortKey;
 import com.sonmar.execution.sort.TopNBuffer;
+import com.sonmar.execution.window.RankLimit;
 import com.sonmar.execution.window.WindowEvaluator;
 import com.sonmar.functions.evaluate.ConstantFolder;
 import com.sonmar.functions.expression.EvaluationContext;
@@ -161,7 +161,8 @@ public final class PlanExecutor {
                 List<PipelineRelation> sides = executeJoinSides(List.of(join.left(), join.right()), order);
                 JoinExecutor executor = new JoinExecutor(runner, aggregateExecutor, context, 0);
                 yield randomCalls.hasCalls()
-                        ? executor.executeJoinWithOrderKeys(join.joinType(), sides.getFirst(), sides.getLast(), join.condition())
+                        ? executor.executeJoinWithOrderKeys(
+                                join.joinType(), sides.getFirst(), sides.getLast(), join.condition())
                         : executor.executeJoin(join.joinType(), sides.getFirst(), sides.getLast(), join.condition());
             }
         };
@@ -220,8 +221,8 @@ public final class PlanExecutor {
                 window.order(),
                 window.calls());
         List<Expression> columns = Plans.getColumns(overLayout);
-        Pipeline sorted = layout.createPipeline(
-                Source.Exchange.of(new PartitionOperator.Window(rows, layout.keys(), overLayout, rankLimit), columns.size()));
+        Pipeline sorted = layout.createPipeline(Source.Exchange.of(
+                new PartitionOperator.Window(rows, layout.keys(), overLayout, rankLimit), columns.size()));
         return PipelineRelation.of(sorted.withOutputs(
                 Lists.concatenate(sorted.outputs(), columns.subList(rows.types().size(), columns.size()))));
     }

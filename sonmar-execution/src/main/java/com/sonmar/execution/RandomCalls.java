@@ -112,7 +112,8 @@ public final class RandomCalls {
         return Expressions.rewrite(expression, node -> switch (node) {
             case Expression.ColumnReference column -> columns.get(column.index());
             case Expression.Call call
-            when call.function().equals(FUNCTION) && !call.arguments().contains(SEAL) -> appendArguments(call, getIdentity(order));
+            when call.function().equals(FUNCTION) && !call.arguments().contains(SEAL) ->
+                appendArguments(call, getIdentity(order));
             default -> node;
         });
     }

@@ -1,12 +1,12 @@
 package com.sonmar.execution;
 
-import com.sonmar.execution.sort.TopNBuffer;
-import com.sonmar.execution.window.RankLimit;
 import com.google.common.collect.Iterables;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Value;
 import com.sonmar.execution.fragment.FragmentOutput;
 import com.sonmar.execution.plan.PlanNode;
+import com.sonmar.execution.sort.TopNBuffer;
+import com.sonmar.execution.window.RankLimit;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
 import java.util.List;
@@ -30,7 +30,8 @@ record WindowLimit(PlanNode.Window window, RankLimit rankLimit) {
                         && operands.getLast() instanceof Expression.Constant(Value value)
                         && value.object() instanceof Long count
                         && count > 0
-                ? new WindowLimit(window, new RankLimit(count, getFunctionName(window).equals("rank")))
+                ? new WindowLimit(
+                        window, new RankLimit(count, getFunctionName(window).equals("rank")))
                 : null;
     }
 

@@ -1,30 +1,32 @@
 package com.sonmar.execution;
 
-import static org.assertj.core.api.Assertions.assertThat;
 import static com.sonmar.execution.TestPlans.CONTEXT;
-import static com.sonmar.execution.TestPlans.createScan;
-import static com.sonmar.execution.TestPlans.createConjunction;
 import static com.sonmar.execution.TestPlans.createCall;
+import static com.sonmar.execution.TestPlans.createConjunction;
 import static com.sonmar.execution.TestPlans.createConstant;
-import static com.sonmar.execution.TestPlans.getColumn;
+import static com.sonmar.execution.TestPlans.createScan;
 import static com.sonmar.execution.TestPlans.executePlan;
-import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.io.TempDir;
-import java.nio.file.Path;
-import java.util.Random;
-import java.util.Map;
-import java.util.List;
+import static com.sonmar.execution.TestPlans.getColumn;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.LongVector;
-import com.sonmar.execution.memory.SpillSpace;
+import com.sonmar.common.type.DataType;
+import com.sonmar.execution.exchange.PartitionOperator;
 import com.sonmar.execution.memory.MemoryBudget;
 import com.sonmar.execution.memory.MemoryPool;
-import com.sonmar.execution.exchange.PartitionOperator;
-import com.sonmar.functions.expression.Expression;
+import com.sonmar.execution.memory.SpillSpace;
 import com.sonmar.execution.plan.JoinType;
-import com.sonmar.common.batch.Batch;
 import com.sonmar.execution.plan.PlanNode;
-import com.sonmar.common.type.DataType;
+import com.sonmar.functions.expression.Expression;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
 /** The values of {@code random()} in and above a join do not depend on how the join runs. */
 class RandomJoinTest {
     private static final int ROW_COUNT = 60_000;

@@ -1,7 +1,8 @@
 package com.sonmar.pgwire;
 
-import java.time.Duration;
 import com.sonmar.common.memory.HeapLimiter;
+import java.time.Duration;
+
 /** Bounds the heap of the large messages and HTTP queries that a process reads or serves at once. */
 public final class MessageMemory {
     public static final int MAX_UNRESERVED_BYTES = 64 << 10;

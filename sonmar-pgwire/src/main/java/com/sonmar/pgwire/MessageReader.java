@@ -1,7 +1,7 @@
 package com.sonmar.pgwire;
 
-import com.sonmar.common.memory.HeapLimiter;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.memory.HeapLimiter;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;

@@ -1,14 +1,16 @@
 package com.sonmar.testing;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sonmar.metadata.Role;
 import java.sql.SQLException;
+import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import java.util.List;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.ParameterizedTest;
-import com.sonmar.metadata.Role;
+import org.junit.jupiter.params.provider.CsvSource;
+
 /** Queries whose results are small, or whose operators can spill, succeed with a limit far below their input. */
 class SpillingQueryTest {
     private static TestCluster cluster;
@@ -53,8 +55,9 @@ class SpillingQueryTest {
     @Test
     void evaluatesWindowBelowLargeLimit() throws SQLException {
         for (int attempt = 0; attempt < 5; attempt++) {
-            assertThat(cluster.queryRows(
-                            "SELECT id, sum(id * 7919 % 100000) OVER (PARTITION BY order_id ORDER BY id) FROM sales ORDER BY 2 DESC, 1 LIMIT 10000"))
+            assertThat(
+                            cluster.queryRows(
+                                    "SELECT id, sum(id * 7919 % 100000) OVER (PARTITION BY order_id ORDER BY id) FROM sales ORDER BY 2 DESC, 1 LIMIT 10000"))
                     .hasSize(10_000);
         }
     }

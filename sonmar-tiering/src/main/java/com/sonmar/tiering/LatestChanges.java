@@ -2,16 +2,16 @@ package com.sonmar.tiering;
 
 import static java.util.Objects.requireNonNull;
 
-import com.sonmar.common.schema.ValueRange;
-import com.sonmar.common.batch.VectorBuilder;
-import com.sonmar.common.batch.BinaryVector;
 import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.BinaryVector;
 import com.sonmar.common.batch.EncodedBatch;
 import com.sonmar.common.batch.Vector;
+import com.sonmar.common.batch.VectorBuilder;
 import com.sonmar.common.collect.Transforms;
 import com.sonmar.common.memory.SpillableMemory;
 import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.common.schema.ValueRange;
 import com.sonmar.common.type.DataType;
 import com.sonmar.keyed.KeyDigests;
 import com.sonmar.keyed.KeyHashTable;
@@ -71,7 +71,8 @@ final class LatestChanges {
     private void replaceByBounds(List<Vector> leadingKeys) {
         int column = table.primaryKey().getFirst();
         VectorBuilder bounds = new VectorBuilder(table.getColumnType(column), 2);
-        for (ValueRange range : requireNonNull(KeyRanges.findKeyBounds(table, leadingKeys).ranges().get(column))) {
+        for (ValueRange range : requireNonNull(
+                KeyRanges.findKeyBounds(table, leadingKeys).ranges().get(column))) {
             bounds.appendObject(range.low().object());
             bounds.appendObject(range.high().object());
         }

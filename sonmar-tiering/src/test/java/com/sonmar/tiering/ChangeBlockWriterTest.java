@@ -1,22 +1,24 @@
 package com.sonmar.tiering;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.io.TempDir;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.nio.file.Path;
-import com.sonmar.common.memory.SpillableMemory;
-import com.sonmar.log.entry.RowChanges;
-import com.sonmar.log.DataEntry;
-import com.sonmar.common.batch.VectorBuilder;
+
 import com.sonmar.common.batch.Batch;
-import com.sonmar.common.type.ByteString;
-import com.sonmar.common.type.Value;
-import com.sonmar.common.type.DataType;
+import com.sonmar.common.batch.VectorBuilder;
+import com.sonmar.common.memory.SpillableMemory;
 import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.common.type.ByteString;
+import com.sonmar.common.type.DataType;
+import com.sonmar.common.type.Value;
+import com.sonmar.log.DataEntry;
+import com.sonmar.log.entry.RowChanges;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
 class ChangeBlockWriterTest {
     private static final TableDefinition TABLE = new TableDefinition(
             1, "documents", List.of(new Column(1, "body", DataType.TEXT, true)), List.of(), 1, List.of(), null);
@@ -28,15 +30,16 @@ class ChangeBlockWriterTest {
                 .mapToObj(index -> createEntry(index, valueBytes))
                 .toList();
 
-        List<ChangeBlock> blocks = new ChangeBlockWriter(TABLE, new long[1], new SpillableMemory(1 << 30, directory))
-                .writeBlocks(entries);
+        List<ChangeBlock> blocks =
+                new ChangeBlockWriter(TABLE, new long[1], new SpillableMemory(1 << 30, directory)).writeBlocks(entries);
 
         assertThat(blocks).hasSize(expectedBlockCount);
         int index = 0;
         for (ChangeBlock block : blocks) {
             Batch rows = block.openChanges(TABLE).rows().decodeRows();
             for (int row = 0; row < rows.rowCount(); row++, index++) {
-                assertThat(createValue(index, valueBytes).equals(rows.getColumn(0).getObject(row)))
+                assertThat(createValue(index, valueBytes)
+                                .equals(rows.getColumn(0).getObject(row)))
                         .as("row %d has its value", index)
                         .isTrue();
                 assertThat(rows.getColumn(2).getObject(row)).isEqualTo((long) index);

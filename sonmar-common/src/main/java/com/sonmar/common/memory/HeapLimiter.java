@@ -1,10 +1,11 @@
 package com.sonmar.common.memory;
 
-import com.sonmar.common.error.SqlState;
 import com.sonmar.common.concurrent.Futures;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.Semaphore;
+import com.sonmar.common.error.SqlState;
 import java.time.Duration;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+
 /** Admits work by the heap that it is estimated to take, in order of arrival. Thread-safe. */
 public final class HeapLimiter {
     private static final int PERMIT_BYTES = 1024;

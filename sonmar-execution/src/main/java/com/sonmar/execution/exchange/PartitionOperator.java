@@ -1,11 +1,11 @@
 package com.sonmar.execution.exchange;
 
-import com.sonmar.execution.window.RankLimit;
 import com.sonmar.common.type.DataType;
 import com.sonmar.execution.plan.AggregateCall;
 import com.sonmar.execution.plan.JoinType;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.execution.plan.SortKey;
+import com.sonmar.execution.window.RankLimit;
 import com.sonmar.functions.expression.Expression;
 import java.util.List;
 
@@ -31,7 +31,8 @@ public sealed interface PartitionOperator {
     }
 
     /** Sorts the rows by {@code sortKeys}, and appends the results of the calls of {@code window}, whose input is not run. */
-    record Window(Shuffle rows, List<SortKey> sortKeys, PlanNode.Window window, RankLimit rankLimit) implements PartitionOperator {
+    record Window(Shuffle rows, List<SortKey> sortKeys, PlanNode.Window window, RankLimit rankLimit)
+            implements PartitionOperator {
         @Override
         public List<Shuffle> getInputs() {
             return List.of(rows);

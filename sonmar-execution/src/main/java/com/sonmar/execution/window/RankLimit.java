@@ -1,13 +1,14 @@
 package com.sonmar.execution.window;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.IntPredicate;
-import java.util.List;
-import com.sonmar.execution.sort.RowComparator;
-import com.sonmar.execution.plan.SortKey;
-import com.sonmar.execution.plan.PlanNode;
-import com.sonmar.common.batch.BatchStream;
 import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.BatchStream;
+import com.sonmar.execution.plan.PlanNode;
+import com.sonmar.execution.plan.SortKey;
+import com.sonmar.execution.sort.RowComparator;
+import java.util.List;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Only the rows up to {@code maxRank} of each partition of a window are needed.
  *

@@ -1,12 +1,12 @@
 package com.sonmar.gateway.http;
 
-import com.sonmar.execution.memory.MemoryBudget;
-import com.sonmar.execution.memory.MemoryPool;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.io.ByteStreams;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.execution.memory.MemoryBudget;
+import com.sonmar.execution.memory.MemoryPool;
 import com.sonmar.gateway.security.User;
 import com.sonmar.gateway.session.SessionServices;
 import com.sonmar.gateway.session.StatementMetrics;
@@ -48,7 +48,8 @@ public final class HttpApi implements HttpHandler {
 
     @Override
     public void handle(HttpExchange exchange) throws IOException {
-        try (exchange; MemoryBudget resultBudget = queryMemory.createBudget()) {
+        try (exchange;
+                MemoryBudget resultBudget = queryMemory.createBudget()) {
             HttpReply reply;
             try {
                 reply = routeRequest(exchange, resultBudget);

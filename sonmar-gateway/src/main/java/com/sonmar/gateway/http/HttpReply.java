@@ -1,13 +1,13 @@
 package com.sonmar.gateway.http;
 
-import java.util.function.Supplier;
-import java.util.List;
-import com.sonmar.node.NodeHttpServer;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.sonmar.node.NodeHttpServer;
 import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.function.Supplier;
 
 /** A complete response, whose body of {@code bodyBytes} consists of {@code bodyParts}. */
 record HttpReply(int status, String contentType, long bodyBytes, List<Supplier<byte[]>> bodyParts) {
@@ -34,7 +34,9 @@ record HttpReply(int status, String contentType, long bodyBytes, List<Supplier<b
             exchange.sendResponseHeaders(status, -1);
         } else {
             exchange.sendResponseHeaders(status, bodyBytes);
-            for (Supplier<byte[]> part : bodyParts) { NodeHttpServer.writeBody(exchange, part.get()); }
+            for (Supplier<byte[]> part : bodyParts) {
+                NodeHttpServer.writeBody(exchange, part.get());
+            }
         }
     }
 }

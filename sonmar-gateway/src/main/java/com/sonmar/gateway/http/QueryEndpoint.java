@@ -1,21 +1,21 @@
 package com.sonmar.gateway.http;
 
-import com.google.common.primitives.Bytes;
-import com.sonmar.pgwire.MessageMemory;
-import com.sonmar.execution.memory.MemoryBudget;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.google.common.primitives.Bytes;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BatchStream;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.execution.memory.MemoryBudget;
 import com.sonmar.gateway.security.User;
 import com.sonmar.gateway.session.GatewaySession;
 import com.sonmar.gateway.session.SessionServices;
+import com.sonmar.pgwire.MessageMemory;
 import com.sonmar.pgwire.ResultColumn;
 import com.sonmar.pgwire.StatementResult;
 import com.sonmar.sql.statement.DataStatement;
@@ -44,13 +44,13 @@ record QueryEndpoint(SessionServices services, HttpApi.Limits limits) {
                 ? prefix.length
                 : Math.min(limits.maxRequestBytes(), length == null ? Long.MAX_VALUE : Long.parseLong(length));
         try (var _ = MessageMemory.reserveForMessage(maxBodyBytes)) {
-            JsonNode request =
-                    readRequest(prefix, exchange.getRequestBody());
+            JsonNode request = readRequest(prefix, exchange.getRequestBody());
             return runRequest(user, exchange, request, new ResultBuffer(resultBudget));
         }
     }
 
-    private HttpReply runRequest(User user, HttpExchange exchange, JsonNode request, ResultBuffer output) throws IOException {
+    private HttpReply runRequest(User user, HttpExchange exchange, JsonNode request, ResultBuffer output)
+            throws IOException {
         String sql = getText(request, "sql");
         String cut = request.hasNonNull("cut") ? getText(request, "cut") : "";
         String key = exchange.getRequestHeaders().getFirst("Idempotency-Key");
@@ -131,8 +131,7 @@ record QueryEndpoint(SessionServices services, HttpApi.Limits limits) {
         return field.textValue();
     }
 
-    private void writeRows(
-            List<ResultColumn> columns, BatchStream batches, JsonGenerator json, ResultBuffer output)
+    private void writeRows(List<ResultColumn> columns, BatchStream batches, JsonGenerator json, ResultBuffer output)
             throws IOException {
         try (batches) {
             json.writePOJOField(

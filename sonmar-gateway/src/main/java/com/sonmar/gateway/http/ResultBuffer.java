@@ -1,12 +1,13 @@
 package com.sonmar.gateway.http;
 
-import java.util.function.Supplier;
-import java.util.ArrayList;
-import java.util.List;
-import java.net.HttpURLConnection;
+import com.sonmar.execution.memory.MemoryBudget;
 import java.io.ByteArrayOutputStream;
 import java.io.OutputStream;
-import com.sonmar.execution.memory.MemoryBudget;
+import java.net.HttpURLConnection;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+
 /** The body of a query's response, in memory as far as the budget allows and otherwise in the budget's spill file. */
 final class ResultBuffer extends OutputStream {
     private static final int BLOCK_BYTES = 64 << 10;

@@ -11,6 +11,7 @@ import com.sonmar.pgwire.StatementResult;
 import com.sonmar.sql.statement.Command;
 import java.util.List;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** EXECUTE of a prepared statement. */
 record ExecuteStatement(GatewaySession session, Command.Execute command) implements SessionStatement {
@@ -24,7 +25,7 @@ record ExecuteStatement(GatewaySession session, Command.Execute command) impleme
     public boolean canJoinWriteGroup() {
         PreparedStatements.Prepared prepared = getPrepared();
         List<DataType> types = prepared.description().parameterTypes();
-        return prepared.statement() instanceof PlannedStatement write
+        return loadStatement(prepared) instanceof PlannedStatement write
                 && write.canJoinWriteGroup()
                 && (types.isEmpty()
                         || types.size() != command.arguments().size()
@@ -33,7 +34,7 @@ record ExecuteStatement(GatewaySession session, Command.Execute command) impleme
 
     @Override
     public boolean readsCopyData() {
-        return getPrepared().statement() instanceof PlannedStatement write && write.readsCopyData();
+        return loadStatement(getPrepared()) instanceof PlannedStatement write && write.readsCopyData();
     }
 
     @Override
@@ -46,7 +47,7 @@ record ExecuteStatement(GatewaySession session, Command.Execute command) impleme
                     "prepared statement \"%s\" expects %d parameters, but got %d",
                     command.name(), types.size(), command.arguments().size());
         }
-        return switch (prepared.statement()) {
+        return switch (loadStatement(prepared)) {
             case null -> new StatementResult.Completion("EXECUTE");
             case PlannedStatement planned
             when !types.isEmpty() -> planned.executeWithArguments(createArgumentQuery(types));
@@ -58,6 +59,10 @@ record ExecuteStatement(GatewaySession session, Command.Execute command) impleme
         };
     }
 
+    private static @Nullable SessionStatement loadStatement(PreparedStatements.Prepared prepared) {
+        return prepared.statement() == null ? null : LargeStatement.unwrapStatement(prepared.statement());
+    }
+
     private PreparedStatements.Prepared getPrepared() {
         return session.getClient().getPreparedStatements().getStatement(command.name());
     }
@@ -65,6 +70,7 @@ record ExecuteStatement(GatewaySession session, Command.Execute command) impleme
     private PlannedStatement createArgumentQuery(List<DataType> types) {
         String sql = Streams.zip(command.arguments().stream(), types.stream(), "CAST(%s AS %s)"::formatted)
                 .collect(Collectors.joining(", ", "SELECT ", ""));
-        return (PlannedStatement) session.parse(sql).getFirst();
+        return (PlannedStatement)
+                LargeStatement.unwrapStatement(session.parse(sql).getFirst());
     }
 }

@@ -1,13 +1,14 @@
 package com.sonmar.gateway.session;
 
-import org.jspecify.annotations.Nullable;
-import java.util.List;
-import java.lang.ref.SoftReference;
-import com.sonmar.sql.parser.SqlParser;
-import com.sonmar.common.type.Value;
 import com.sonmar.common.type.DataType;
-import com.sonmar.pgwire.StatementResult;
+import com.sonmar.common.type.Value;
 import com.sonmar.pgwire.SessionStatement;
+import com.sonmar.pgwire.StatementResult;
+import com.sonmar.sql.parser.SqlParser;
+import java.lang.ref.SoftReference;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The only statement of a large text, which a Parse message may keep for as long as the connection lives. It reserves
  * memory for each use. Between uses the garbage collector may drop its syntax tree and plan, which are then rebuilt.

@@ -1,8 +1,9 @@
 package com.sonmar.gateway.session;
 
-import org.jspecify.annotations.Nullable;
-import java.time.Duration;
 import com.sonmar.common.memory.HeapLimiter;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
 /**
  * One session's part of the heap for the tokens, syntax trees and plans of large SQL texts, which take many times the
  * size of the text. A session holds it for one text at a time, and never while it waits for its client's next message.

@@ -1,28 +1,30 @@
 package com.sonmar.testing.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import java.nio.charset.StandardCharsets;
-import java.net.http.HttpResponse;
-import java.net.http.HttpRequest;
-import java.net.http.HttpClient;
-import java.net.HttpURLConnection;
-import java.io.InputStream;
+
+import com.sonmar.common.concurrent.Futures;
+import com.sonmar.metadata.Role;
+import com.sonmar.testing.SqlClient;
+import com.sonmar.testing.TestCluster;
 import java.io.IOException;
-import java.util.concurrent.Future;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ExecutorService;
-import java.util.stream.Collectors;
-import java.util.ArrayList;
+import java.io.InputStream;
+import java.net.HttpURLConnection;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import java.util.stream.IntStream;
-import java.util.List;
-import com.sonmar.common.concurrent.Futures;
-import com.sonmar.testing.SqlClient;
-import com.sonmar.testing.TestCluster;
-import com.sonmar.metadata.Role;
+
 /** Large statements and large HTTP results, which together exceed the gateway's heap, are all served. */
 class GatewayHeapTest {
     private static final int CLIENT_COUNT = 16;
@@ -32,7 +34,8 @@ class GatewayHeapTest {
 
     @BeforeAll
     static void startCluster() {
-        cluster = TestCluster.start(options -> options.setNodeCount(Role.WORKER, 1).addJvmOption(Role.GATEWAY, "-Xmx400m"));
+        cluster = TestCluster.start(
+                options -> options.setNodeCount(Role.WORKER, 1).addJvmOption(Role.GATEWAY, "-Xmx400m"));
     }
 
     @AfterAll
@@ -80,7 +83,9 @@ class GatewayHeapTest {
     @Test
     void servesLargeHttpResultsToSlowReaders() throws IOException, InterruptedException {
         int valueCount = 30_000;
-        HttpRequest request = HttpRequest.newBuilder(cluster.getProcesses().getNode(TestCluster.FIRST_GATEWAY).getHttpUri("/v1/query"))
+        HttpRequest request = HttpRequest.newBuilder(cluster.getProcesses()
+                        .getNode(TestCluster.FIRST_GATEWAY)
+                        .getHttpUri("/v1/query"))
                 .POST(HttpRequest.BodyPublishers.ofString(
                         "{\"sql\": \"SELECT repeat('~', 1000) FROM generate_series(1, " + valueCount + ")\"}"))
                 .build();
@@ -93,7 +98,9 @@ class GatewayHeapTest {
                 for (HttpResponse<InputStream> response : responses) {
                     assertThat(response.statusCode()).isEqualTo(HttpURLConnection.HTTP_OK);
                     String body = new String(response.body().readAllBytes(), StandardCharsets.UTF_8);
-                    assertThat(body.chars().filter(character -> character == '~').count())
+                    assertThat(body.chars()
+                                    .filter(character -> character == '~')
+                                    .count())
                             .isEqualTo(1000L * valueCount);
                 }
             } finally {
