@@ -170,6 +170,29 @@ public final class ArchiveReader {
                 .toList();
     }
 
+    /** Returns the size of {@code columns}, as in {@link #readRowGroup}, from the file's footer. */
+    public RowGroupSize measureColumns(
+            TableDefinition table, ArchiveFile file, RowGroup rowGroup, List<Integer> columns) {
+        ParquetFooter footer = loadFooter(file);
+        List<ChunkMetadata> groupChunks =
+                footer.rowGroups().get(rowGroup.index()).chunks();
+        long pageBytes = 0;
+        long decodedBytes = 0;
+        for (int column : columns) {
+            int index = column < 0
+                    ? -1
+                    : footer.findColumn(table.columns().get(column).id());
+            long uncompressedBytes = 0;
+            if (index >= 0) {
+                ChunkMetadata chunk = groupChunks.get(index);
+                uncompressedBytes = chunk.uncompressedLength();
+                pageBytes += chunk.length() + (uncompressedBytes == chunk.length() ? 0 : uncompressedBytes);
+            }
+            decodedBytes += Math.max(uncompressedBytes, (long) Long.BYTES * rowGroup.rowCount());
+        }
+        return new RowGroupSize(pageBytes, decodedBytes);
+    }
+
     /** Returns the file row numbers that the snapshot deletes. The bitmap is shared, so nobody changes it. */
     public RoaringBitmap loadDeletedRows(ArchiveFile file) {
         DeletionVector location = file.deletionVector();

@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.primitives.Ints;
 import com.sonmar.archive.Archive;
 import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.Vector;
 import com.sonmar.common.concurrent.TaskGroup;
 import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.execution.batch.Batches;
@@ -17,6 +18,7 @@ import com.sonmar.incremental.request.Positions;
 import com.sonmar.incremental.request.TableCut;
 import com.sonmar.incremental.request.TableKey;
 import com.sonmar.union.LogRange;
+import com.sonmar.union.RowRun;
 import com.sonmar.union.SplitPlanner;
 import com.sonmar.union.SplitReader;
 import com.sonmar.union.tail.TailStore;
@@ -26,12 +28,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Copies of small tables, such as a calendar or a list of stores, for the positions over which their tails have no change. Thread-safe. */
 final class SmallTables {
     private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(10);
     private static final int MAX_CONCURRENT_SPLITS = 16;
 
+    private final long maxBytes;
     private final Archive archive;
     private final TailStore tails;
     private final SplitReader splits;
@@ -41,6 +45,7 @@ final class SmallTables {
     private record Copy(List<Integer> columns, Batch rows, Positions start, Positions end) {}
 
     SmallTables(Archive archive, TailStore tails, SplitReader splits, long maxBytes) {
+        this.maxBytes = maxBytes;
         this.archive = archive;
         this.tails = tails;
         this.splits = splits;
@@ -52,18 +57,16 @@ final class SmallTables {
                 .build();
     }
 
+    /** Returns a miss, or throws SQLSTATE 53200, if the copy does not fit. */
     CacheResult runFragment(TableCut cut, Fragment fragment, MemoryBudget memory) {
         TableKey key = cut.createKey();
         Copy known = copies.getIfPresent(key);
         Copy copy = known != null && known.columns.containsAll(fragment.columns()) && isUnchanged(known, cut)
                 ? new Copy(known.columns, known.rows, known.start, known.end.max(cut.positions()))
-                : readTable(
-                        cut,
-                        Stream.concat(
-                                        fragment.columns().stream(),
-                                        known == null ? Stream.empty() : known.columns.stream())
-                                .distinct()
-                                .toList());
+                : readTable(cut, fragment.columns(), known == null ? List.of() : known.columns, memory);
+        if (copy == null) {
+            return CacheResult.of(CacheOutcome.TOO_MANY_ROWS);
+        }
         if (known == null
                 || (known.end.isAtOrBefore(copy.end) && (copy.rows != known.rows || !known.end.equals(copy.end)))) {
             copies.put(key, copy);
@@ -93,26 +96,53 @@ final class SmallTables {
                 .allMatch(index -> views.get(index).narrow(ranges.get(index)).isEmpty());
     }
 
-    private Copy readTable(TableCut cut, List<Integer> columns) {
-        List<Batch> batches = TaskGroup.mapConcurrently(
+    /** Returns a copy with {@code requiredColumns} and, if they fit, {@code knownColumns}; null if it would exceed {@code maxBytes}. */
+    private @Nullable Copy readTable(
+            TableCut cut, List<Integer> requiredColumns, List<Integer> knownColumns, MemoryBudget memory) {
+        List<RowRun> runs = TaskGroup.mapConcurrently(
                         SplitPlanner.planSplits(
                                 archive, cut.entry(), cut.positions().toList(), ScanBounds.ALL),
                         MAX_CONCURRENT_SPLITS,
-                        split -> {
-                            List<Batch> rows = new ArrayList<>();
-                            splits.open(cut.entry(), split, ScanBounds.ALL)
-                                    .runs()
-                                    .forEach(run -> run.readRows(columns, rows::add));
-                            return rows;
-                        })
+                        split -> splits.open(cut.entry(), split, ScanBounds.ALL).runs())
+                .stream()
+                .<RowRun>flatMap(List::stream)
+                .toList();
+        List<Integer> allColumns = Stream.concat(requiredColumns.stream(), knownColumns.stream())
+                .distinct()
+                .toList();
+        List<Integer> columns = estimateSizeInBytes(runs, allColumns) <= maxBytes ? allColumns : requiredColumns;
+        long estimatedBytes = estimateSizeInBytes(runs, columns);
+        if (estimatedBytes > maxBytes) {
+            return null;
+        }
+        MemoryBudget.Reservation reservation = memory.createReservation();
+        reservation.resize(estimatedBytes);
+        List<Batch> batches = TaskGroup.mapConcurrently(runs, MAX_CONCURRENT_SPLITS, run -> {
+                    List<Batch> rows = new ArrayList<>();
+                    run.readRows(columns, rows::add);
+                    return rows;
+                })
                 .stream()
                 .flatMap(List::stream)
                 .toList();
+        // Concatenation may give each row its own copy of a dictionary's entry.
+        long flatBytes = batches.stream()
+                .flatMap(batch -> batch.columns().stream())
+                .mapToLong(Vector::getFlatSizeInBytes)
+                .sum();
+        if (flatBytes > maxBytes) {
+            return null;
+        }
+        reservation.grow(flatBytes);
         return new Copy(
                 columns,
                 Batch.concatenate(
                         columns.stream().map(cut.getDefinition()::getColumnType).toList(), batches),
                 cut.positions(),
                 cut.positions());
+    }
+
+    private static long estimateSizeInBytes(List<RowRun> runs, List<Integer> columns) {
+        return runs.stream().mapToLong(run -> run.estimateSizeInBytes(columns)).sum();
     }
 }

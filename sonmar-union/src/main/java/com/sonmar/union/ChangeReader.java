@@ -10,6 +10,7 @@ import com.sonmar.archive.ArchiveSnapshot;
 import com.sonmar.archive.FileGroup;
 import com.sonmar.archive.RowGroup;
 import com.sonmar.archive.cache.ColumnCache;
+import com.sonmar.archive.cache.ReadBudget;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.ColumnBlocks;
 import com.sonmar.common.batch.EncodedBatch;
@@ -36,6 +37,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
@@ -74,8 +76,10 @@ public final class ChangeReader {
      * Returns rows that have {@code columns}, and then the shard and the position of their change.
      *
      * @param ranges of different shards; none starts before the coverage of {@code table}
+     * @param excessListener receives the {@link ExcessBytes} of the rows on any thread, and throws if they are too many
      */
-    public SignedRows readChanges(TableEntry table, List<LogRange> ranges, List<Integer> columns) {
+    public SignedRows readChanges(
+            TableEntry table, List<LogRange> ranges, List<Integer> columns, LongConsumer excessListener) {
         List<Long> coverage = archive.loadCoverage(table).positions();
         List<TailView> views = tails.getViews(
                 table,
@@ -85,14 +89,14 @@ public final class ChangeReader {
         SignedRows rows = SignedRows.createEmpty();
         List<TailChanges> unresolved = new ArrayList<>();
         for (int index = 0; index < ranges.size(); index++) {
-            TailChanges changes = views.get(index).readChanges(ranges.get(index).start(), columns);
+            TailChanges changes = views.get(index).readChanges(ranges.get(index).start(), columns, excessListener);
             rows.addAll(changes.getRows());
             if (!changes.getFirstChanges().isEmpty()) {
                 unresolved.add(changes);
             }
         }
         if (!unresolved.isEmpty()) {
-            rows.removed().addAll(readArchivedVersions(table, unresolved, columns));
+            rows.removed().addAll(readArchivedVersions(table, unresolved, columns, excessListener));
         }
         return rows;
     }
@@ -128,12 +132,14 @@ public final class ChangeReader {
         reader.loadDeletedRows(file);
         locator.loadIndex(table, file);
         for (RowGroup rowGroup : reader.listRowGroups(table, file, ScanBounds.ALL)) {
-            stepRunner.accept(cache.fetchColumns(table, file, rowGroup, columns, ColumnCache.Access.LOOKUP));
+            try (ReadBudget.Reservation _ = cache.reserveMemory(table, file, rowGroup, columns)) {
+                stepRunner.accept(cache.fetchColumns(table, file, rowGroup, columns, ColumnCache.Access.LOOKUP));
+            }
         }
     }
 
     private Collection<EncodedBatch> readArchivedVersions(
-            TableEntry table, List<TailChanges> shards, List<Integer> columns) {
+            TableEntry table, List<TailChanges> shards, List<Integer> columns, LongConsumer excessListener) {
         TableDefinition definition = table.definition();
         ScanBounds bounds = KeyRanges.findKeyBounds(
                 definition,
@@ -160,9 +166,15 @@ public final class ChangeReader {
             for (TailChanges changes : shards) {
                 if (filesByShard.get(changes.getShard()) instanceof List<ArchiveFile> files) {
                     tasks.submit(() -> {
-                        RemovedRows removedRows = new RemovedRows(definition, columns, changes.getShard());
+                        RemovedRows removedRows =
+                                new RemovedRows(definition, columns, changes.getShard(), excessListener);
                         files.forEach(file -> readRows(
-                                definition, file, findLiveRows(definition, file, changes), columnReader, removedRows));
+                                definition,
+                                file,
+                                findLiveRows(definition, file, changes),
+                                columns,
+                                columnReader,
+                                removedRows));
                         versions.addAll(removedRows.finishBatches());
                     });
                 }
@@ -189,33 +201,44 @@ public final class ChangeReader {
             TableDefinition table,
             ArchiveFile file,
             NavigableMap<Integer, Long> positionsByRow,
+            List<Integer> columns,
             BiFunction<ArchiveFile, RowGroup, List<ColumnBlocks>> columnReader,
             RemovedRows output) {
         if (positionsByRow.isEmpty()) {
             return;
         }
         for (RowGroup rowGroup : reader.listRowGroups(table, file, ScanBounds.ALL)) {
-            int endRow = rowGroup.firstRow() + rowGroup.rowCount();
-            List<ColumnBlocks> blocks = null;
-            while (!positionsByRow.isEmpty() && positionsByRow.firstKey() < endRow) {
-                blocks = blocks != null ? blocks : columnReader.apply(file, rowGroup);
-                int block = (positionsByRow.firstKey() - rowGroup.firstRow()) / Batch.TARGET_ROW_COUNT;
-                int firstRow = rowGroup.firstRow() + block * Batch.TARGET_ROW_COUNT;
-                int rowCount = Math.min(Batch.TARGET_ROW_COUNT, endRow - firstRow);
-                Map<Integer, Long> matches = positionsByRow.headMap(firstRow + rowCount);
-                int[] rows = matches.keySet().stream()
-                        .mapToInt(row -> row - firstRow)
-                        .toArray();
-                output.addVersions(
-                        new EncodedBatch(
-                                blocks.stream()
-                                        .map(column -> column.getBlock(block, rowCount))
-                                        .toList(),
-                                rows,
-                                rows.length),
-                        Longs.toArray(matches.values()));
-                matches.clear();
+            if (!positionsByRow.isEmpty() && positionsByRow.firstKey() < rowGroup.firstRow() + rowGroup.rowCount()) {
+                try (ReadBudget.Reservation _ = cache.reserveMemory(table, file, rowGroup, columns)) {
+                    readVersions(rowGroup, columnReader.apply(file, rowGroup), positionsByRow, output);
+                }
             }
+        }
+    }
+
+    /** Removes the rows of {@code rowGroup} from the start of {@code positionsByRow}, and adds them to {@code output}. */
+    private static void readVersions(
+            RowGroup rowGroup,
+            List<ColumnBlocks> blocks,
+            NavigableMap<Integer, Long> positionsByRow,
+            RemovedRows output) {
+        int endRow = rowGroup.firstRow() + rowGroup.rowCount();
+        while (!positionsByRow.isEmpty() && positionsByRow.firstKey() < endRow) {
+            int block = (positionsByRow.firstKey() - rowGroup.firstRow()) / Batch.TARGET_ROW_COUNT;
+            int firstRow = rowGroup.firstRow() + block * Batch.TARGET_ROW_COUNT;
+            int rowCount = Math.min(Batch.TARGET_ROW_COUNT, endRow - firstRow);
+            Map<Integer, Long> matches = positionsByRow.headMap(firstRow + rowCount);
+            int[] rows =
+                    matches.keySet().stream().mapToInt(row -> row - firstRow).toArray();
+            output.addVersions(
+                    new EncodedBatch(
+                            blocks.stream()
+                                    .map(column -> column.getBlock(block, rowCount))
+                                    .toList(),
+                            rows,
+                            rows.length),
+                    Longs.toArray(matches.values()));
+            matches.clear();
         }
     }
 }

@@ -3,6 +3,7 @@ package com.sonmar.union;
 import com.sonmar.archive.ArchiveFile;
 import com.sonmar.archive.RowGroup;
 import com.sonmar.archive.cache.ColumnCache;
+import com.sonmar.archive.cache.ReadBudget;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.ColumnBlocks;
 import com.sonmar.common.batch.EncodedBatch;
@@ -14,7 +15,9 @@ import com.sonmar.keyed.HiddenRows;
 import com.sonmar.keyed.SupersessionMarks;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -37,6 +40,9 @@ record FileRun(
         @Nullable SupersessionMarks marks,
         long endPosition)
         implements RowRun {
+    /** A block of wider rows is passed on in several batches. */
+    private static final long MAX_BATCH_BYTES = 4 << 20;
+
     @Override
     public long getMaxTime() {
         return rowGroup.maxTime();
@@ -45,6 +51,16 @@ record FileRun(
     @Override
     public int estimateRowCount() {
         return rowGroup.rowCount();
+    }
+
+    @Override
+    public long estimateSizeInBytes(List<Integer> columns) {
+        return cache.measureColumns(table, file, rowGroup, columns).decodedBytes();
+    }
+
+    @Override
+    public ReadBudget.Reservation reserveMemory(List<Integer> columns) {
+        return cache.reserveMemory(table, file, rowGroup, columns);
     }
 
     @Override
@@ -59,6 +75,10 @@ record FileRun(
 
     private FetchedRows fetchBlocks(List<Integer> columns, ColumnCache.Access access) {
         Supplier<List<ColumnBlocks>> fetched = cache.fetchColumns(table, file, rowGroup, columns, access);
+        int batchRowCount = Math.clamp(
+                MAX_BATCH_BYTES * rowGroup.rowCount() / Math.max(1, estimateSizeInBytes(columns)),
+                1,
+                Batch.TARGET_ROW_COUNT);
         return consumer -> {
             List<ColumnBlocks> blocks = fetched.get();
             for (int start = 0; start < rowGroup.rowCount(); start += Batch.TARGET_ROW_COUNT) {
@@ -70,10 +90,22 @@ record FileRun(
                         : keyRows.intersects(firstRow, (long) firstRow + rowCount)) {
                     List<EncodedColumn> encodedColumns = new ArrayList<>(blocks.size());
                     blocks.forEach(column -> encodedColumns.add(column.getBlock(block, rowCount)));
-                    consumer.accept(selectVisibleRows(encodedColumns, firstRow, rowCount));
+                    divideBatch(selectVisibleRows(encodedColumns, firstRow, rowCount), batchRowCount, consumer);
                 }
             }
         };
+    }
+
+    private static void divideBatch(EncodedBatch batch, int maxRowCount, Consumer<EncodedBatch> consumer) {
+        if (batch.rowCount() <= maxRowCount) {
+            consumer.accept(batch);
+            return;
+        }
+        for (int start = 0; start < batch.rowCount(); start += maxRowCount) {
+            int[] indexes = IntStream.range(start, Math.min(batch.rowCount(), start + maxRowCount))
+                    .toArray();
+            consumer.accept(batch.selectRows(indexes, indexes.length));
+        }
     }
 
     private boolean overlapsBounds(List<Integer> columns, List<ColumnBlocks> blocks, int block) {

@@ -1,5 +1,6 @@
 package com.sonmar.union;
 
+import com.sonmar.archive.cache.ReadBudget;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.EncodedBatch;
 import java.util.List;
@@ -13,6 +14,14 @@ public interface RowRun {
     /** Returns an upper bound of the number of rows that {@link #fetchRows} passes on. */
     int estimateRowCount();
 
+    /** Estimates the decoded size of {@code columns}, without fetching them. */
+    long estimateSizeInBytes(List<Integer> columns);
+
+    /** Waits until the heap has room for the result of {@link #fetchRows}. The calling thread holds no other reservation. */
+    default ReadBudget.Reservation reserveMemory(List<Integer> columns) {
+        return ReadBudget.Reservation.NONE;
+    }
+
     /** Waits for the data. {@code columns} may name hidden columns. */
     FetchedRows fetchRows(List<Integer> columns);
 
@@ -22,7 +31,9 @@ public interface RowRun {
     }
 
     default void readRows(List<Integer> columns, Consumer<Batch> consumer) {
-        fetchRows(columns).scanRows(rows -> consumer.accept(rows.decodeRows()));
+        try (ReadBudget.Reservation _ = reserveMemory(columns)) {
+            fetchRows(columns).scanRows(rows -> consumer.accept(rows.decodeRows()));
+        }
     }
 
     /** A run whose data is in memory. */

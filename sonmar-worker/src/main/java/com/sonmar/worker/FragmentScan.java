@@ -3,6 +3,7 @@ package com.sonmar.worker;
 import com.google.common.collect.Lists;
 import com.sonmar.archive.ArchiveFile;
 import com.sonmar.archive.IntegerRange;
+import com.sonmar.archive.cache.ReadBudget;
 import com.sonmar.common.batch.EncodedBatch;
 import com.sonmar.common.concurrent.TaskGroup;
 import com.sonmar.dispatch.WorkerProtocol.ScanPurpose;
@@ -201,10 +202,15 @@ final class FragmentScan {
         ticket.awaitAdmission(account.getUsedNanos());
         List<? extends RowRun> requiredRuns =
                 runs.reversed().stream().filter(this::isRequired).toList();
-        List<RowRun.FetchedRows> fetched = requiredRuns.stream()
-                .map(run -> run.fetchRows(request.fragment().columns()))
-                .toList();
-        if (!fetched.isEmpty()) {
+        if (requiredRuns.isEmpty()) {
+            return;
+        }
+        // A step has either one row group, or tail chunks, which are decoded one at a time.
+        try (ReadBudget.Reservation _ =
+                requiredRuns.getFirst().reserveMemory(request.fragment().columns())) {
+            List<RowRun.FetchedRows> fetched = requiredRuns.stream()
+                    .map(run -> run.fetchRows(request.fragment().columns()))
+                    .toList();
             account.runStep(() -> executor.borrowSink(sink -> {
                 for (int index = 0; index < fetched.size(); index++) {
                     if (isRequired(requiredRuns.get(index))) {

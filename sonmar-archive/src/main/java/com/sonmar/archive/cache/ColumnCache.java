@@ -7,7 +7,9 @@ import com.sonmar.archive.ArchiveReader;
 import com.sonmar.archive.ArchiveSettings;
 import com.sonmar.archive.LocalChunks;
 import com.sonmar.archive.RowGroup;
+import com.sonmar.archive.RowGroupSize;
 import com.sonmar.archive.StoredColumns;
+import com.sonmar.archive.parquet.ChunkBlocks;
 import com.sonmar.common.batch.ColumnBlocks;
 import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.TableDefinition;
@@ -33,6 +35,11 @@ public final class ColumnCache implements AutoCloseable {
     /** A conversion costs several scans, and each replaced column is garbage in the old generation. */
     private static final double REPLACEMENT_PROBABILITY = 1.0 / 8;
 
+    /** A conversion holds three copies of the column, so a larger one is read from its chunk each time. */
+    private static final long MAX_CONVERTED_BYTES =
+            Math.clamp(Runtime.getRuntime().maxMemory() / 256, 2 << 20, 32 << 20);
+
+    private final ReadBudget budget = new ReadBudget(Runtime.getRuntime().maxMemory());
     private final ArchiveReader reader;
     private final DiskCache<LocalChunks.Key> disk;
     private final MissHistory<LocalChunks.Key> diskMisses;
@@ -59,6 +66,18 @@ public final class ColumnCache implements AutoCloseable {
         long heapBytes = (long) (Runtime.getRuntime().maxMemory() * settings.get(ArchiveSettings.HEAP_CACHE_FRACTION));
         heap = new HeapColumns<>(heapBytes);
         heapMisses = new MissHistory<>(heapBytes);
+    }
+
+    public RowGroupSize measureColumns(
+            TableDefinition table, ArchiveFile file, RowGroup rowGroup, List<Integer> columns) {
+        return reader.measureColumns(table, file, rowGroup, columns);
+    }
+
+    /** Waits until the heap has room for the result of {@link #fetchColumns}. The calling thread holds no other reservation. */
+    public ReadBudget.Reservation reserveMemory(
+            TableDefinition table, ArchiveFile file, RowGroup rowGroup, List<Integer> columns) {
+        return budget.reserveBytes(
+                file.path(), measureColumns(table, file, rowGroup, columns).pageBytes(), columns.size());
     }
 
     /**
@@ -100,6 +119,9 @@ public final class ColumnCache implements AutoCloseable {
 
     /** Returns the converted column if the heap admits it, and otherwise {@code chunk}. */
     private ColumnBlocks offerColumn(Key key, ColumnBlocks chunk, int rowCount, Access access) {
+        if (chunk instanceof ChunkBlocks pages && pages.getUncompressedLength() > MAX_CONVERTED_BYTES) {
+            return chunk;
+        }
         boolean isAdmitted = switch (access) {
             case LOOKUP -> true;
             case SCAN ->
@@ -107,10 +129,10 @@ public final class ColumnCache implements AutoCloseable {
                         && (!heap.isNearlyFull() || ThreadLocalRandom.current().nextDouble() < REPLACEMENT_PROBABILITY);
             case ONCE -> false;
         };
-        if (!isAdmitted) {
+        PackedBlocks blocks = isAdmitted ? PackedBlocks.convertColumn(chunk, rowCount, MAX_CONVERTED_BYTES) : null;
+        if (blocks == null) {
             return chunk;
         }
-        PackedBlocks blocks = PackedBlocks.convertColumn(chunk, rowCount);
         heap.putColumn(key, blocks, access);
         return blocks;
     }

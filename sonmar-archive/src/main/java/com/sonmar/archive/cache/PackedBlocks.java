@@ -10,6 +10,7 @@ import com.sonmar.common.codec.ByteSink;
 import com.sonmar.common.codec.StoredColumn;
 import com.sonmar.common.codec.VectorCodec;
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One column of a row group, as blocks of {@link Batch#TARGET_ROW_COUNT} rows in the tail's encoding. Unlike a Parquet
@@ -17,16 +18,12 @@ import java.nio.ByteBuffer;
  * each block's offset and summary.
  */
 record PackedBlocks(ByteBuffer bytes) implements ColumnBlocks {
-    private static final int MAX_OFFSET = Long.BYTES;
-    private static final int START_OFFSET = MAX_OFFSET + Long.BYTES;
-    private static final int NULL_FLAG_OFFSET = START_OFFSET + Integer.BYTES;
-    private static final int DIRECTORY_ENTRY_BYTES = NULL_FLAG_OFFSET + 1;
+    private static final int START_OFFSET = LongSummary.BYTES;
+    private static final int DIRECTORY_ENTRY_BYTES = START_OFFSET + Integer.BYTES;
 
     @Override
     public LongSummary getSummary(int block) {
-        int entry = block * DIRECTORY_ENTRY_BYTES;
-        return new LongSummary(
-                bytes.getLong(entry), bytes.getLong(entry + MAX_OFFSET), bytes.get(entry + NULL_FLAG_OFFSET) != 0);
+        return LongSummary.readFrom(bytes, block * DIRECTORY_ENTRY_BYTES);
     }
 
     @Override
@@ -35,7 +32,8 @@ record PackedBlocks(ByteBuffer bytes) implements ColumnBlocks {
                 bytes, bytes.getInt(block * DIRECTORY_ENTRY_BYTES + START_OFFSET), rowCount, getSummary(block));
     }
 
-    static PackedBlocks convertColumn(ColumnBlocks source, int rowCount) {
+    /** Returns null as soon as the blocks so far predict more than {@code maxBytes}. */
+    static @Nullable PackedBlocks convertColumn(ColumnBlocks source, int rowCount, long maxBytes) {
         int blockCount = Math.ceilDiv(rowCount, Batch.TARGET_ROW_COUNT);
         int directoryBytes = blockCount * DIRECTORY_ENTRY_BYTES;
         ByteSink sink = new ByteSink(directoryBytes);
@@ -47,14 +45,15 @@ record PackedBlocks(ByteBuffer bytes) implements ColumnBlocks {
             Vector values = source.getBlock(block, size).decodeRows(null, size, pool);
             int start = sink.size();
             VectorCodec.write(values, VectorCodec.Layout.TRANSIENT, sink);
-            LongSummary summary = LongSummary.of(values);
+            long predictedBytes = (long) (sink.size() - directoryBytes) * blockCount / (block + 1);
+            if (predictedBytes > maxBytes) {
+                return null;
+            }
             int entry = block * DIRECTORY_ENTRY_BYTES;
             // The first block predicts the size of the others, which saves growing the buffer repeatedly.
-            sink.reserve(block == 0 && blockCount > 1 ? Math.multiplyExact(sink.size() - start, blockCount) : 0)
-                    .putLong(entry, summary.min())
-                    .putLong(entry + MAX_OFFSET, summary.max())
-                    .putInt(entry + START_OFFSET, start)
-                    .put(entry + NULL_FLAG_OFFSET, (byte) (summary.hasNulls() ? 1 : 0));
+            ByteBuffer directory = sink.reserve(block == 0 && blockCount > 1 ? (int) predictedBytes : 0);
+            LongSummary.of(values).writeTo(directory, entry);
+            directory.putInt(entry + START_OFFSET, start);
         }
         return new PackedBlocks(ByteSink.wrap(sink.toBytes()));
     }

@@ -67,6 +67,10 @@ public final class ChunkBlocks implements ColumnBlocks {
         });
     }
 
+    public long getUncompressedLength() {
+        return chunk.uncompressedLength();
+    }
+
     @Override
     public LongSummary getSummary(int block) {
         return summary;

@@ -52,12 +52,14 @@ public record ParquetFooter(
     /**
      * A column chunk.
      *
+     * @param uncompressedLength the size of the pages after decompression, with their headers
      * @param nullCount -1 if unknown
      * @param checksum the CRC-32C of the chunk; 0 in a file from another writer
      */
     public record ChunkMetadata(
             long offset,
             int length,
+            long uncompressedLength,
             CompressionCodec codec,
             long nullCount,
             byte @Nullable [] min,
@@ -145,6 +147,7 @@ public record ParquetFooter(
         return new ChunkMetadata(
                 dictionaryOffset > 0 && dictionaryOffset < dataOffset ? dictionaryOffset : dataOffset,
                 Math.toIntExact(metadata.getTotal_compressed_size()),
+                metadata.getTotal_uncompressed_size(),
                 requireNonNull(metadata.getCodec()),
                 statistics.isSetNull_count() ? statistics.getNull_count() : -1,
                 statistics.getMin_value(),

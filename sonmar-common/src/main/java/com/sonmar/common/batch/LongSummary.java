@@ -1,9 +1,24 @@
 package com.sonmar.common.batch;
 
+import java.nio.ByteBuffer;
+
 /** The range of a column of longs. {@code min} exceeds {@code max} if every row is null. */
 public record LongSummary(long min, long max, boolean hasNulls) {
     /** Stands for a column whose values are not known, or are not longs. */
     public static final LongSummary UNKNOWN = new LongSummary(Long.MIN_VALUE, Long.MAX_VALUE, true);
+
+    /** The size of a summary in a buffer. */
+    public static final int BYTES = 2 * Long.BYTES + 1;
+
+    public static LongSummary readFrom(ByteBuffer buffer, int offset) {
+        return new LongSummary(
+                buffer.getLong(offset), buffer.getLong(offset + Long.BYTES), buffer.get(offset + 2 * Long.BYTES) != 0);
+    }
+
+    public void writeTo(ByteBuffer buffer, int offset) {
+        buffer.putLong(offset, min).putLong(offset + Long.BYTES, max).put(offset + 2 * Long.BYTES, (byte)
+                (hasNulls ? 1 : 0));
+    }
 
     /** Returns true only if every row is a non-null value from {@code low} to {@code high}. */
     public boolean isWithin(long low, long high) {

@@ -1,6 +1,7 @@
 package com.sonmar.incremental.plan;
 
 import com.google.common.hash.Hashing;
+import com.sonmar.common.batch.ObjectVector;
 import com.sonmar.common.batch.VectorHashes;
 import com.sonmar.common.codec.BatchCodec;
 import com.sonmar.common.type.DataType;
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param shape the body with a placeholder for each nested time condition
  */
 public record ViewPlan(FlatFragment body, FlatFragment shape, TimeConditions conditions) {
+    private static final int EXPRESSION_NODE_BYTES = 128;
     private static final Expression PLACEHOLDER = new Expression.Parameter(0, DataType.BOOLEAN);
 
     /** Returns nothing unless the fragment aggregates table columns with expressions that depend only on their input. */
@@ -59,6 +61,14 @@ public record ViewPlan(FlatFragment body, FlatFragment shape, TimeConditions con
 
     public Fragment getFragment() {
         return body.fragment();
+    }
+
+    /** Estimates the heap that this plan retains: the build sides of its joins, and its expressions with their constants. */
+    public long estimateSizeInBytes() {
+        return getFragment().countBuildBytes()
+                + body.listExpressions().stream()
+                        .mapToLong(ViewPlan::estimateExpressionBytes)
+                        .sum();
     }
 
     public long getNowMicros() {
@@ -136,6 +146,18 @@ public record ViewPlan(FlatFragment body, FlatFragment shape, TimeConditions con
             hash = hashExpression(hash, expression);
         }
         return Long.hashCode(hash);
+    }
+
+    private static long estimateExpressionBytes(Expression expression) {
+        long byteCount = EXPRESSION_NODE_BYTES;
+        if (expression instanceof Expression.Constant constant) {
+            // The fragment's bounds may have another copy.
+            byteCount += 2 * ObjectVector.estimateSize(constant.value().object());
+        }
+        for (Expression child : Expressions.getChildren(expression)) {
+            byteCount += estimateExpressionBytes(child);
+        }
+        return byteCount;
     }
 
     private static long hashExpression(long seed, Expression expression) {

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import com.sonmar.common.batch.BinarySearch;
 import com.sonmar.common.concurrent.SingleFlight;
+import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.error.SqlState;
 import com.sonmar.incremental.request.ChangeWindow;
 import com.sonmar.incremental.request.Positions;
 import com.sonmar.incremental.request.TableCut;
@@ -14,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 
@@ -238,11 +241,25 @@ final class ChangeLog {
         });
     }
 
+    /** Changes whose large values do not fit on the heap are discarded, so the views that need them start over. */
     private ChangeSet readSet(TableCut cut, LogWindow window) {
         List<Integer> columns = source.getColumns();
-        SignedRows rows = source.getContext()
-                .changes()
-                .readChanges(cut.entry(), window.start().listRanges(window.end(), source.getShards()), columns);
+        AtomicLong excessBytes = new AtomicLong();
+        SignedRows rows;
+        try {
+            rows = source.getContext()
+                    .changes()
+                    .readChanges(
+                            cut.entry(),
+                            window.start().listRanges(window.end(), source.getShards()),
+                            columns,
+                            byteCount -> source.checkExcessBytes(excessBytes.addAndGet(byteCount)));
+        } catch (SonmarException e) {
+            if (e.getState() != SqlState.OUT_OF_MEMORY) {
+                throw e;
+            }
+            return new ChangeSet(window, columns, List.of(), TimeRanges.ALL, System.nanoTime());
+        }
         return new ChangeSet(window, columns, writeSegments(rows, columns), TimeRanges.NONE, System.nanoTime());
     }
 
@@ -278,7 +295,7 @@ final class ChangeLog {
 
     /** A set that has lost segments is never merged. */
     private static long getMergeWeight(ChangeSet set) {
-        return set.discardedTimes().isEmpty() ? set.getRowCount() : FINAL_ROW_COUNT;
+        return set.discardedTimes().isEmpty() ? set.getWeight() : FINAL_ROW_COUNT;
     }
 
     private static void replaceSets(List<ChangeSet> chain, List<ChangeSet> replaced, ChangeSet replacement) {

@@ -44,25 +44,23 @@ record ChangeSet(
         }
         List<Supplier<Segment>> tasks = new ArrayList<>();
         for (List<EncodedBatch> added : addedParts) {
-            SegmentWriter.divideBatches(added, SegmentWriter.MAX_ROW_COUNT)
-                    .forEach(part -> tasks.add(() -> writer.writeSegment(part, false)));
+            writer.divideBatches(added).forEach(part -> tasks.add(() -> writer.writeSegment(part, false)));
         }
-        SegmentWriter.divideBatches(rows.removed(), SegmentWriter.MAX_ROW_COUNT)
-                .forEach(part -> tasks.add(() -> writer.writeSegment(part, true)));
+        writer.divideBatches(rows.removed()).forEach(part -> tasks.add(() -> writer.writeSegment(part, true)));
         return scheduler.runFirst(RowScheduler.WRITE_COST * rows.countRows(), tasks);
     }
 
-    long getRowCount() {
-        return Segment.countRows(segments);
+    long getWeight() {
+        return Segment.sumWeights(segments);
     }
 
     /** Frees the segments that hold most rows. Late rows stay, so that states of older times can still catch up. */
     ChangeSet discardLargeSegments() {
-        long minRowCount = Math.min(getRowCount() / 4, SegmentWriter.MAX_ROW_COUNT);
+        long minWeight = Math.min(getWeight() / 4, SegmentWriter.MAX_ROW_COUNT);
         TimeRanges discarded = discardedTimes;
         List<Segment> retained = new ArrayList<>();
         for (Segment segment : segments) {
-            if (segment.rowCount() < minRowCount) {
+            if (segment.weight() < minWeight) {
                 retained.add(segment);
             } else {
                 discarded = discarded.unite(TimeRanges.of(segment.minTime(), segment.maxTime() + 1));

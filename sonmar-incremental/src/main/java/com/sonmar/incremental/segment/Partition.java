@@ -29,6 +29,10 @@ record Partition(
         return Segment.countRows(segments);
     }
 
+    long getWeight() {
+        return Segment.sumWeights(segments);
+    }
+
     long getSizeInBytes() {
         return Segment.countBytes(segments);
     }

@@ -112,21 +112,25 @@ final class PartitionLoader implements AutoCloseable {
         TimeRanges missing = findUnrequestedTimes(
                 aligned.unite(Partition.uniteTimes(partitions.findPartitions(aligned))), rows.columns());
         ArchivedTimes archived = ArchivedTimes.planFiles(snapshot, missing);
-        double rowBytes = (ESTIMATED_VALUE_BYTES * source.getColumns().size() + (table.isKeyed() ? Long.BYTES : 0))
+        double excessRowBytes = source.estimateExcessRowBytes(cut, archived.files());
+        double rowBytes = (ESTIMATED_VALUE_BYTES * source.getColumns().size()
+                        + excessRowBytes
+                        + (table.isKeyed() ? Long.BYTES : 0))
                 * source.getShards().size()
                 / cut.listShards().size();
         if (!budget.admitsLoad(rows.medium(), (long) (rowBytes * archived.estimateRowCount()), (long)
                 (rowBytes * archived.estimateRowCount(TimeColumn.getHistory(table, rows.nowMicros()))))) {
             return false;
         }
-        for (TimeRanges part :
-                archived.divideTimes(RangeReader.MAX_BUFFERED_ROW_COUNT).reversed()) {
+        long rowWeight = SegmentWriter.computeWeight(1, source.getColumns().size(), (long) excessRowBytes);
+        for (TimeRanges part : archived.divideTimes(Math.ceilDiv(RangeReader.MAX_BUFFERED_ROW_COUNT, rowWeight))
+                .reversed()) {
             for (TimeRanges unit : List.of(part.subtract(TimeRanges.NULLS), part.intersect(TimeRanges.NULLS))) {
                 if (!unit.isEmpty()) {
                     long rowCount = archived.estimateRowCount(unit);
                     Load load = new Load(unit, rows.medium(), (long) (rowBytes * rowCount), new CompletableFuture<>());
                     loads.add(load);
-                    if (!tryExecute(() -> runLoad(load, budget.getLoadPermits(rowCount)))) {
+                    if (!tryExecute(() -> runLoad(load, budget.getLoadPermits(rowCount * rowWeight)))) {
                         load.completion.completeExceptionally(createClosedError());
                     }
                 }

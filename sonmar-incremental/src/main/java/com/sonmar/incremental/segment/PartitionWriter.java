@@ -80,7 +80,8 @@ record PartitionWriter(SegmentWriter writer, RowScheduler scheduler) {
         Partition partition = previous.withRows(positions, previous.segments());
         long rowCount = partition.getRowCount() + rows.countRows();
         long removalCount = EncodedBatch.countRows(rows.removed()) + Segment.countRows(selectSegments(partition, true));
-        boolean isDivided = rowCount > TARGET_ROW_COUNT * 3L / 2 && partition.start() + 1 < partition.end();
+        boolean isDivided = partition.getWeight() + rows.countRows() > TARGET_ROW_COUNT * 3L / 2
+                && partition.start() + 1 < partition.end();
         if (!isDivided && removalCount * MAX_ROWS_PER_REMOVAL < rowCount) {
             return List.of(() -> appendRows(partition, rows));
         }
@@ -123,7 +124,7 @@ record PartitionWriter(SegmentWriter writer, RowScheduler scheduler) {
             int start = appended.isEmpty()
                     ? existing.size()
                     : Batching.findMergeStart(
-                            existing, Segment::rowCount, EncodedBatch.countRows(appended), TARGET_ROW_COUNT);
+                            existing, Segment::weight, EncodedBatch.countRows(appended), TARGET_ROW_COUNT);
             List<EncodedBatch> merged =
                     listRows(existing.subList(start, existing.size())).getRows(isRemoval);
             merged.addAll(appended);

@@ -12,6 +12,7 @@ import com.sonmar.incremental.request.TableCut;
 import com.sonmar.incremental.time.TimeColumn;
 import com.sonmar.incremental.time.TimeRanges;
 import com.sonmar.log.entry.BucketRouter;
+import com.sonmar.union.ExcessBytes;
 import com.sonmar.union.LogRange;
 import com.sonmar.union.RowRun;
 import com.sonmar.union.SignedRows;
@@ -46,7 +47,7 @@ record RangeReader(StoreSource source, TableCut cut, TimeRanges times, List<Inte
                         new AtomicLong(System.nanoTime())))
                 .toList();
         for (List<RowRun> runs :
-                Batching.divideByWeight(openRuns(), RowRun::estimateRowCount, 2L * MAX_BUFFERED_ROW_COUNT)) {
+                Batching.divideByWeight(openRuns(), this::computeWeight, 2L * MAX_BUFFERED_ROW_COUNT)) {
             List<EncodedBatch> rows = mapConcurrently(runs, this::readRun);
             partitions = new PartitionWriter(
                             source.createWriter(columns), source.getContext().scheduler())
@@ -55,6 +56,12 @@ record RangeReader(StoreSource source, TableCut cut, TimeRanges times, List<Inte
                             .toList();
         }
         return partitions;
+    }
+
+    private long computeWeight(RowRun run) {
+        long excessBytes = ExcessBytes.estimateExcess(cut.getDefinition(), run, columns);
+        source.checkExcessBytes(excessBytes);
+        return SegmentWriter.computeWeight(run.estimateRowCount(), columns.size(), excessBytes);
     }
 
     private List<RowRun> openRuns() {

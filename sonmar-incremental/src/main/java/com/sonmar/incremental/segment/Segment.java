@@ -17,6 +17,7 @@ import java.util.function.Consumer;
  * Immutable rows, sorted by a cluster column and bit-packed in blocks of {@link Batch#TARGET_ROW_COUNT}.
  *
  * @param isRemoval whether the rows count negatively: they are versions that later changes superseded
+ * @param weight as in {@link SegmentWriter#computeWeight}
  * @param maxTime inclusive
  * @param blockOffsets in {@code data}, by column and then by block
  */
@@ -24,6 +25,7 @@ public record Segment(
         SegmentLayout layout,
         boolean isRemoval,
         int rowCount,
+        long weight,
         long minTime,
         long maxTime,
         ByteBuffer data,
@@ -34,6 +36,10 @@ public record Segment(
 
     static long countRows(List<Segment> segments) {
         return segments.stream().mapToLong(Segment::rowCount).sum();
+    }
+
+    static long sumWeights(List<Segment> segments) {
+        return segments.stream().mapToLong(Segment::weight).sum();
     }
 
     public static long countBytes(List<Segment> segments) {

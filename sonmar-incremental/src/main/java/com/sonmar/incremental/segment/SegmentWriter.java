@@ -1,15 +1,19 @@
 package com.sonmar.incremental.segment;
 
+import com.sonmar.common.batch.ArrayPool;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.ColumnConcatenator;
+import com.sonmar.common.batch.DictionaryVector;
 import com.sonmar.common.batch.EncodedBatch;
 import com.sonmar.common.batch.LongSummary;
+import com.sonmar.common.batch.Vector;
 import com.sonmar.common.codec.ByteSink;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.memory.SpillableMemory;
 import com.sonmar.common.type.DataType;
 import com.sonmar.incremental.request.Medium;
 import com.sonmar.incremental.time.TimeRanges;
+import com.sonmar.union.ExcessBytes;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,9 +28,12 @@ public record SegmentWriter(SegmentLayout layout, SpillableMemory memory, Medium
     /** A smaller segment is merged within seconds, so it is cheaper on the heap. */
     private static final int MIN_OFF_HEAP_BYTES = 256 << 10;
 
+    private static final int MAX_NARROW_COLUMN_COUNT = 32;
     private static final int MIN_FILE_BYTES = 16 << 10;
 
     private static final int MIN_SECONDARY_ORDER_ROW_COUNT = 2 * Batch.TARGET_ROW_COUNT;
+
+    record WeightedBatch(EncodedBatch rows, long weight) {}
 
     SegmentWriter withMedium(Medium newMedium) {
         return new SegmentWriter(layout, memory, newMedium);
@@ -34,18 +41,34 @@ public record SegmentWriter(SegmentLayout layout, SpillableMemory memory, Medium
 
     /** Returns no segment if there are no rows, and several if there are many. */
     public List<Segment> writeSegments(List<EncodedBatch> batches, boolean isRemoval) {
-        return divideBatches(batches, MAX_ROW_COUNT).stream()
+        return divideBatches(batches).stream()
                 .map(part -> writeSegment(part, isRemoval))
                 .toList();
     }
 
-    /** Groups the nonempty {@code batches}, in order, into lists that end once they have {@code rowCount} rows. */
-    static List<List<EncodedBatch>> divideBatches(List<EncodedBatch> batches, int rowCount) {
-        return Batching.divideByWeight(
-                batches.stream().filter(batch -> batch.rowCount() > 0).toList(), EncodedBatch::rowCount, rowCount);
+    /** Returns what the limits on rows count: the number of narrow rows that have as many values, or as many bytes. */
+    static long computeWeight(long rowCount, int columnCount, long excessBytes) {
+        return Math.max(
+                rowCount * Math.max(1, Math.ceilDiv(columnCount, MAX_NARROW_COLUMN_COUNT)),
+                excessBytes / ExcessBytes.VALUE_BYTES);
     }
 
-    Segment writeSegment(List<EncodedBatch> batches, boolean isRemoval) {
+    /** Groups the nonempty {@code batches}, in order, into lists that end once their weight reaches {@link #MAX_ROW_COUNT}. */
+    List<List<WeightedBatch>> divideBatches(List<EncodedBatch> batches) {
+        return Batching.divideByWeight(
+                batches.stream()
+                        .filter(batch -> batch.rowCount() > 0)
+                        .map(batch -> new WeightedBatch(
+                                batch,
+                                computeWeight(batch.rowCount(), layout.columns().size(), measureExcess(batch))))
+                        .toList(),
+                WeightedBatch::weight,
+                MAX_ROW_COUNT);
+    }
+
+    Segment writeSegment(List<WeightedBatch> weightedBatches, boolean isRemoval) {
+        List<EncodedBatch> batches =
+                weightedBatches.stream().map(WeightedBatch::rows).toList();
         int rowCount = Math.toIntExact(EncodedBatch.countRows(batches));
         ClusteredOrder clustered = layout.clusterColumn() == SegmentLayout.NONE ? null : sortRows(batches);
         int[] targetRows = clustered == null ? IntStream.range(0, rowCount).toArray() : clustered.computeTargetRows();
@@ -64,12 +87,35 @@ public record SegmentWriter(SegmentLayout layout, SpillableMemory memory, Medium
                 layout,
                 isRemoval,
                 rowCount,
+                weightedBatches.stream().mapToLong(WeightedBatch::weight).sum(),
                 times.hasNulls() ? TimeRanges.NULL_TIME : times.min(),
                 times.max(),
                 storeBytes(sink),
                 blockOffsets.build().toArray(),
                 summaries,
                 clustered == null ? List.of() : clustered.getDirectories());
+    }
+
+    /** Returns the {@link ExcessBytes} of {@code batch}. Its first row shows if a column has only short dictionary entries. */
+    private long measureExcess(EncodedBatch batch) {
+        ArrayPool pool = ArrayPool.createAllocating();
+        long byteCount = 0;
+        for (int column = 0; column < layout.types().size(); column++) {
+            if (ExcessBytes.isVariableLength(layout.types().get(column))
+                    && !hasShortDictionary(batch.selectRows(new int[] {0}, 1).decodeColumn(column, pool))) {
+                byteCount += ExcessBytes.computeExcess(
+                        batch.decodeColumn(column, pool).getFlatSizeInBytes(), batch.rowCount());
+            }
+        }
+        return byteCount;
+    }
+
+    private static boolean hasShortDictionary(Vector values) {
+        return values instanceof DictionaryVector encoded
+                && IntStream.range(0, encoded.dictionary().size())
+                        .allMatch(entry -> encoded.dictionary().getEnd(entry)
+                                        - encoded.dictionary().getStart(entry)
+                                <= ExcessBytes.VALUE_BYTES);
     }
 
     private ClusteredOrder sortRows(List<EncodedBatch> batches) {

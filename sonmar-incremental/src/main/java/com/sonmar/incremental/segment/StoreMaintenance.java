@@ -118,14 +118,14 @@ final class StoreMaintenance {
     /** Joins small neighbors, and sorts some partitions again if the cluster column has changed. */
     private void rewritePartitions() {
         List<List<Partition>> runs = new ArrayList<>();
-        long runRowCount = 0;
+        long runWeight = 0;
         for (Partition partition : partitions.getPartitions()) {
-            runRowCount += partition.getRowCount();
+            runWeight += partition.getWeight();
             if (runs.isEmpty()
-                    || runRowCount > PartitionWriter.TARGET_ROW_COUNT / 8
+                    || runWeight > PartitionWriter.TARGET_ROW_COUNT / 8
                     || !isContinuation(runs.getLast().getLast(), partition)) {
                 runs.add(new ArrayList<>());
-                runRowCount = partition.getRowCount();
+                runWeight = partition.getWeight();
             }
             runs.getLast().add(partition);
         }

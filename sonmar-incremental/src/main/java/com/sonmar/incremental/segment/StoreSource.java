@@ -3,10 +3,12 @@ package com.sonmar.incremental.segment;
 import com.sonmar.archive.ArchiveFile;
 import com.sonmar.archive.ArchiveSnapshot;
 import com.sonmar.archive.FileGroup;
+import com.sonmar.archive.cache.ReadBudget;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.EncodedBatch;
 import com.sonmar.common.codec.BatchCodec;
 import com.sonmar.common.concurrent.SingleFlight;
+import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.HiddenColumn;
 import com.sonmar.common.schema.ScanBounds;
 import com.sonmar.common.schema.TableDefinition;
@@ -14,11 +16,14 @@ import com.sonmar.execution.fragment.Fragment;
 import com.sonmar.incremental.plan.FilterStatistics;
 import com.sonmar.incremental.request.Medium;
 import com.sonmar.incremental.request.TableCut;
+import com.sonmar.union.ExcessBytes;
+import com.sonmar.union.RowRun;
 import com.sonmar.union.Split;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -29,7 +34,11 @@ final class StoreSource {
 
     private static final double MAX_SPECULATIVE_VALUE_BYTES = 4;
     private static final int MAX_SPECULATIVE_COLUMN_COUNT = 16;
+    private static final int MAX_SAMPLED_EXCESS_BYTES = 4 << 10;
     private static final int MAX_SECONDARY_CANDIDATE_COUNT = 3;
+
+    /** The large values that one load or one read of changes may hold on the heap. */
+    private static final long MAX_EXCESS_BYTES = Runtime.getRuntime().maxMemory() / 16;
 
     private final StoreContext context;
     private final List<Integer> shards;
@@ -97,6 +106,27 @@ final class StoreSource {
         }
     }
 
+    /** Throws SQLSTATE 53200, which makes the gateway scan, if one read of rows may not hold {@code excessBytes}. */
+    void checkExcessBytes(long excessBytes) {
+        if (excessBytes > MAX_EXCESS_BYTES) {
+            throw SqlState.OUT_OF_MEMORY.toException(
+                    "the rows of table %s need %d bytes of memory at once, but the cache's limit is %d bytes",
+                    getTable().name(), excessBytes, MAX_EXCESS_BYTES);
+        }
+    }
+
+    /** Estimates the {@link ExcessBytes} of one row of the store's columns, from the largest of {@code files}. */
+    double estimateExcessRowBytes(TableCut sampled, List<ArchiveFile> files) {
+        List<Integer> sampledColumns = columns;
+        if (sampledColumns.stream().map(getTable()::getColumnType).noneMatch(ExcessBytes::isVariableLength)) {
+            return 0;
+        }
+        return findSampleRun(sampled, files.stream())
+                .map(run ->
+                        (double) ExcessBytes.estimateExcess(getTable(), run, sampledColumns) / run.estimateRowCount())
+                .orElse(0.0);
+    }
+
     SegmentWriter createWriter(List<Integer> writtenColumns) {
         int primary = chooseClusterColumn();
         List<Integer> secondary = filters.listVaryingColumns().stream()
@@ -128,11 +158,21 @@ final class StoreSource {
 
     private List<Integer> findNarrowColumns() {
         TableDefinition table = getTable();
+        TableCut sampled = cut;
+        ArchiveSnapshot snapshot = context.snapshots().archive().loadSnapshot(sampled.entry());
+        Stream<ArchiveFile> recentFiles = snapshot.getGroups().stream()
+                .sorted(Comparator.comparingLong(FileGroup::getSequenceNumber).reversed())
+                .limit(2)
+                .flatMap(group -> snapshot.listFiles(group, Long.MAX_VALUE).stream());
+        if (!(findSampleRun(sampled, recentFiles).orElse(null) instanceof RowRun run)) {
+            return List.of();
+        }
         List<Integer> candidates = IntStream.range(0, table.columns().size())
-                .filter(column -> !table.bucketKey().contains(column))
+                .filter(column -> !table.bucketKey().contains(column)
+                        && ExcessBytes.estimateExcess(table, run, List.of(column)) <= MAX_SAMPLED_EXCESS_BYTES)
                 .boxed()
                 .toList();
-        double[] widths = measureWidths(candidates);
+        double[] widths = measureWidths(run, candidates);
         List<Integer> narrow = new ArrayList<>();
         double rowBytes = 0;
         for (int index : IntStream.range(0, widths.length)
@@ -148,30 +188,31 @@ final class StoreSource {
         return narrow;
     }
 
-    /** Returns the encoded bytes of a value of each column in a recent large file; none if the archive has no rows. */
-    private double[] measureWidths(List<Integer> candidates) {
-        TableCut sampled = cut;
-        ArchiveSnapshot snapshot = context.snapshots().archive().loadSnapshot(sampled.entry());
-        List<EncodedBatch> blocks = new ArrayList<>();
-        snapshot.getGroups().stream()
-                .sorted(Comparator.comparingLong(FileGroup::getSequenceNumber).reversed())
-                .limit(2)
-                .flatMap(group -> snapshot.listFiles(group, Long.MAX_VALUE).stream())
-                .max(Comparator.comparingInt(ArchiveFile::getLiveRowCount))
+    /** Returns the first row group of the largest of {@code files}. */
+    private Optional<RowRun> findSampleRun(TableCut sampled, Stream<ArchiveFile> files) {
+        return files.max(Comparator.comparingInt(ArchiveFile::getLiveRowCount))
                 .flatMap(file ->
                         context
                                 .splits()
                                 .open(sampled.entry(), new Split.File(file, null), ScanBounds.ALL)
                                 .runs()
                                 .stream()
-                                .findFirst())
-                .ifPresent(run -> run.fetchRows(candidates).scanRows(blocks::add));
-        if (blocks.isEmpty()) {
-            return new double[0];
+                                .findFirst());
+    }
+
+    /** Returns the encoded bytes of a value of each column in {@code run}; none if it has no rows. */
+    private static double[] measureWidths(RowRun run, List<Integer> candidates) {
+        try (ReadBudget.Reservation _ = run.reserveMemory(candidates)) {
+            List<EncodedBatch> blocks = new ArrayList<>();
+            run.fetchRows(candidates).scanRows(blocks::add);
+            if (blocks.isEmpty()) {
+                return new double[0];
+            }
+            Batch rows = blocks.get(blocks.size() / 2).decodeRows();
+            return rows.columns().stream()
+                    .mapToDouble(
+                            column -> (double) BatchCodec.encodeTransient(Batch.of(column)).length / rows.rowCount())
+                    .toArray();
         }
-        Batch rows = blocks.get(blocks.size() / 2).decodeRows();
-        return rows.columns().stream()
-                .mapToDouble(column -> (double) BatchCodec.encodeTransient(Batch.of(column)).length / rows.rowCount())
-                .toArray();
     }
 }

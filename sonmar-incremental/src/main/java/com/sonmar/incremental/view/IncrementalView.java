@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One panel's aggregate state, for the time conditions and the cut of its last step. Thread-safe. */
 final class IncrementalView {
-    /** The fragment, its plan and the key. */
+    /** The table definitions, the cut and the key. */
     private static final long FIXED_BYTES = 8 << 10;
 
     /** A panel that has timed out is refreshed again. If each attempt started over, an overloaded worker would never recover. */
@@ -38,11 +38,15 @@ final class IncrementalView {
 
     private final ViewKey key;
     private final int placementKey;
+
+    /** What the view retains even without a state. The versions of one key have equal join sides and constants. */
+    private final long planBytes;
+
     private final ReentrantLock stateLock = new ReentrantLock(true);
     private final CheckpointSchedule checkpoints = new CheckpointSchedule();
     private volatile Version version;
     private volatile boolean hasState;
-    private volatile long sizeInBytes = FIXED_BYTES;
+    private volatile long sizeInBytes;
     private volatile long lastUseNanos = System.nanoTime();
     private volatile long lastStepNanos = lastUseNanos;
     private volatile Usage usage = Usage.EXECUTED_ONCE;
@@ -70,6 +74,8 @@ final class IncrementalView {
         this.key = key;
         this.version = version;
         placementKey = version.plan.computePlacementKey();
+        planBytes = FIXED_BYTES + version.plan.estimateSizeInBytes();
+        sizeInBytes = planBytes;
     }
 
     ViewKey getKey() {
@@ -215,7 +221,7 @@ final class IncrementalView {
         hasState = false;
         table = null;
         encodedStates = null;
-        sizeInBytes = FIXED_BYTES;
+        sizeInBytes = planBytes;
     }
 
     static RetractableTable createTable(ViewPlan plan, List<Batch> states) {
@@ -226,7 +232,7 @@ final class IncrementalView {
 
     private void publishState(Version newVersion, long stateBytes) {
         version = newVersion;
-        sizeInBytes = FIXED_BYTES + stateBytes + newVersion.plan.getFragment().countBuildBytes();
+        sizeInBytes = planBytes + stateBytes;
         lastStepNanos = System.nanoTime();
         hasState = true;
     }

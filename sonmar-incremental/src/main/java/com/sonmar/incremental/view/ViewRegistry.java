@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** The views of one worker. Panels that differ only in their windows share a key, and each window has its own view. Thread-safe. */
 final class ViewRegistry {
@@ -24,6 +25,15 @@ final class ViewRegistry {
     private static final int MAX_VIEWS_PER_KEY = 32;
 
     private final ConcurrentMap<ViewKey, List<IncrementalView>> viewsByKey = new ConcurrentHashMap<>();
+
+    private final long maxAddedBytes;
+    private final AtomicLong addedBytes = new AtomicLong();
+    private volatile long lastMaxBytes = Long.MAX_VALUE;
+
+    /** Once new views have {@code maxAddedBytes}, eviction does not wait for the next call of {@link #evictViews}. */
+    ViewRegistry(long maxAddedBytes) {
+        this.maxAddedBytes = maxAddedBytes;
+    }
 
     /** Returns the view whose bounds have moved to those of {@code plan} with the clock. */
     Optional<IncrementalView> findView(ViewKey key, ViewPlan plan) {
@@ -43,8 +53,12 @@ final class ViewRegistry {
                 retained.remove(Collections.min(views, Comparator.comparingLong(IncrementalView::getLastUseNanos)));
             }
             retained.addAll(result);
+            addedBytes.addAndGet(result.getFirst().getSizeInBytes());
             return retained;
         });
+        if (addedBytes.get() > maxAddedBytes) {
+            evictViews(lastMaxBytes);
+        }
         return result.getFirst();
     }
 
@@ -63,6 +77,8 @@ final class ViewRegistry {
     /** Removes idle views and, beyond {@code maxBytes}, first those that were never refreshed. Returns the remaining size. */
     long evictViews(long maxBytes) {
         record Candidate(IncrementalView view, boolean isExecutedOnce, long idleNanos) {}
+        lastMaxBytes = maxBytes;
+        addedBytes.set(0);
         long nowNanos = System.nanoTime();
         List<Candidate> candidates = new ArrayList<>();
         listViews()

@@ -41,18 +41,20 @@ public final class Views {
 
     private final CachePeers peers;
     private final Executor threads;
-    private final ViewRegistry registry = new ViewRegistry();
+    private final ViewRegistry registry;
     private final TableDemand demand = new TableDemand();
     private final ViewStepper stepper;
     private final ViewStarter starter;
     private final Cache<IncrementalView, CacheOutcome> rejections = Caffeine.newBuilder()
             .executor(Runnable::run)
+            .weakKeys()
             .expireAfterWrite(REJECTION_PERIOD)
             .build();
 
     public Views(CachePeers peers, Archive archive, long maxStateBytes, Executor threads) {
         this.peers = peers;
         this.threads = threads;
+        registry = new ViewRegistry(maxStateBytes);
         stepper = new ViewStepper(peers, maxStateBytes);
         starter = new ViewStarter(registry, stepper, archive, demand);
     }

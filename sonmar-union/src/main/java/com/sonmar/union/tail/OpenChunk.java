@@ -9,9 +9,10 @@ import com.sonmar.keyed.SupersessionMarks;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The newest rows of a tail, on the heap until they fill a chunk. It has at least one row. */
+/** The newest rows of a tail, on the heap until they are sealed. It has at least one row. */
 record OpenChunk(
         Batch storedColumns,
+        LongVector columnSizes,
         LongVector startOffsets,
         @Nullable SupersessionMarks marks) implements TailChunk {
     @Override
@@ -32,6 +33,11 @@ record OpenChunk(
     @Override
     public EncodedColumn getColumn(int storedColumn) {
         return EncodedColumn.of(storedColumns.getColumn(storedColumn));
+    }
+
+    @Override
+    public long getFlatSizeInBytes(int storedColumn) {
+        return columnSizes.values()[storedColumn];
     }
 
     @Override

@@ -8,8 +8,10 @@ import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.DataType;
+import com.sonmar.union.ExcessBytes;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 
 /**
@@ -19,12 +21,16 @@ import java.util.stream.Stream;
 public final class RemovedRows {
     private final List<DataType> types;
     private final int shard;
+    private final LongConsumer excessListener;
     private final List<EncodedBatch> batches = new ArrayList<>();
     private final List<Batch> pendingParts = new ArrayList<>();
     private final ArrayPool allocator = ArrayPool.createAllocating();
     private int pendingRowCount;
+    private long pendingExcessBytes;
 
-    public RemovedRows(TableDefinition table, List<Integer> columns, int shard) {
+    /** @param excessListener receives the {@link ExcessBytes} of the versions, and may throw */
+    public RemovedRows(TableDefinition table, List<Integer> columns, int shard, LongConsumer excessListener) {
+        this.excessListener = excessListener;
         this.shard = shard;
         types = Stream.concat(
                         columns.stream()
@@ -36,12 +42,18 @@ public final class RemovedRows {
 
     /** @param positions of the change that removes each of {@code versions} */
     public void addVersions(EncodedBatch versions, long[] positions) {
-        if (pendingRowCount + positions.length > Batch.TARGET_ROW_COUNT) {
+        if (pendingRowCount + positions.length > Batch.TARGET_ROW_COUNT || pendingExcessBytes >= TailChunk.MAX_BYTES) {
             flushParts();
         }
         List<Vector> vectors = new ArrayList<>(types.size());
         for (int column = 0; column < versions.columns().size(); column++) {
-            vectors.add(versions.decodeColumn(column, allocator));
+            Vector values = versions.decodeColumn(column, allocator);
+            long excessBytes = ExcessBytes.computeExcess(values.getFlatSizeInBytes(), values.size());
+            if (excessBytes > 0) {
+                excessListener.accept(excessBytes);
+                pendingExcessBytes += excessBytes;
+            }
+            vectors.add(values);
         }
         vectors.add(LongVector.of(positions));
         pendingParts.add(new Batch(vectors, positions.length));
@@ -62,6 +74,7 @@ public final class RemovedRows {
             batches.add(EncodedBatch.of(new Batch(vectors, pendingRowCount)));
             pendingParts.clear();
             pendingRowCount = 0;
+            pendingExcessBytes = 0;
         }
     }
 }

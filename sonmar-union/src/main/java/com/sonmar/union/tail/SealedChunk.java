@@ -16,17 +16,26 @@ import com.sonmar.keyed.KeyBloomFilter;
 import com.sonmar.keyed.KeyDigests;
 import com.sonmar.keyed.SupersessionMarks;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** A full chunk, encoded off heap column by column. The heap holds only a fixed-size summary of each column. */
+/**
+ * A complete chunk, encoded off heap column by column, after a directory of each column's summary, offset and decoded size.
+ * Its size on the heap does not depend on the rows or the columns.
+ */
 final class SealedChunk implements TailChunk {
+    private static final int START_OFFSET = LongSummary.BYTES;
+    private static final int SIZE_OFFSET = START_OFFSET + Integer.BYTES;
+    private static final int DIRECTORY_ENTRY_BYTES = SIZE_OFFSET + Long.BYTES;
+
     /** It keeps the off-heap segment reachable. */
     private final ByteBuffer data;
 
-    private final int[] columnOffsets;
-    private final LongSummary[] summaries;
+    private final int columnCount;
+    private final LongSummary positions;
+    private final LongSummary timeRange;
     private final int rowCount;
     private final int bucketCount;
     private final @Nullable SupersessionMarks marks;
@@ -47,17 +56,24 @@ final class SealedChunk implements TailChunk {
         if (keyFilter != null) {
             keyFilter.addKeys(KeyDigests.of(chunk.storedColumns().selectColumns(TailChunk.getDigestColumns(table))));
         }
-        columnOffsets = new int[columns.size()];
-        summaries = columns.stream().map(LongSummary::of).toArray(LongSummary[]::new);
+        columnCount = columns.size();
+        List<LongSummary> summaries = columns.stream().map(LongSummary::of).toList();
+        positions = summaries.get(POSITION_COLUMN);
+        timeRange = timeColumn == null ? LongSummary.UNKNOWN : summaries.get(FIRST_TABLE_COLUMN + timeColumn);
         this.timeColumn = Objects.requireNonNullElse(timeColumn, -1);
         times = timeColumn == null
                 ? null
                 : TimeSummary.create((LongVector) columns.get(FIRST_TABLE_COLUMN + timeColumn), memory);
         ByteSink sink = new ByteSink(2 * rowCount * columns.size());
+        sink.reserve(columnCount * DIRECTORY_ENTRY_BYTES).position(columnCount * DIRECTORY_ENTRY_BYTES);
         bucketCount = chunk.startOffsets().size();
         VectorCodec.write(chunk.startOffsets(), VectorCodec.Layout.CANONICAL, sink);
         for (int column = 0; column < columns.size(); column++) {
-            columnOffsets[column] = sink.size();
+            int entry = column * DIRECTORY_ENTRY_BYTES;
+            summaries.get(column).writeTo(sink.reserve(0), entry);
+            sink.reserve(0)
+                    .putInt(entry + START_OFFSET, sink.size())
+                    .putLong(entry + SIZE_OFFSET, chunk.getFlatSizeInBytes(column));
             // A change reads its key's previous version from any earlier chunk, which must not decompress a whole
             // column.
             boolean compressesText = !table.isKeyed() && !(columns.get(column) instanceof DictionaryVector);
@@ -66,7 +82,9 @@ final class SealedChunk implements TailChunk {
                     compressesText ? VectorCodec.Layout.CANONICAL : VectorCodec.Layout.TRANSIENT,
                     sink);
         }
-        data = memory.allocateImmutable(sink.reserve(0).array(), sink.size()).asByteBuffer();
+        data = memory.allocateImmutable(sink.reserve(0).array(), sink.size())
+                .asByteBuffer()
+                .order(ByteOrder.LITTLE_ENDIAN);
     }
 
     @Override
@@ -76,17 +94,22 @@ final class SealedChunk implements TailChunk {
 
     @Override
     public long getFirstPosition() {
-        return summaries[POSITION_COLUMN].min();
+        return positions.min();
     }
 
     @Override
     public long getLastPosition() {
-        return summaries[POSITION_COLUMN].max();
+        return positions.max();
     }
 
     @Override
     public EncodedColumn getColumn(int storedColumn) {
-        return new StoredColumn(data, columnOffsets[storedColumn], rowCount, summaries[storedColumn]);
+        return new StoredColumn(data, getColumnOffset(storedColumn), rowCount, getSummary(storedColumn));
+    }
+
+    @Override
+    public long getFlatSizeInBytes(int storedColumn) {
+        return data.getLong(storedColumn * DIRECTORY_ENTRY_BYTES + SIZE_OFFSET);
     }
 
     @Override
@@ -96,14 +119,15 @@ final class SealedChunk implements TailChunk {
 
     @Override
     public long[] readStartOffsets() {
-        return ((LongVector) new StoredColumn(data, 0, bucketCount, LongSummary.UNKNOWN)
-                        .decodeRows(null, bucketCount, ArrayPool.createAllocating()))
+        return ((LongVector)
+                        new StoredColumn(data, columnCount * DIRECTORY_ENTRY_BYTES, bucketCount, LongSummary.UNKNOWN)
+                                .decodeRows(null, bucketCount, ArrayPool.createAllocating()))
                 .values();
     }
 
     @Override
     public long getMax(int tableColumn) {
-        LongSummary summary = summaries[FIRST_TABLE_COLUMN + tableColumn];
+        LongSummary summary = getSummary(FIRST_TABLE_COLUMN + tableColumn);
         return summary.hasNulls() ? Long.MAX_VALUE : summary.max();
     }
 
@@ -111,7 +135,7 @@ final class SealedChunk implements TailChunk {
     public int @Nullable [] findCandidateRows(List<LongBounds> bounds) {
         int[] rows = null;
         for (LongBounds column : bounds) {
-            LongSummary summary = summaries[FIRST_TABLE_COLUMN + column.getColumn()];
+            LongSummary summary = getSummary(FIRST_TABLE_COLUMN + column.getColumn());
             if (!column.overlaps(summary.min(), summary.max())) {
                 return new int[0];
             }
@@ -127,9 +151,9 @@ final class SealedChunk implements TailChunk {
     public void prefetchRow(int row) {
         int sum = 0;
         int end = data.limit();
-        for (int column = columnOffsets.length - 1; column >= 0; column--) {
-            int start = columnOffsets[column];
-            sum += data.get(start) + data.get(start + (int) ((long) (end - start) * row / CAPACITY));
+        for (int column = columnCount - 1; column >= 0; column--) {
+            int start = getColumnOffset(column);
+            sum += data.get(start) + data.get(start + (int) ((long) (end - start) * row / rowCount));
             end = start;
         }
         prefetchedSum = sum;
@@ -138,5 +162,16 @@ final class SealedChunk implements TailChunk {
     @Override
     public boolean mayContainAny(KeyDigests keys) {
         return keyFilter == null || keyFilter.mayContainAny(keys);
+    }
+
+    private int getColumnOffset(int storedColumn) {
+        return data.getInt(storedColumn * DIRECTORY_ENTRY_BYTES + START_OFFSET);
+    }
+
+    /** Pruning by time reads no page of a spilled chunk. */
+    private LongSummary getSummary(int storedColumn) {
+        return timeColumn >= 0 && storedColumn == FIRST_TABLE_COLUMN + timeColumn
+                ? timeRange
+                : LongSummary.readFrom(data, storedColumn * DIRECTORY_ENTRY_BYTES);
     }
 }

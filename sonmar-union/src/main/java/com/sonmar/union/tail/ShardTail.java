@@ -25,21 +25,26 @@ public final class ShardTail {
     private final int shard;
     private final LogReader log;
     private final TableLogReader reader;
+    private final TailHeapBudget heapBudget;
     private final ReentrantLock writerLock = new ReentrantLock();
     private final SingleFlight reads = new SingleFlight();
     /** Null after a failure in the middle of an entry. */
     private volatile @Nullable TailWriter writer;
 
     private volatile TailView published;
+    private volatile long openBytes;
+    private volatile boolean isSealRequested;
 
     /** @param startOffsets the offset of each of the table's buckets at {@code startPosition} */
-    public ShardTail(
+    ShardTail(
             TableDefinition table,
             int shard,
             long startPosition,
             long[] startOffsets,
             LogReader log,
-            SpillableMemory memory) {
+            SpillableMemory memory,
+            TailHeapBudget heapBudget) {
+        this.heapBudget = heapBudget;
         this.table = table;
         this.shard = shard;
         this.log = log;
@@ -101,10 +106,56 @@ public final class ShardTail {
         });
     }
 
+    long getOpenBytes() {
+        return openBytes;
+    }
+
+    /** Seals the open chunk now or, if another thread is reading the log, after its next reply. */
+    void requestSeal() {
+        isSealRequested = true;
+        if (writerLock.tryLock()) {
+            try {
+                if (writer instanceof TailWriter lockedWriter) {
+                    sealIfRequested(lockedWriter);
+                }
+            } finally {
+                writerLock.unlock();
+            }
+        }
+    }
+
     private void applyEntries(TailWriter lockedWriter, ReadResult result) {
+        // Sealing comes first, so that its failure leaves the writer at the published position.
+        sealIfRequested(lockedWriter);
+        if (!result.entries().isEmpty()) {
+            heapBudget.runDecoder(() -> {
+                appendEntries(lockedWriter, result.entries());
+                recordOpenBytes(lockedWriter);
+            });
+        }
+        publish(lockedWriter, published.getStartPosition(), result.nextPosition());
+        heapBudget.enforceLimit();
+    }
+
+    private void sealIfRequested(TailWriter lockedWriter) {
+        if (isSealRequested) {
+            lockedWriter.sealChunk();
+            isSealRequested = false;
+            recordOpenBytes(lockedWriter);
+            publish(lockedWriter, published.getStartPosition(), published.getEndPosition());
+        }
+    }
+
+    private void recordOpenBytes(TailWriter lockedWriter) {
+        long previousBytes = openBytes;
+        openBytes = lockedWriter.getOpenBytes();
+        heapBudget.recordChange(this, lockedWriter.getOpenBytes() - previousBytes);
+    }
+
+    private void appendEntries(TailWriter lockedWriter, List<DataEntry> entries) {
         boolean isApplied = false;
         try {
-            for (DataEntry entry : result.entries()) {
+            for (DataEntry entry : entries) {
                 lockedWriter.append(entry.position(), RowChanges.decode(table, entry));
             }
             isApplied = true;
@@ -113,7 +164,6 @@ public final class ShardTail {
                 writer = null;
             }
         }
-        publish(lockedWriter, published.getStartPosition(), result.nextPosition());
     }
 
     private void publish(TailWriter lockedWriter, long start, long end) {

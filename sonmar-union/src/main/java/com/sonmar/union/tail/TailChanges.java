@@ -13,11 +13,13 @@ import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.keyed.KeyChanges;
 import com.sonmar.keyed.KeyDigests;
 import com.sonmar.keyed.SupersessionMarks;
+import com.sonmar.union.ExcessBytes;
 import com.sonmar.union.LogRange;
 import com.sonmar.union.SignedRows;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -29,19 +31,27 @@ public final class TailChanges {
     private final TableDefinition table;
     private final LogRange tail;
     private final List<Integer> columns;
+    private final LongConsumer excessListener;
     private final SignedRows rows = SignedRows.createEmpty();
     private final List<KeyChanges> firstChanges = new ArrayList<>();
     private final List<Vector> leadingKeys = new ArrayList<>();
 
-    /** Numbered from the start of the first chunk. */
+    /** Numbered from the start of the first chunk, as if all chunks were full. */
     private final LongStream.Builder previousRows = LongStream.builder();
 
     /**
-     * @param chunks consecutive, and all but the last are full
+     * @param chunks consecutive
      * @param tail starts at a snapshot's coverage
+     * @param excessListener receives the {@link ExcessBytes} of the rows, and may throw
      */
     TailChanges(
-            TableDefinition table, List<TailChunk> chunks, LogRange tail, long startPosition, List<Integer> columns) {
+            TableDefinition table,
+            List<TailChunk> chunks,
+            LogRange tail,
+            long startPosition,
+            List<Integer> columns,
+            LongConsumer excessListener) {
+        this.excessListener = excessListener;
         this.table = table;
         this.tail = tail;
         this.columns = columns;
@@ -86,6 +96,12 @@ public final class TailChanges {
 
     private void addRows(TailChunk chunk, int[] addedRows) {
         if (addedRows.length > 0) {
+            long excessBytes = 0;
+            for (int column : columns) {
+                excessBytes += ExcessBytes.computeExcess(
+                        chunk.estimateSizeInBytes(column, addedRows.length), addedRows.length);
+            }
+            excessListener.accept(excessBytes);
             List<EncodedColumn> encoded = chunk.getScanColumns(columns);
             encoded.add((_, count, _) -> repeatShard(tail.shard(), count));
             encoded.add(chunk.getColumn(TailChunk.POSITION_COLUMN));
@@ -119,7 +135,7 @@ public final class TailChanges {
 
     private void removePreviousRows(List<TailChunk> chunks) {
         long[] sortedRows = previousRows.build().sorted().toArray();
-        RemovedRows removedRows = new RemovedRows(table, columns, tail.shard());
+        RemovedRows removedRows = new RemovedRows(table, columns, tail.shard(), excessListener);
         for (int start = 0; start < sortedRows.length; ) {
             int index = (int) (sortedRows[start] / TailChunk.CAPACITY);
             int end = BinarySearch.findPartitionPoint(

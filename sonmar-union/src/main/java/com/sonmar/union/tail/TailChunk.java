@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 sealed interface TailChunk permits OpenChunk, SealedChunk {
     int CAPACITY = Batch.TARGET_ROW_COUNT;
 
+    /** A chunk ends at about this decoded size, even if it has fewer than {@link #CAPACITY} rows. */
+    int MAX_BYTES = 4 << 20;
+
     /** The stored columns are these three, the table's and, if it is keyed, {@link #getDigestColumns} and {@link #getDistanceColumn}. */
     int POSITION_COLUMN = 0;
 
@@ -33,6 +36,9 @@ sealed interface TailChunk permits OpenChunk, SealedChunk {
     long getLastPosition();
 
     EncodedColumn getColumn(int storedColumn);
+
+    /** Returns the decoded size of a column, in which every row has its own copy of a repeated value. */
+    long getFlatSizeInBytes(int storedColumn);
 
     /** Returns a new array of the offsets that precede the first row, by {@code bucket / shardCount}. */
     long[] readStartOffsets();
@@ -83,6 +89,13 @@ sealed interface TailChunk permits OpenChunk, SealedChunk {
                             });
         }
         return encoded;
+    }
+
+    /** Estimates the decoded size of {@code rowCount} values of a table's or hidden {@code column}. */
+    default long estimateSizeInBytes(int column, int rowCount) {
+        return column < 0
+                ? (long) Long.BYTES * rowCount
+                : getFlatSizeInBytes(FIRST_TABLE_COLUMN + column) * rowCount / getRowCount();
     }
 
     default int countRowsBefore(long position) {

@@ -47,6 +47,13 @@ final class TailPiece implements RowRun {
     }
 
     @Override
+    public long estimateSizeInBytes(List<Integer> columns) {
+        return columns.stream()
+                .mapToLong(column -> chunk.estimateSizeInBytes(column, chunk.getRowCount()))
+                .sum();
+    }
+
+    @Override
     public FetchedRows fetchRows(List<Integer> columns) {
         return consumer -> consumer.accept(selectVisibleRows(columns));
     }

@@ -23,9 +23,13 @@ import org.jspecify.annotations.Nullable;
  * tail's start gets a tail of its own, rebuilt from the log by the same code. Thread-safe.
  */
 public final class TailStore {
+    /** The open chunks of all tails. Their arrays take up to twice this much heap. */
+    private static final long MAX_OPEN_BYTES = Runtime.getRuntime().maxMemory() / 24;
+
     private final LogReader log;
     private final Archive archive;
     private final SpillableMemory memory;
+    private final TailHeapBudget heapBudget = new TailHeapBudget(MAX_OPEN_BYTES);
     private final ConcurrentMap<Key, List<Entry>> entriesByKey = new ConcurrentHashMap<>();
 
     private final ConcurrentMap<Long, Long> lastQueryNanosByTable = new ConcurrentHashMap<>();
@@ -87,8 +91,8 @@ public final class TailStore {
                     "position %s is not the coverage of shard %s",
                     startPosition,
                     shard);
-            Entry created =
-                    new Entry(new ShardTail(table.definition(), shard, startPosition, coverage.offsets(), log, memory));
+            Entry created = new Entry(new ShardTail(
+                    table.definition(), shard, startPosition, coverage.offsets(), log, memory, heapBudget));
             List<Entry> entries = entriesByKey.merge(
                     key,
                     List.of(created),

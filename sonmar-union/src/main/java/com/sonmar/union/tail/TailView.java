@@ -20,6 +20,7 @@ import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The changes of one table in one log range. It stays readable, with the same result, while its tail grows or is trimmed. */
@@ -81,7 +82,7 @@ public final class TailView implements KeyChangeLog {
         return estimateRowCount() == 0;
     }
 
-    /** Returns the size of the chunks that overlap the range. */
+    /** Returns an upper bound of the rows of the chunks that overlap the range. */
     public long estimateRowCount() {
         if (range.isEmpty()) {
             return 0;
@@ -119,7 +120,7 @@ public final class TailView implements KeyChangeLog {
     }
 
     /** Returns the changes from {@code startPosition} on. The view must start at a snapshot's coverage. */
-    public TailChanges readChanges(long startPosition, List<Integer> columns) {
+    public TailChanges readChanges(long startPosition, List<Integer> columns, LongConsumer excessListener) {
         List<TailChunk> chunks = new AbstractList<>() {
             @Override
             public TailChunk get(int index) {
@@ -131,7 +132,7 @@ public final class TailView implements KeyChangeLog {
                 return sealedChunks.size() + (openChunk == null ? 0 : 1);
             }
         };
-        return new TailChanges(table, chunks, range, startPosition, columns);
+        return new TailChanges(table, chunks, range, startPosition, columns, excessListener);
     }
 
     @Override

@@ -31,7 +31,7 @@ final class TailWriter {
     private final SpillableMemory memory;
     /** By {@code bucket / shardCount}. */
     private final long[] nextOffsets;
-    /** The newest row of each key. Rows are numbered from the writer's first. */
+    /** The newest row of each key. A row's number is its chunk's times {@link TailChunk#CAPACITY}, plus its index there. */
     private final PartitionedKeyIndex rowsByKey;
 
     private List<TailChunk> sealedChunks = List.of();
@@ -39,6 +39,9 @@ final class TailWriter {
     private List<VectorBuilder> openColumns = List.of();
     private LongVector openStartOffsets = LongVector.of();
     private @Nullable SupersessionMarks openMarks;
+    private long[] openColumnSizes = {};
+    private long openBytes;
+    private long preallocatedBytes;
     private long rowCount;
 
     TailWriter(TableDefinition table, int shardCount, long[] startOffsets, SpillableMemory memory) {
@@ -54,12 +57,17 @@ final class TailWriter {
         return rowCount;
     }
 
-    /** Returns an immutable list of the full chunks. */
+    /** Returns the heap size of the open chunk, without the unused capacity of arrays that have doubled. */
+    long getOpenBytes() {
+        return Math.max(openBytes, preallocatedBytes);
+    }
+
+    /** Returns an immutable list of the sealed chunks. */
     List<TailChunk> getSealedChunks() {
         return sealedChunks;
     }
 
-    /** Returns the rows after the full chunks as of now, or null if there is none. */
+    /** Returns the rows after the sealed chunks as of now, or null if there is none. */
     @Nullable
     OpenChunk getOpenChunk() {
         if (openColumns.isEmpty()) {
@@ -69,6 +77,7 @@ final class TailWriter {
                 new Batch(
                         openColumns.stream().map(VectorBuilder::build).toList(),
                         openColumns.getFirst().size()),
+                LongVector.of(openColumnSizes.clone()),
                 openStartOffsets,
                 openMarks);
     }
@@ -78,26 +87,49 @@ final class TailWriter {
         List<Vector> columns = new ArrayList<>(changes.rows().columns());
         columns.addAll(keys != null && storesDigests ? keys.toColumns() : List.of());
         Batch rows = new Batch(columns, changes.getRowCount());
+        long[] columnSizes = computeColumnSizes(rows);
+        long rowBytes = 1 + Arrays.stream(columnSizes).sum() / Math.max(1, rows.rowCount());
         for (int start = 0; start < changes.getRowCount(); ) {
             if (openColumns.isEmpty()) {
                 openChunk();
             }
+            int openRowCount = openColumns.getFirst().size();
             int end = Math.min(
                     changes.getRowCount(),
-                    start + TailChunk.CAPACITY - openColumns.getFirst().size());
-            appendColumns(position, rows.slice(start, end), changes.buckets(), start);
+                    start
+                            + Math.clamp(
+                                    Math.ceilDiv(TailChunk.MAX_BYTES - openBytes, rowBytes),
+                                    1,
+                                    TailChunk.CAPACITY - openRowCount));
+            Batch part = rows.slice(start, end);
+            appendColumns(position, part, changes.buckets(), start);
+            addColumnSizes(end - start == rows.rowCount() ? columnSizes : computeColumnSizes(part));
             if (keys != null) {
-                markSupersededRows(position, changes, keys, start, end);
+                long firstRow = (droppedChunkCount + sealedChunks.size()) * TailChunk.CAPACITY + openRowCount;
+                markSupersededRows(position, changes, keys, start, end, firstRow);
             }
             rowCount += end - start;
-            if (rowCount % TailChunk.CAPACITY == 0) {
+            if (openColumns.getFirst().size() == TailChunk.CAPACITY || openBytes >= TailChunk.MAX_BYTES) {
                 sealChunk();
             }
             start = end;
         }
     }
 
-    /** Drops the full chunks that end before {@code position}. */
+    /** Moves the open chunk, if there is one, off the heap. */
+    void sealChunk() {
+        if (getOpenChunk() instanceof OpenChunk open) {
+            List<TailChunk> chunks = new ArrayList<>(sealedChunks.size() + 1);
+            chunks.addAll(sealedChunks);
+            chunks.add(new SealedChunk(open, table, memory));
+            sealedChunks = Collections.unmodifiableList(chunks);
+            openColumns = List.of();
+            openBytes = 0;
+            preallocatedBytes = 0;
+        }
+    }
+
+    /** Drops the sealed chunks that end before {@code position}. */
     void dropChunksBefore(long position) {
         int count = 0;
         while (count < sealedChunks.size() && sealedChunks.get(count).getLastPosition() < position) {
@@ -109,7 +141,9 @@ final class TailWriter {
     }
 
     private void openChunk() {
-        int expectedSize = sealedChunks.isEmpty() ? 0 : TailChunk.CAPACITY;
+        int expectedSize = !sealedChunks.isEmpty() && sealedChunks.getLast().getRowCount() == TailChunk.CAPACITY
+                ? TailChunk.CAPACITY
+                : 0;
         List<DataType> types = new ArrayList<>(Collections.nCopies(TailChunk.FIRST_TABLE_COLUMN, DataType.BIGINT));
         types.addAll(table.getColumnTypes());
         types.addAll(storesDigests ? List.of(DataType.BIGINT, DataType.BIGINT) : List.of());
@@ -117,6 +151,8 @@ final class TailWriter {
         openColumns = types.stream()
                 .map(type -> VectorBuilder.createWithDictionary(type, expectedSize))
                 .toList();
+        openColumnSizes = new long[types.size()];
+        preallocatedBytes = (long) Long.BYTES * expectedSize * types.size();
         openStartOffsets = LongVector.of(nextOffsets.clone());
         openMarks = table.isKeyed() ? new SupersessionMarks(TailChunk.CAPACITY, memory) : null;
     }
@@ -140,11 +176,12 @@ final class TailWriter {
     }
 
     /** A delete supersedes itself, so it is never visible. */
-    private void markSupersededRows(long position, RowChanges changes, KeyDigests keys, int start, int end) {
+    private void markSupersededRows(
+            long position, RowChanges changes, KeyDigests keys, int start, int end, long firstRow) {
 
-        long[] previousRows = rowsByKey.putKeys(keys, start, end, rowCount);
+        long[] previousRows = rowsByKey.putKeys(keys, start, end, firstRow);
         for (int index = start; index < end; index++) {
-            long row = rowCount + index - start;
+            long row = firstRow + index - start;
             long previousRow = previousRows[index - start];
             markRow(previousRow, position);
             openColumns.getLast().appendLong(previousRow == KeyHashTable.ABSENT ? 0 : row - previousRow);
@@ -164,11 +201,21 @@ final class TailWriter {
         }
     }
 
-    private void sealChunk() {
-        List<TailChunk> chunks = new ArrayList<>(sealedChunks.size() + 1);
-        chunks.addAll(sealedChunks);
-        chunks.add(new SealedChunk(requireNonNull(getOpenChunk()), table, memory));
-        sealedChunks = Collections.unmodifiableList(chunks);
-        openColumns = List.of();
+    /** Returns the flat size that {@code rows} add to each stored column but the distance column. */
+    private static long[] computeColumnSizes(Batch rows) {
+        long[] sizes = new long[TailChunk.FIRST_TABLE_COLUMN + rows.columns().size()];
+        Arrays.setAll(
+                sizes,
+                column -> column < TailChunk.FIRST_TABLE_COLUMN
+                        ? (long) Long.BYTES * rows.rowCount()
+                        : rows.getColumn(column - TailChunk.FIRST_TABLE_COLUMN).getFlatSizeInBytes());
+        return sizes;
+    }
+
+    private void addColumnSizes(long[] sizes) {
+        for (int column = 0; column < sizes.length; column++) {
+            openColumnSizes[column] += sizes[column];
+            openBytes += sizes[column];
+        }
     }
 }

@@ -58,7 +58,8 @@ class ShardTailTest {
                 List.of(0),
                 null);
         SpillableMemory memory = new SpillableMemory(budgetBytes, spillDirectory);
-        ShardTail tail = new ShardTail(table, 0, 0, new long[BUCKET_COUNT], log, memory);
+        ShardTail tail =
+                new ShardTail(table, 0, 0, new long[BUCKET_COUNT], log, memory, new TailHeapBudget(Long.MAX_VALUE));
         Random random = new Random(keyCount);
         List<TailView> views = new ArrayList<>();
         int start = 0;
@@ -110,7 +111,14 @@ class ShardTailTest {
             log.append(AppendRequest.of(0, table.id(), 1, entry.encode(table), entryRowCount))
                     .join();
         }
-        ShardTail tail = new ShardTail(table, 0, 0, new long[1], log, new SpillableMemory(1 << 26, spillDirectory));
+        ShardTail tail = new ShardTail(
+                table,
+                0,
+                0,
+                new long[1],
+                log,
+                new SpillableMemory(1 << 26, spillDirectory),
+                new TailHeapBudget(Long.MAX_VALUE));
         tail.readUpTo(entryCount);
         for (int trial = 0; trial < 50; trial++) {
             int start = random.nextInt(10);
