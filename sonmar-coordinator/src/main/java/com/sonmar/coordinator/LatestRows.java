@@ -1,5 +1,7 @@
 package com.sonmar.coordinator;
 
+import static java.util.Objects.requireNonNull;
+
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Maps;
@@ -16,7 +18,10 @@ import com.sonmar.execution.fragment.Fragment;
 import com.sonmar.execution.fragment.FragmentOutput;
 import com.sonmar.execution.fragment.FragmentRunner.TracedOutput;
 import com.sonmar.execution.fragment.ReadCounts;
+import com.sonmar.execution.fragment.Stage;
 import com.sonmar.execution.plan.SortKey;
+import com.sonmar.functions.expression.Expression;
+import com.sonmar.functions.expression.Expressions;
 import com.sonmar.incremental.time.TimeColumn;
 import com.sonmar.incremental.time.TimeRanges;
 import java.time.Duration;
@@ -83,6 +88,39 @@ final class LatestRows {
 
     /** Returns at least the rows of {@code fragment}, whose output is {@code topN}, in any order. */
     TracedOutput findRows(Fragment fragment, FragmentOutput.TopN topN, Source source) {
+        int queryHash = hashQuery(fragment, topN);
+        try {
+            return findRows(fragment, topN, source, queryHash);
+        } catch (SonmarException e) {
+            if (e.getState() == SqlState.PROGRAM_LIMIT_EXCEEDED) {
+                // A span beyond the user's scan limit would otherwise fail every later execution, which could never
+                // replace it.
+                spansByQueryHash.invalidate(queryHash);
+            }
+            throw e;
+        }
+    }
+
+    /** Returns a hash of what selects and orders the rows, without the conditions on time, which change at each refresh. */
+    private static int hashQuery(Fragment fragment, FragmentOutput.TopN topN) {
+        TableDefinition table = fragment.table();
+        int timeIndex = fragment.columns().indexOf(requireNonNull(table.timeColumn()));
+        List<Expression> conjuncts =
+                !fragment.stages().isEmpty() && fragment.stages().getFirst() instanceof Stage.Filter filter
+                        ? Expressions.splitConjuncts(filter.predicate())
+                        : List.of();
+        return Objects.hash(
+                table.id(),
+                topN,
+                fragment.columns(),
+                Maps.filterKeys(fragment.bounds().ranges(), column -> !column.equals(table.timeColumn())),
+                conjuncts.stream()
+                        .filter(conjunct ->
+                                !Expressions.getReferencedColumns(conjunct).get(timeIndex))
+                        .toList());
+    }
+
+    private TracedOutput findRows(Fragment fragment, FragmentOutput.TopN topN, Source source, int queryHash) {
         TableDefinition table = fragment.table();
         TimeRanges times = TimeColumn.toRanges(table, fragment.bounds());
         if (times.isEmpty() || topN.count() == 0) {
@@ -90,11 +128,6 @@ final class LatestRows {
         }
         long end = Math.min(
                 TimeColumn.fromMicros(table, fragment.context().nowMicros()), times.getEnd(times.getRangeCount() - 1));
-        int queryHash = Objects.hash(
-                table.id(),
-                topN,
-                fragment.columns(),
-                Maps.filterKeys(fragment.bounds().ranges(), column -> !column.equals(table.timeColumn())));
         long span = TimeColumn.fromDuration(table, FIRST_SPAN);
         if (spansByQueryHash.getIfPresent(queryHash) instanceof Span previous) {
             OptionalLong viewStart =
