@@ -51,7 +51,8 @@ final class ScanRegistry implements AutoCloseable {
 
         private void run(Work work) {
             try {
-                result.complete(work.runScan(sizeInBytes -> spilledBytes = sizeInBytes));
+                result.complete(
+                        WorkerFailures.runMovableWork(() -> work.runScan(sizeInBytes -> spilledBytes = sizeInBytes)));
             } catch (RuntimeException | Error e) {
                 SonmarException failure = SonmarException.from(e);
                 if (failure.getState() == SqlState.INTERNAL_ERROR) {

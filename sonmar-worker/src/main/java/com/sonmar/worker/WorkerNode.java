@@ -257,13 +257,14 @@ public final class WorkerNode implements RoleService {
                 .filter(range -> followers.mayHaveEntries(table.id(), range))
                 .toList();
         long[] counts = new long[table.bucketCount()];
-        tails.getViews(request.table(), ranges).forEach(view -> view.advanceOffsets(counts));
+        WorkerFailures.runMovableWork(() -> tails.getViews(request.table(), ranges))
+                .forEach(view -> view.advanceOffsets(counts));
         return counts;
     }
 
     private CompletableFuture<Long> estimateRowCount(CountRequest request) {
         return CompletableFuture.supplyAsync(
-                () -> tails.getViews(request.table(), request.ranges()).stream()
+                () -> WorkerFailures.runMovableWork(() -> tails.getViews(request.table(), request.ranges())).stream()
                         .mapToLong(TailView::estimateRowCount)
                         .sum(),
                 threads);

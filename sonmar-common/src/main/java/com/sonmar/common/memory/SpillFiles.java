@@ -6,7 +6,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
-import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.error.LocalDiskException;
 import com.sonmar.common.error.SqlState;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -96,7 +96,7 @@ final class SpillFiles {
                 target.write(bytes, 0, (int) Math.min(bytes.length, byteCount - written));
             }
         } catch (IOException e) {
-            throw new SonmarException(
+            throw new LocalDiskException(
                     SqlState.INSUFFICIENT_RESOURCES,
                     "cannot spill " + byteCount + " bytes to " + directory + ": " + e,
                     e);

@@ -3,6 +3,7 @@ package com.sonmar.execution.memory;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.codec.BatchCodec;
 import com.sonmar.common.concurrent.Futures;
+import com.sonmar.common.error.LocalDiskException;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import java.io.IOException;
@@ -88,6 +89,6 @@ final class SpillFile implements AutoCloseable {
     }
 
     private static SonmarException toException(IOException cause) {
-        return new SonmarException(SqlState.IO_ERROR, "cannot use the query's temporary file: " + cause, cause);
+        return new LocalDiskException(SqlState.IO_ERROR, "cannot use the query's temporary file: " + cause, cause);
     }
 }
