@@ -1,5 +1,10 @@
 package com.sonmar.testing.promises;
 
+import com.sonmar.common.error.SonmarException;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.FutureTask;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -85,6 +90,30 @@ class WriteReevaluationTest extends TwoSessionFixture {
         importRow(directory, "source", 1, 10);
         first.assertFails("40001", "COMMIT");
         assertRows("source", "1:10");
+    }
+
+    /** The UPDATE starts after the import has found the log empty, and before it commits. */
+    @Test
+    void conflictsWithAnImportThatIsCommitting(@TempDir Path directory) throws Exception {
+        importRow(directory, "target", 1, 10);
+        FutureTask<Integer> update = new FutureTask<>(() -> first.execute("UPDATE target SET n = n + 1"));
+        database.setUploadListener(path -> {
+            if (path.endsWith(".metadata.json")) {
+                Uninterruptibles.joinUninterruptibly(Thread.ofPlatform().start(update), Duration.ofSeconds(2));
+            }
+        });
+        try {
+            importRow(directory, "target", 1, 1000);
+        } catch (SonmarException e) {
+            // On a slow machine the writer's wait times out first, which the import must report.
+            assertThat(e).hasMessageContaining("stopped waiting");
+            update.get();
+            return;
+        } finally {
+            database.setUploadListener(_ -> {});
+        }
+        assertThat(update.get(2, TimeUnit.MINUTES)).isOne();
+        assertRows("target", "1:1001");
     }
 
     @Test

@@ -1,5 +1,7 @@
 package com.sonmar.tiering.importer;
 
+import com.sonmar.common.schema.CatalogObject.WriteLock;
+import com.sonmar.metadata.WriteLocks;
 import com.sonmar.archive.Archive;
 import com.sonmar.archive.ArchiveCommitter;
 import com.sonmar.archive.ArchiveFile;
@@ -156,13 +158,9 @@ final class ImportWriter {
                 List<ArchiveFile> removedFiles = rows.findFiles(replacedSources);
                 List<WrittenFile> addedFiles = new ArrayList<>(pendingFiles);
                 addedFiles.addAll(rows.rewriteFiles(removedFiles, replacedSources, locations));
-                if (table.isKeyed()) {
-                    checkNoLoggedWrite(archive, log, head);
-                }
-                return committer.commitChange(
-                        head,
-                        new SnapshotChange.Import(
-                                List.copyOf(pendingSources), addedFiles, replacedSources, removedFiles));
+                SnapshotChange change = new SnapshotChange.Import(
+                        List.copyOf(pendingSources), addedFiles, replacedSources, removedFiles);
+                return table.isKeyed() ? commitWithoutLoggedWrite(head, change) : committer.commitChange(head, change);
             } catch (SonmarException e) {
                 if (e.getState() != SqlState.SERIALIZATION_FAILURE
                         || replacedSources.isEmpty()
@@ -170,6 +168,26 @@ final class ImportWriter {
                     throw e;
                 }
             }
+        }
+    }
+
+    /** The lock holds back a write that would land between the check and the barrier, and hide an imported row that it has not read. */
+    private Catalog commitWithoutLoggedWrite(TableEntry head, SnapshotChange change) {
+        WriteLocks locks = new WriteLocks(metadata.getCatalogStore());
+        Catalog locked = locks.addLocks(List.of(table.id()));
+        WriteLock lock = locked.getWriteLocks().getLast();
+        try {
+            Futures.getResult(log.writeBarrier(locked.getContentVersion()));
+            checkNoLoggedWrite(archive, log, head);
+            Catalog committed = committer.commitChange(head, change);
+            if (!committed.getWriteLocks().contains(lock)) {
+                throw SqlState.STATEMENT_COMPLETION_UNKNOWN.toException(
+                        "the files are imported, but a write to table \"%s\" stopped waiting for the commit, and may hide some of their rows",
+                        table.name());
+            }
+            return committed;
+        } finally {
+            Futures.getResult(log.writeBarrier(locks.removeLocks(List.of(lock)).getContentVersion()));
         }
     }
 }
