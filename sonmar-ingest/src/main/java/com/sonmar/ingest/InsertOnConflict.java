@@ -86,6 +86,9 @@ final class InsertOnConflict implements KeyedStatement {
         for (List<RowKey> keys : Iterables.partition(proposedRows.keySet(), ConditionalAppender.MAX_KEYS_PER_READ)) {
             Map<RowKey, RowReference> storedRows = cut.readRows(
                     keys.stream().filter(key -> !buffered.hasKey(key)).toList(), false);
+            if (cut.isTransactionCut()) {
+                removeDeletedRows(cut, storedRows);
+            }
             evaluateKeys(cut, keys, key -> buffered.hasKey(key) ? buffered.findRow(key) : storedRows.get(key), output);
         }
     }
@@ -134,6 +137,19 @@ final class InsertOnConflict implements KeyedStatement {
     @Override
     public boolean readsHiddenColumns() {
         return false;
+    }
+
+    /** A row of the transaction's cut may be gone by now. If the action skips its key, no append would notice that. */
+    private void removeDeletedRows(CutEvaluator cut, Map<RowKey, RowReference> storedRows) {
+        if (storedRows.isEmpty() || (action instanceof ConflictAction.DoUpdate update && update.condition() == null)) {
+            return;
+        }
+        try (CutEvaluator freshCut = CutEvaluator.createRowReader(cut.getContext(), table)) {
+            freshCut.checkTableLayout();
+            storedRows
+                    .keySet()
+                    .retainAll(freshCut.readRows(List.copyOf(storedRows.keySet()), false).keySet());
+        }
     }
 
     private Batch applyUpdate(

@@ -55,46 +55,30 @@ record TargetScan(PlanNode plan, PlanNode.Scan scan) {
 
     /** Returns the plan's output for {@code rows} in place of the scan's. Requires {@link #isRowFunction}. */
     Batch applyRowFunction(List<RowReference> rows, EvaluationContext context) {
-        return applyNode(plan, gatherScanColumns(rows), context);
+        return applyNode(plan, gatherScanColumns(scan, rows), context);
     }
 
-    /** Returns the plan with {@code rows} in place of the scan. Their keys identify them for {@code random()}. */
-    PlanNode replaceScan(List<RowReference> rows) {
-        Batch scanned = gatherScanColumns(rows);
-        long[] keyHashes = BucketRouter.getKeyHashes(
-                scan.table(), RowReference.gatherRows(scan.table().getColumnTypes(), rows));
-        return replaceFirstLeaf(plan, GivenRows.createLeaf(scanned, scan.getOutputTypes(), keyHashes));
+    /**
+     * Returns the plan with {@code rows} in place of the scan. Other scans of the table read them in place of the same keys' older
+     * versions, or an assignment could reach its own row through a subquery and lose a concurrent change.
+     *
+     * @param replacesInSummaries whether that includes the scans below an aggregate, a window or a limit, whose results other rows share
+     */
+    PlanNode replaceScan(List<RowReference> rows, boolean replacesInSummaries) {
+        return replaceVersions(replaceFirstLeaf(plan, createLeaf(scan, rows)), rows, replacesInSummaries);
     }
 
     /** Returns the plan with a scan that omits {@code keys}. No expression is evaluated on their rows, so no predicate prunes files. */
     PlanNode excludeKeys(Collection<RowKey> keys) {
-        TableDefinition table = scan.table();
-        List<DataType> keyTypes =
-                table.primaryKey().stream().map(table::getColumnType).toList();
         List<Expression> columns = Plans.getColumns(scan);
-        List<Vector> keyVectors = new ArrayList<>();
-        List<Expression> equalities = new ArrayList<>();
-        for (int index = 0; index < keyTypes.size(); index++) {
-            VectorBuilder builder = new VectorBuilder(keyTypes.get(index), keys.size());
-            for (RowKey key : keys) {
-                builder.appendObject(key.values().get(index));
-            }
-            keyVectors.add(builder.build());
-            equalities.add(Expressions.compare(
-                    "=",
-                    columns.get(scan.columns().indexOf(table.primaryKey().get(index))),
-                    new Expression.ColumnReference(columns.size() + index, keyTypes.get(index))));
-        }
-        PlanNode excluded = GivenRows.createLeaf(new Batch(keyVectors, keys.size()), keyTypes, new long[keys.size()]);
-        Expression isKept = new Expression.IsNull(new Expression.ColumnReference(columns.size(), keyTypes.getFirst()));
-        PlanNode kept = new PlanNode.Filter(
-                new PlanNode.Join(JoinType.LEFT, scan, excluded, Expressions.and(equalities)), isKept);
+        PlanNode joined = joinKeys(JoinType.LEFT, scan, keys);
+        Expression isKept = new Expression.IsNull(Plans.getColumns(joined).get(columns.size()));
         // The guard keeps the plan's predicates above the join.
         List<Expression> guarded = Plans.rewriteAll(
                 columns,
                 column -> new Expression.Case(
                         List.of(isKept), List.of(column), new Expression.Constant(Value.ofNull(column.type()))));
-        return replaceFirstLeaf(plan, new PlanNode.Project(kept, guarded));
+        return replaceFirstLeaf(plan, new PlanNode.Project(new PlanNode.Filter(joined, isKept), guarded));
     }
 
     /** Returns the one key that the scan's filter selects, if any, so that a batch of point updates takes linear time. */
@@ -145,6 +129,61 @@ record TargetScan(PlanNode plan, PlanNode.Scan scan) {
         };
     }
 
+    private PlanNode replaceVersions(PlanNode node, List<RowReference> rows, boolean replacesInSummaries) {
+        TableDefinition table = scan.table();
+        if (node instanceof PlanNode.Scan other
+                && other.table().id() == table.id()
+                && other.columns().stream().allMatch(column -> column >= 0)) {
+            List<Integer> columnsAndKey = Stream.concat(
+                            other.columns().stream(),
+                            table.primaryKey().stream().filter(column -> !other.columns().contains(column)))
+                    .toList();
+            PlanNode otherRows = joinKeys(
+                    JoinType.ANTI,
+                    new PlanNode.Scan(table, columnsAndKey),
+                    rows.stream().map(row -> RowKey.of(table, row.batch(), row.row())).toList());
+            return new PlanNode.UnionAll(
+                    List.of(new PlanNode.Project(otherRows, Plans.getColumns(other)), createLeaf(other, rows)));
+        }
+        boolean isSummary =
+                node instanceof PlanNode.Aggregate || node instanceof PlanNode.Window || node instanceof PlanNode.Limit;
+        return isSummary && !replacesInSummaries
+                ? node
+                : Plans.rewriteInputs(node, input -> replaceVersions(input, rows, replacesInSummaries));
+    }
+
+    /** The rows' keys identify them for {@code random()}. */
+    private static PlanNode createLeaf(PlanNode.Scan replaced, List<RowReference> rows) {
+        TableDefinition table = replaced.table();
+        return GivenRows.createLeaf(
+                gatherScanColumns(replaced, rows),
+                replaced.getOutputTypes(),
+                BucketRouter.getKeyHashes(table, RowReference.gatherRows(table.getColumnTypes(), rows)));
+    }
+
+    /** Joins {@code left}, which reads the primary key, with {@code keys}. */
+    private static PlanNode joinKeys(JoinType joinType, PlanNode.Scan left, Collection<RowKey> keys) {
+        TableDefinition table = left.table();
+        List<DataType> keyTypes =
+                table.primaryKey().stream().map(table::getColumnType).toList();
+        List<Expression> columns = Plans.getColumns(left);
+        List<Vector> keyVectors = new ArrayList<>();
+        List<Expression> equalities = new ArrayList<>();
+        for (int index = 0; index < keyTypes.size(); index++) {
+            VectorBuilder builder = new VectorBuilder(keyTypes.get(index), keys.size());
+            for (RowKey key : keys) {
+                builder.appendObject(key.values().get(index));
+            }
+            keyVectors.add(builder.build());
+            equalities.add(Expressions.compare(
+                    "=",
+                    columns.get(left.columns().indexOf(table.primaryKey().get(index))),
+                    new Expression.ColumnReference(columns.size() + index, keyTypes.get(index))));
+        }
+        PlanNode right = GivenRows.createLeaf(new Batch(keyVectors, keys.size()), keyTypes, new long[keys.size()]);
+        return new PlanNode.Join(joinType, left, right, Expressions.and(equalities));
+    }
+
     private static PlanNode replaceFirstLeaf(PlanNode node, PlanNode replacement) {
         Iterator<Boolean> isFirst = Stream.iterate(true, _ -> false).iterator();
         return node instanceof PlanNode.Scan
@@ -166,9 +205,9 @@ record TargetScan(PlanNode plan, PlanNode.Scan scan) {
         };
     }
 
-    private Batch gatherScanColumns(List<RowReference> rows) {
+    private static Batch gatherScanColumns(PlanNode.Scan scan, List<RowReference> rows) {
         int visibleCount = scan.table().columns().size();
-        if (readsHiddenColumns()
+        if (scan.columns().stream().anyMatch(column -> column < 0)
                 && rows.stream().anyMatch(row -> row.batch().columns().size() == visibleCount)) {
             throw SqlState.FEATURE_NOT_SUPPORTED.toException(
                     "cannot read hidden columns of table \"%s\", which has uncommitted writes",

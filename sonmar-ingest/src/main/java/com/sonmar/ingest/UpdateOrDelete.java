@@ -30,6 +30,9 @@ final class UpdateOrDelete implements KeyedStatement {
     private final WriteMemoryPool.Reservation memory;
     private @Nullable Set<RowKey> candidateKeys;
 
+    /** The number of changes of {@link #evaluateAll}. */
+    private long changeCount;
+
     UpdateOrDelete(WriteCommand command, PlanNode source, WriteMemoryPool.Reservation memory) {
         this.table = command.table();
         this.source = source;
@@ -44,7 +47,9 @@ final class UpdateOrDelete implements KeyedStatement {
     }
 
     @Override
-    public void evaluateAll(CutEvaluator cut, BufferedRows buffered, Consumer<InputRows> output) {
+    public void evaluateAll(CutEvaluator cut, BufferedRows buffered, Consumer<InputRows> changes) {
+        Consumer<InputRows> output =
+                changes.andThen(rows -> changeCount += rows.rows().rowCount());
         RowKey selectedKey = target.findSelectedKey(cut.getEvaluationContext());
         candidateKeys = selectedKey == null ? null : Set.of(selectedKey);
         Set<RowKey> hiddenKeys = RunReplay.intersectKeys(buffered.getKeys(), candidateKeys);
@@ -73,7 +78,7 @@ final class UpdateOrDelete implements KeyedStatement {
             Batch result = target.applyRowFunction(rows, cut.getEvaluationContext());
             output.accept(toChanges(deletes ? expandKeys(result) : result));
         } else {
-            runSource(cut, target.replaceScan(rows), null, output);
+            runSource(cut, target.replaceScan(rows, changeCount == 1), null, output);
         }
     }
 

@@ -1,5 +1,6 @@
 package com.sonmar.testing.promises;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import com.sonmar.common.error.SonmarException;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
@@ -31,6 +32,26 @@ class WriteReevaluationTest extends TwoSessionFixture {
         second.execute("UPDATE target SET n = 1000 WHERE id = 1; INSERT INTO source VALUES (2, 5)");
         first.execute("COMMIT");
         assertRows("(SELECT n, count(*) FROM target GROUP BY n) counts", "20:99 1010:1");
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "(SELECT n FROM target WHERE id = 1) + 1 WHERE id = 1 | 1:101 2:20",
+                "(SELECT max(n) FROM target) + 1 WHERE id = 1 | 1:101 2:20",
+                "(SELECT n FROM target ORDER BY n DESC LIMIT 1) + 1 WHERE id = 1 | 1:101 2:20",
+                "(SELECT count(*) FROM target) + n WHERE id = 1 | 1:102 2:20",
+                "(SELECT sum(n) FROM target other WHERE other.id >= target.id) WHERE id = 1 | 1:120 2:20",
+                "(SELECT n FROM target other WHERE other.id = target.id) + 1 | 1:101 2:21",
+                "other.n + 1 FROM target other WHERE other.id = target.id | 1:101 2:21"
+            })
+    void losesNoChangeOfARowThatItReadsThroughAnotherScan(String assignment, String expectedRows) throws SQLException {
+        first.execute("INSERT INTO target VALUES (1, 10), (2, 20)");
+        first.execute("BEGIN; UPDATE target SET n = " + assignment);
+        second.execute("UPDATE target SET n = 100 WHERE id = 1");
+        first.execute("COMMIT");
+        assertRows("target", expectedRows);
     }
 
     @Test
@@ -161,6 +182,17 @@ class WriteReevaluationTest extends TwoSessionFixture {
         first.assertFails("40001", "COMMIT");
         assertRows("source", "1:11");
         assertRows("target", "");
+    }
+
+    @Test
+    void repeatableReadSkipsNoInsertForADeletedRow() throws SQLException {
+        first.execute("INSERT INTO target VALUES (1, 10), (2, 20)");
+        first.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; UPDATE source SET n = 0");
+        second.execute("DELETE FROM target WHERE id = 2");
+        assertThat(first.execute("INSERT INTO target VALUES (1, 7) ON CONFLICT DO NOTHING"))
+                .isZero();
+        first.execute("INSERT INTO target VALUES (2, 7) ON CONFLICT DO NOTHING; COMMIT");
+        assertRows("target", "1:10 2:7");
     }
 
     @Test
