@@ -148,7 +148,8 @@ final class InsertOnConflict implements KeyedStatement {
             freshCut.checkTableLayout();
             storedRows
                     .keySet()
-                    .retainAll(freshCut.readRows(List.copyOf(storedRows.keySet()), false).keySet());
+                    .retainAll(freshCut.readRows(List.copyOf(storedRows.keySet()), false)
+                            .keySet());
         }
     }
 

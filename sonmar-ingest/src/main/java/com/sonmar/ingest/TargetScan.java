@@ -136,12 +136,15 @@ record TargetScan(PlanNode plan, PlanNode.Scan scan) {
                 && other.columns().stream().allMatch(column -> column >= 0)) {
             List<Integer> columnsAndKey = Stream.concat(
                             other.columns().stream(),
-                            table.primaryKey().stream().filter(column -> !other.columns().contains(column)))
+                            table.primaryKey().stream()
+                                    .filter(column -> !other.columns().contains(column)))
                     .toList();
             PlanNode otherRows = joinKeys(
                     JoinType.ANTI,
                     new PlanNode.Scan(table, columnsAndKey),
-                    rows.stream().map(row -> RowKey.of(table, row.batch(), row.row())).toList());
+                    rows.stream()
+                            .map(row -> RowKey.of(table, row.batch(), row.row()))
+                            .toList());
             return new PlanNode.UnionAll(
                     List.of(new PlanNode.Project(otherRows, Plans.getColumns(other)), createLeaf(other, rows)));
         }

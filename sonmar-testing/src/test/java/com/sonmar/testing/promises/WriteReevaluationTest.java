@@ -1,19 +1,19 @@
 package com.sonmar.testing.promises;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import com.sonmar.common.error.SonmarException;
-import com.google.common.util.concurrent.Uninterruptibles;
-import java.time.Duration;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.FutureTask;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.sonmar.common.error.SonmarException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.time.Duration;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a write reads, at first and after a conflict. */

@@ -1,7 +1,5 @@
 package com.sonmar.tiering.importer;
 
-import com.sonmar.common.schema.CatalogObject.WriteLock;
-import com.sonmar.metadata.WriteLocks;
 import com.sonmar.archive.Archive;
 import com.sonmar.archive.ArchiveCommitter;
 import com.sonmar.archive.ArchiveFile;
@@ -14,6 +12,7 @@ import com.sonmar.archive.WrittenFile;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.CatalogObject.WriteLock;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.log.LogClient;
 import com.sonmar.log.ReadRequest;
@@ -25,6 +24,7 @@ import com.sonmar.metadata.MetadataClient;
 import com.sonmar.metadata.Pin;
 import com.sonmar.metadata.TableEntry;
 import com.sonmar.metadata.TaskLease;
+import com.sonmar.metadata.WriteLocks;
 import com.sonmar.tiering.WriterPool;
 import java.time.Duration;
 import java.util.ArrayList;
