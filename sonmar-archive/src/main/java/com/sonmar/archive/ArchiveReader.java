@@ -49,6 +49,9 @@ public final class ArchiveReader {
     /** Reading over a gap of this size costs less than another request. */
     private static final int MAX_COALESCED_GAP_BYTES = 512 << 10;
 
+    /** The decoded size of a batch of {@link #readRowGroup}, by the average of its row group. */
+    private static final long MAX_BATCH_BYTES = 4 << 20;
+
     private static final int SKIP_BUFFER_BYTES = 64 << 10;
     private static final int CACHE_ENTRY_BYTES = 200;
     private static final double SMALL_CACHE_FRACTION = 0.03;
@@ -118,15 +121,25 @@ public final class ArchiveReader {
     public Iterator<FileBatch> readRowGroup(
             TableDefinition table, ArchiveFile file, RowGroup rowGroup, List<Integer> columns) {
         List<ColumnBlocks> blocks = fetchColumns(table, file, rowGroup, columns, LocalChunks.NONE);
-        return IntStream.range(0, Math.ceilDiv(rowGroup.rowCount(), Batch.TARGET_ROW_COUNT))
-                .mapToObj(block -> {
-                    int start = block * Batch.TARGET_ROW_COUNT;
-                    int rowCount = Math.min(Batch.TARGET_ROW_COUNT, rowGroup.rowCount() - start);
+        long decodedBytes = measureColumns(table, file, rowGroup, columns).decodedBytes();
+        // A power of two divides the size of a block, so no batch spans two blocks.
+        int batchRowCount = Integer.highestOneBit(Math.clamp(
+                MAX_BATCH_BYTES * rowGroup.rowCount() / Math.max(1, decodedBytes), 1, Batch.TARGET_ROW_COUNT));
+        return IntStream.iterate(0, start -> start < rowGroup.rowCount(), start -> start + batchRowCount)
+                .mapToObj(start -> {
+                    int block = start / Batch.TARGET_ROW_COUNT;
+                    int blockStart = block * Batch.TARGET_ROW_COUNT;
+                    int blockRowCount = Math.min(Batch.TARGET_ROW_COUNT, rowGroup.rowCount() - blockStart);
                     List<EncodedColumn> encoded = blocks.stream()
-                            .map(column -> column.getBlock(block, rowCount))
+                            .map(column -> column.getBlock(block, blockRowCount))
                             .toList();
+                    int firstRow = start - blockStart;
+                    int rowCount = Math.min(batchRowCount, blockRowCount - firstRow);
+                    int[] rows = rowCount == blockRowCount
+                            ? null
+                            : IntStream.range(firstRow, firstRow + rowCount).toArray();
                     return new FileBatch(
-                            new EncodedBatch(encoded, null, rowCount).decodeRows(), rowGroup.firstRow() + start);
+                            new EncodedBatch(encoded, rows, rowCount).decodeRows(), rowGroup.firstRow() + start);
                 })
                 .iterator();
     }

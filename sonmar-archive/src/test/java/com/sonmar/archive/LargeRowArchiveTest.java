@@ -50,6 +50,12 @@ class LargeRowArchiveTest {
                     .hasSizeGreaterThan(1)
                     .allSatisfy(file -> assertThat(fixture.reader.listRowGroups(DOCUMENTS, file, ScanBounds.ALL))
                             .allMatch(rowGroup -> (long) rowGroup.rowCount() * valueBytes <= 16 << 20));
+            fixture.reader.readLiveRows(
+                    DOCUMENTS,
+                    fixture.listFiles(entry).getFirst(),
+                    List.of(1),
+                    batch -> assertThat((long) batch.rowCount() * valueBytes)
+                            .isLessThanOrEqualTo(Math.max(valueBytes, 4 << 20)));
             List<List<Object>> storedRows = fixture.readRows(entry, List.of(0, 1));
             storedRows.sort(Comparator.comparing(row -> (Long) row.getFirst()));
             assertThat(storedRows.equals(rows))
@@ -67,8 +73,16 @@ class LargeRowArchiveTest {
         TableDefinition table =
                 new TableDefinition(1, "features", columns, List.of(keyColumn), 2, List.of(keyColumn), null);
         try (ArchiveFixture fixture = new ArchiveFixture(directory)) {
-            TableEntry entry = createEntry(table);
-            for (long value = 0; value < 3; value++) {
+            // With all columns in the key, the first manifest has all statistics, as one of layout version 1 does.
+            List<Integer> allColumns = IntStream.range(0, columns.size())
+                    .mapToObj(index -> (keyColumn + index) % columns.size())
+                    .toList();
+            TableEntry first = appendRows(
+                    fixture,
+                    createEntry(new TableDefinition(1, "features", columns, allColumns, 2, List.of(keyColumn), null)),
+                    List.of(Collections.nCopies(columns.size(), 0L)));
+            TableEntry entry = createEntry(table).withArchive(first.archive());
+            for (long value = 1; value < 3; value++) {
                 entry = appendRows(fixture, entry, List.of(Collections.nCopies(columns.size(), value)));
             }
             ArchiveSnapshot snapshot = new Archive(fixture.store).loadSnapshot(entry);
