@@ -1,5 +1,8 @@
 package com.sonmar.ingest;
 
+import static java.util.Objects.requireNonNull;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.log.entry.RowChanges;
 import java.util.ArrayList;
@@ -58,7 +61,29 @@ final class BufferedRows {
 
     /** Makes the rows of all added writes visible to the other methods. */
     void indexWrites() {
-        while (!unindexedWrites.isEmpty()) {
+        indexWritesBefore(Integer.MAX_VALUE);
+    }
+
+    /** Returns the keys that the writes before {@code endIndex} delete without an idempotency key, and thus in every attempt. */
+    Set<RowKey> findDeletedKeys(int endIndex) {
+        List<Integer> writeIndexes = Stream.of(indexedWrites, unindexedWrites)
+                .flatMap(writes -> writes.headMap(endIndex).keySet().stream())
+                .filter(writeIndex -> !idempotentWriteIndexes.contains(writeIndex))
+                .toList();
+        if (!table.isKeyed() || writeIndexes.isEmpty()) {
+            return Set.of();
+        }
+        indexWritesBefore(writeIndexes.getLast() + 1);
+        return writeIndexes.stream()
+                .flatMap(writeIndex -> requireNonNull(indexedWrites.get(writeIndex)).keys().stream())
+                .filter(key -> findVersionBefore(key, endIndex) instanceof Version version
+                        && version.change().isDelete()
+                        && !idempotentWriteIndexes.contains(version.writeIndex()))
+                .collect(Collectors.toSet());
+    }
+
+    private void indexWritesBefore(int endIndex) {
+        while (!unindexedWrites.headMap(endIndex).isEmpty()) {
             int writeIndex = unindexedWrites.firstKey();
             IndexedWrite indexed = new IndexedWrite(new ArrayList<>(), memory.createChild());
             indexedWrites.put(writeIndex, indexed);

@@ -237,8 +237,10 @@ final class BufferedTransaction implements WriteTransaction {
                         table.name());
             }
         }
-        RegisteredWrite write =
-                new RegisteredWrites(context, permit, memory, outcome).evaluateCommand(command, options, key, cut);
+        BufferedRows buffered = getBufferedRows(table);
+        int writeIndex = writes.size();
+        RegisteredWrite write = new RegisteredWrites(context, permit, memory, outcome)
+                .evaluateCommand(command, options, key, cut, () -> buffered.findDeletedKeys(writeIndex));
         retainedCuts.put(writes.size(), cut);
         addWrite(table, write);
         getBufferedRows(table).markLastWriteIdempotent();

@@ -1,5 +1,11 @@
 package com.sonmar.ingest;
 
+import static java.util.Objects.requireNonNullElseGet;
+import com.sonmar.log.entry.RowChanges;
+import java.util.stream.Stream;
+import java.util.ArrayList;
+import java.util.function.Supplier;
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import com.sonmar.common.error.SonmarException;
@@ -20,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  * binds nothing. A retry asks the shards which parts they have, and builds and appends only the others.
  *
  * <p>A transaction that truncates the table removes the parts of earlier attempts. Its retry appends all parts again,
- * with identities that name its own TRUNCATE.
+ * with identities that name its own TRUNCATE. Likewise a retry repeats the rows whose keys an earlier write of the
+ * transaction, which has no idempotency key, deletes again.
  */
 final class RegisteredWrite implements BufferedWrite {
     private final WriteContext context;
@@ -28,6 +35,7 @@ final class RegisteredWrite implements BufferedWrite {
     private final IdempotentRequest request;
     private final RepeatableSource source;
     private final boolean followsTruncate;
+    private final Supplier<Set<RowKey>> deletedKeys;
     private final WriteOutcome outcome;
     private final long reportedRowCount;
     private Remainder remainder;
@@ -36,6 +44,12 @@ final class RegisteredWrite implements BufferedWrite {
     private @Nullable KeyRegistration registration;
 
     private boolean isRegistered;
+
+    /** The rows of a retry whose keys are among {@code deletedKeys}. They have no identity. */
+    private List<Part> repeatedParts = List.of();
+
+    /** What the transaction changes in the table before this write, in every attempt. */
+    record PrecedingChanges(boolean hasTruncate, Supplier<Set<RowKey>> deletedKeys) {}
 
     /**
      * What this attempt has to append.
@@ -78,13 +92,14 @@ final class RegisteredWrite implements BufferedWrite {
             IdempotentRequest request,
             RepeatableSource source,
             @Nullable KeyRegistration earlier,
-            boolean followsTruncate,
+            PrecedingChanges precedingChanges,
             WriteOutcome outcome) {
         this.context = context;
         this.table = table;
         this.request = request;
         this.source = source;
-        this.followsTruncate = followsTruncate;
+        this.followsTruncate = precedingChanges.hasTruncate();
+        this.deletedKeys = precedingChanges.deletedKeys();
         this.outcome = outcome;
         registration = earlier;
         remainder = evaluateRemainder(earlier);
@@ -102,7 +117,7 @@ final class RegisteredWrite implements BufferedWrite {
 
     @Override
     public List<Part> getParts() {
-        return remainder.getParts();
+        return Stream.concat(remainder.getParts().stream(), repeatedParts.stream()).toList();
     }
 
     @Override
@@ -140,6 +155,9 @@ final class RegisteredWrite implements BufferedWrite {
         // A retry completes the write even if its row count changes. Otherwise every retry would fail alike.
         long rowCount = remainder.storedRowCount()
                 + appendRemainder(registered, request.isOwn(registered) ? countChange : CountChange.ACCEPT);
+        if (!repeatedParts.isEmpty()) {
+            PartAppender.appendAll(context, table, PartAppender.Append.createAll(repeatedParts, null, null), outcome);
+        }
         if (countChange != CountChange.ACCEPT && rowCount != reportedRowCount) {
             throw SqlState.STATEMENT_COMPLETION_UNKNOWN.toException(
                     "the write with idempotency key \"%s\" affected %d rows, not the %d that it reported; retry the transaction",
@@ -160,12 +178,12 @@ final class RegisteredWrite implements BufferedWrite {
                 remainder.partIndexes().stream().map(identities::get).toList());
         Function<List<Part>, BufferedWrite> conditionalWrites = evaluation.conditionalWrites();
         if (conditionalWrites != null) {
-            return conditionalWrites.apply(getParts()).append(countChange).getFirst();
+            return conditionalWrites.apply(remainder.getParts()).append(countChange).getFirst();
         }
         return PartAppender.appendAll(
                         context,
                         committed,
-                        PartAppender.Append.createAll(getParts(), request, null),
+                        PartAppender.Append.createAll(remainder.getParts(), request, null),
                         isScopedByTruncate(registered),
                         outcome)
                 .committedRowCount();
@@ -214,6 +232,7 @@ final class RegisteredWrite implements BufferedWrite {
     }
 
     private Remainder evaluateRemainder(@Nullable KeyRegistration earlier) {
+        repeatedParts = List.of();
         if (earlier == null) {
             return Remainder.ofAllParts(source.evaluateFirstAttempt(), false);
         }
@@ -224,10 +243,30 @@ final class RegisteredWrite implements BufferedWrite {
         }
         outcome.markPossiblyWritten();
         try {
-            return evaluateRetry(earlier);
+            Remainder missing = evaluateRetry(earlier);
+            Set<RowKey> keys = followsTruncate ? Set.of() : deletedKeys.get();
+            if (!keys.isEmpty()) {
+                repeatedParts = selectKeys(
+                        requireNonNullElseGet(missing.evaluation(), () -> source.evaluateRetry(earlier)).parts(), keys);
+            }
+            return missing;
         } catch (SonmarException e) {
             throw outcome.translateFailure(e);
         }
+    }
+
+    private List<Part> selectKeys(List<Part> parts, Set<RowKey> keys) {
+        List<Part> selected = new ArrayList<>();
+        for (Part part : parts) {
+            RowChanges changes = part.getChanges();
+            int[] rows = IntStream.range(0, changes.getRowCount())
+                    .filter(row -> keys.contains(RowKey.of(table, changes.rows(), row)))
+                    .toArray();
+            if (rows.length > 0) {
+                selected.add(Part.Unencoded.create(table, part.shard(), changes.select(rows, rows.length)).encode());
+            }
+        }
+        return selected;
     }
 
     private Remainder evaluateRetry(KeyRegistration earlier) {

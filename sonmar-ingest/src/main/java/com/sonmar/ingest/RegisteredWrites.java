@@ -1,5 +1,7 @@
 package com.sonmar.ingest;
 
+import java.util.function.Supplier;
+import java.util.Set;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import com.google.common.hash.HashingInputStream;
@@ -9,7 +11,7 @@ import com.sonmar.ingest.format.InputFormat;
 /** Evaluates the commands of one transaction that have an idempotency key. */
 record RegisteredWrites(
         WriteContext context, WriteAdmission.Permit permit, WriteMemoryPool.Reservation memory, WriteOutcome outcome) {
-    RegisteredWrite evaluateCommand(WriteCommand command, WriteOptions options, String key, CutEvaluator cut) {
+    RegisteredWrite evaluateCommand(WriteCommand command, WriteOptions options, String key, CutEvaluator cut, Supplier<Set<RowKey>> deletedKeys) {
         TableDefinition table = command.table();
         IdempotentRequest request = new IdempotentRequest(context.log(), table, key);
         WriteOptions.Statement statement = options.statement();
@@ -29,8 +31,9 @@ record RegisteredWrites(
             earlier = request.findRegistration();
             source = new RepeatableStatement(context, command, options, request, cut, memory, outcome);
         }
-        return new RegisteredWrite(
-                context, table, request, source, earlier, statement != null && statement.followsTruncate(), outcome);
+        RegisteredWrite.PrecedingChanges precedingChanges =
+                new RegisteredWrite.PrecedingChanges(statement != null && statement.followsTruncate(), deletedKeys);
+        return new RegisteredWrite(context, table, request, source, earlier, precedingChanges, outcome);
     }
 
     private RepeatableRows readLoad(WriteCommand.Load load, WriteOptions options, IdempotentRequest request) {

@@ -170,6 +170,22 @@ class RetryCompletionTest extends WriteFixture {
     }
 
     @Test
+    void retryRepeatsOnlyTheRowsThatItsTransactionDeletesAgain() {
+        for (int attempt = 0; attempt < 2; attempt++) {
+            try (WriteTransaction transaction = gateway.beginTransaction()) {
+                transaction.add(new WriteCommand.Delete(COUNTERS, selectCounters(createEquality(N, 0), ID)), NO_KEY);
+                assertThat(transaction.add(createLoad(COUNTERS, 3), WITH_KEY)).isEqualTo(3);
+                transaction.commitReportedCounts();
+            }
+            if (attempt == 0) {
+                gateway.execute(createInsert(COUNTERS, null, 2, 50), NO_KEY);
+            }
+        }
+
+        assertThat(readCounters()).isEqualTo(Map.of(0L, 0L, 1L, 0L, 2L, 50L));
+    }
+
+    @Test
     void retryMatchesAVersion1RegistrationOfItsRows() {
         TableDefinition table = new TableDefinition(
                 9, "times", List.of(new Column(1, "at", DataType.TIMESTAMPTZ, false)), List.of(), 64, List.of(0), null);

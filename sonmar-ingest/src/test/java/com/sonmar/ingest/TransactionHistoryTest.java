@@ -324,6 +324,28 @@ class TransactionHistoryTest extends WriteFixture {
                     row -> statement.applyToRow(row, decisive.rowCount()));
             operations.put(statement, operation);
             histories.get(key).addOperation(operation);
+            addRepetitions(statement, key);
+        }
+    }
+
+    /** A retry may store its row again, but only after its own DELETE without an idempotency key has removed that row. */
+    private void addRepetitions(Statement statement, int key) {
+        for (Execution retry : statement.executions.subList(1, statement.executions.size())) {
+            boolean followsDelete = retry.predecessors().stream()
+                    .anyMatch(earlier -> earlier != null
+                            && earlier.kind == Kind.DELETE
+                            && earlier.idempotencyKey == null
+                            && earlier.keys.contains(key));
+            if (followsDelete) {
+                histories
+                        .get(key)
+                        .addOperation(new Operation(
+                                "repeated INSERT " + statement.token,
+                                retry.start(),
+                                KeyHistory.UNKNOWN_END,
+                                List.of(),
+                                row -> statement.applyToRow(row, null)));
+            }
         }
     }
 }

@@ -64,6 +64,18 @@ class IdempotencyKeyTest {
     }
 
     @Test
+    void retriedDeleteAndInsertSelectLeavesItsRows() throws SQLException {
+        client.execute("CREATE TABLE prices (id integer PRIMARY KEY, price integer)");
+        for (int attempt = 0; attempt < 3; attempt++) {
+            client.execute("BEGIN; DELETE FROM prices; " + SET_KEY
+                    + "INSERT INTO prices SELECT id, 10 FROM generate_series(1, 50) id;"
+                    + " UPDATE prices SET price = price + 1; COMMIT");
+        }
+        assertThat(client.queryRows("SELECT price, count(*) FROM prices GROUP BY price"))
+                .containsExactly(List.of("11", "50"));
+    }
+
+    @Test
     void attemptThatWroteNothingDoesNotBindItsCut() throws SQLException {
         client.execute("CREATE TABLE orders (id integer PRIMARY KEY, amount integer);"
                 + " CREATE TABLE invoices (amount integer NOT NULL); INSERT INTO orders VALUES (1, 10)");
