@@ -7,7 +7,7 @@ The registration now lists each part's shard, and the shards tell which parts th
 retry evaluates the statement at a fresh cut for the missing shards. `INSERT ... SELECT` is completed at its first cut after a change of its target. A retry inside `BEGIN` completes the write even if
 its row count has changed, gives 40003 once, and then reports the final count.
 
-Still open, with 40003: a statement of over 7 MiB with several parts in a shard, one with a subquery or join, and `INSERT ... SELECT`, once their cut has expired or the tables that they read have other columns. A subquery would
+Still open, with 40003: a statement of over 7 MiB with several parts in a shard, one with a subquery or join, one that follows another write or runs in `REPEATABLE READ`, and `INSERT ... SELECT`, once their cut has expired or the tables that they read have other columns. A subquery would
 see the statement's own first half at a fresh cut. Dividing parts by key hash would lift the size limit, but reorders a bucket's rows and can exceed the entry size.
 
 `RetryCompletionTest` shows the fix, and `ConditionalWriteTest.retryOfAnIncompleteInsertSelectIsUnknownOnceItsCutHasExpired` the remaining limit.

@@ -239,7 +239,7 @@ final class BufferedTransaction implements WriteTransaction {
         }
         BufferedRows buffered = getBufferedRows(table);
         int writeIndex = writes.size();
-        RegisteredWrite write = new RegisteredWrites(context, permit, memory, outcome)
+        RegisteredWrite write = new RegisteredWrites(context, permit, memory, outcome, writes.isEmpty())
                 .evaluateCommand(command, options, key, cut, () -> buffered.findDeletedKeys(writeIndex));
         retainedCuts.put(writes.size(), cut);
         addWrite(table, write);

@@ -30,6 +30,9 @@ final class CommitCheck {
         for (BufferedWrite write : writes) {
             if (write instanceof ConditionalRun run) {
                 check.checkRun(run);
+            } else if (write instanceof RegisteredWrite registered
+                    && registered.findCheckedWrite(countChange) instanceof ConditionalWrite conditional) {
+                check.checkRun(new ConditionalRun(List.of(conditional)));
             }
         }
     }

@@ -152,9 +152,7 @@ final class RegisteredWrite implements BufferedWrite {
     @Override
     public List<Long> append(CountChange countChange) {
         KeyRegistration registered = requireNonNull(registration, "the key is not registered");
-        // A retry completes the write even if its row count changes. Otherwise every retry would fail alike.
-        long rowCount = remainder.storedRowCount()
-                + appendRemainder(registered, request.isOwn(registered) ? countChange : CountChange.ACCEPT);
+        long rowCount = remainder.storedRowCount() + appendRemainder(registered, selectCountChange(countChange));
         if (!repeatedParts.isEmpty()) {
             PartAppender.appendAll(context, table, PartAppender.Append.createAll(repeatedParts, null, null), outcome);
         }
@@ -164,6 +162,27 @@ final class RegisteredWrite implements BufferedWrite {
                     request.getClientKey(), rowCount, reportedRowCount);
         }
         return List.of(rowCount);
+    }
+
+    /** Returns the conditional write that a concurrent change would fail under {@code countChange}, or null. */
+    @Nullable
+    BufferedWrite findCheckedWrite(CountChange countChange) {
+        Evaluation evaluation = remainder.evaluation();
+        Function<List<Part>, BufferedWrite> conditionalWrites =
+                evaluation == null ? null : evaluation.conditionalWrites();
+        return conditionalWrites == null || selectCountChange(countChange) == CountChange.ACCEPT
+                ? null
+                : conditionalWrites.apply(remainder.getParts());
+    }
+
+    /**
+     * A retry completes the write even if its row count changes, since every retry would otherwise fail alike. It never
+     * changes a newer row than the one that its transaction's other statements have read.
+     */
+    private CountChange selectCountChange(CountChange countChange) {
+        return countChange == CountChange.FAIL && !request.isOwn(requireNonNull(registration))
+                ? CountChange.ACCEPT
+                : countChange;
     }
 
     private long appendRemainder(KeyRegistration registered, CountChange countChange) {

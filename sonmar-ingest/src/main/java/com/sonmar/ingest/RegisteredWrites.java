@@ -10,7 +10,7 @@ import com.sonmar.ingest.format.InputFormat;
 
 /** Evaluates the commands of one transaction that have an idempotency key. */
 record RegisteredWrites(
-        WriteContext context, WriteAdmission.Permit permit, WriteMemoryPool.Reservation memory, WriteOutcome outcome) {
+        WriteContext context, WriteAdmission.Permit permit, WriteMemoryPool.Reservation memory, WriteOutcome outcome, boolean isFirstWrite) {
     RegisteredWrite evaluateCommand(WriteCommand command, WriteOptions options, String key, CutEvaluator cut, Supplier<Set<RowKey>> deletedKeys) {
         TableDefinition table = command.table();
         IdempotentRequest request = new IdempotentRequest(context.log(), table, key);
@@ -29,7 +29,11 @@ record RegisteredWrites(
         } else {
             // At a fresh cut a retry could fail, or report another row count.
             earlier = request.findRegistration();
-            source = new RepeatableStatement(context, command, options, request, cut, memory, outcome);
+            source = new RepeatableStatement(context, command, options, request, cut, isFirstWrite, memory, outcome);
+        }
+        if (source instanceof RepeatableRows && statement != null && table.isKeyed()) {
+            // Later statements of a retried transaction must read the stored rows, which they may have changed already.
+            earlier = request.findRegistration();
         }
         RegisteredWrite.PrecedingChanges precedingChanges =
                 new RegisteredWrite.PrecedingChanges(statement != null && statement.followsTruncate(), deletedKeys);

@@ -44,6 +44,9 @@ final class RepeatableStatement implements RepeatableSource {
     /** The cut of a first attempt, which the transaction closes. */
     private final CutEvaluator ownCut;
 
+    /** False if an earlier statement may have read the rows that this one changes. A fresh cut has rows that it did not read. */
+    private final boolean mayUseFreshCut;
+
     private final WriteMemoryPool.Reservation memory;
     private final WriteOutcome outcome;
     private final TableDefinition table;
@@ -55,6 +58,7 @@ final class RepeatableStatement implements RepeatableSource {
             WriteOptions options,
             IdempotentRequest request,
             CutEvaluator ownCut,
+            boolean isFirstWrite,
             WriteMemoryPool.Reservation memory,
             WriteOutcome outcome) {
         this.context = context;
@@ -62,6 +66,7 @@ final class RepeatableStatement implements RepeatableSource {
         this.options = options;
         this.request = request;
         this.ownCut = ownCut;
+        this.mayUseFreshCut = isFirstWrite && !ownCut.isTransactionCut();
         this.memory = memory;
         this.outcome = outcome;
         this.table = command.table();
@@ -132,6 +137,7 @@ final class RepeatableStatement implements RepeatableSource {
         KeyedStatement keyed = StatementRows.createKeyedStatement(command, memory);
         // Only if a shard has one part does a key's shard tell whether its change is applied.
         if (keyed == null
+                || !mayUseFreshCut
                 || Set.copyOf(layout.shards()).size() < layout.shards().size()) {
             throw failure;
         }

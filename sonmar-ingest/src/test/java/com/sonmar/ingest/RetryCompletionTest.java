@@ -84,6 +84,28 @@ class RetryCompletionTest extends WriteFixture {
     }
 
     @Test
+    void retryDoesNotDeleteAtAFreshCutAfterAnotherWriteOfItsTransaction() {
+        gateway.execute(createLoad(COUNTERS, 20), NO_KEY);
+        Runnable move = () -> {
+            try (WriteTransaction transaction = gateway.beginTransaction()) {
+                transaction.add(new WriteCommand.Insert(EVENTS, selectCounters(Expressions.TRUE, ID, N), null), WITH_KEY);
+                transaction.add(new WriteCommand.Delete(COUNTERS, selectCounters(Expressions.TRUE, ID)), WITH_KEY);
+                transaction.commit();
+            }
+        };
+        cluster.appendHandler =
+                request -> request.tableId() == COUNTERS.id() ? refuseAppend() : cluster.log.append(request);
+        assertFails(SqlState.STATEMENT_COMPLETION_UNKNOWN, move::run);
+        cluster.appendHandler = cluster.log::append;
+        gateway.execute(createLoad(COUNTERS, 40), NO_KEY);
+        cluster.oldCutsExpired = true;
+
+        assertFails(SqlState.STATEMENT_COMPLETION_UNKNOWN, move::run);
+
+        assertThat(readCounters()).hasSize(40);
+    }
+
+    @Test
     void rolledBackAttemptDoesNotBindItsCut() {
         gateway.execute(createLoad(COUNTERS, 1), NO_KEY);
         try (WriteTransaction transaction = gateway.beginTransaction()) {

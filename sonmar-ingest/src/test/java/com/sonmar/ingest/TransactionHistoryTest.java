@@ -342,7 +342,8 @@ class TransactionHistoryTest extends WriteFixture {
                         .addOperation(new Operation(
                                 "repeated INSERT " + statement.token,
                                 retry.start(),
-                                KeyHistory.UNKNOWN_END,
+                                retry.end(),
+                                true,
                                 List.of(),
                                 row -> statement.applyToRow(row, null)));
             }

@@ -76,6 +76,32 @@ class IdempotencyKeyTest {
     }
 
     @Test
+    void retryOfALoadThatItsTransactionFiltersCommits() throws SQLException {
+        client.execute("CREATE TABLE filtered (id integer PRIMARY KEY)");
+        for (int attempt = 0; attempt < 2; attempt++) {
+            client.execute("BEGIN; " + SET_KEY + "INSERT INTO filtered VALUES (1), (-5)");
+            client.execute("DELETE FROM filtered WHERE id < 0");
+            client.execute("COMMIT");
+        }
+        assertThat(client.queryRows("TABLE filtered")).containsExactly(List.of("1"));
+    }
+
+    @Test
+    void moveThatAConcurrentUpdateInvalidatesWritesNothing() throws SQLException {
+        client.execute("CREATE TABLE pending (id integer PRIMARY KEY, amount integer); CREATE TABLE moved (amount integer);"
+                + " INSERT INTO pending VALUES (1, 100)");
+        String move = "BEGIN ISOLATION LEVEL REPEATABLE READ; " + SET_KEY + "INSERT INTO moved SELECT amount FROM pending; "
+                + SET_KEY + "DELETE FROM pending";
+        client.execute(move);
+        cluster.execute("UPDATE pending SET amount = 250");
+        client.assertFails("40001", "COMMIT");
+
+        client.execute(move + "; COMMIT");
+
+        assertThat(client.queryRows("TABLE moved")).containsExactly(List.of("250"));
+    }
+
+    @Test
     void attemptThatWroteNothingDoesNotBindItsCut() throws SQLException {
         client.execute("CREATE TABLE orders (id integer PRIMARY KEY, amount integer);"
                 + " CREATE TABLE invoices (amount integer NOT NULL); INSERT INTO orders VALUES (1, 10)");
