@@ -1,8 +1,7 @@
 package com.sonmar.ingest;
 
 import static java.util.Objects.requireNonNull;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
+
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.log.entry.RowChanges;
 import java.util.ArrayList;
@@ -15,6 +14,8 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

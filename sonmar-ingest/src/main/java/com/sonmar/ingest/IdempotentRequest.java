@@ -12,6 +12,7 @@ import com.sonmar.log.LogClient;
 import com.sonmar.log.RequestRegistration;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An attempt that certainly appended nothing releases its registration, unless another attempt has joined it first.
  * The log cannot replace a record, so the next registration gets a log key that names the released attempt.
+ * The released one expires first, so a successor that may have written also records a shortcut to itself.
  */
 final class IdempotentRequest {
     private static final int MAX_KEY_LENGTH = 1024;
@@ -38,6 +40,9 @@ final class IdempotentRequest {
 
     /** The first log key that is not known to hold a released registration. */
     private String logKey;
+
+    /** The lookup of the key's shortcut, which runs while the write is evaluated; null once it is used. */
+    private @Nullable CompletableFuture<Optional<RequestRegistration>> shortcutLookup;
 
     /** Fails if the log did not answer; null until this attempt proposes a registration. */
     private @Nullable CompletableFuture<RequestRegistration> lastProposal;
@@ -59,6 +64,7 @@ final class IdempotentRequest {
         this.clientKey = clientKey;
         this.scopedKey = table.id() + ":" + clientKey;
         this.logKey = scopedKey;
+        this.shortcutLookup = log.findRegistration(getShortcutKey());
     }
 
     String getClientKey() {
@@ -90,6 +96,7 @@ final class IdempotentRequest {
     /** Returns the registration of an earlier attempt, or null if there is none. It writes nothing. */
     @Nullable
     KeyRegistration findRegistration() {
+        followShortcut();
         while (true) {
             KeyRegistration found = Futures.getResult(log.findRegistration(logKey))
                     .map(stored -> KeyRegistration.decode(stored, clientKey))
@@ -102,6 +109,7 @@ final class IdempotentRequest {
 
     /** Registers {@code proposed} unless the key has a registration, and returns the one that it has afterwards. */
     KeyRegistration register(KeyRegistration proposed) {
+        followShortcut();
         while (true) {
             lastProposal = log.registerRequest(logKey, proposed.encode());
             KeyRegistration first = KeyRegistration.decode(Futures.getResult(lastProposal), clientKey);
@@ -142,6 +150,14 @@ final class IdempotentRequest {
         }
     }
 
+    /** Keeps a successor reachable for its own retention. Its write must be possibly applied, so that it is not released. */
+    CompletableFuture<?> recordShortcut() {
+        return logKey.equals(scopedKey)
+                ? CompletableFuture.completedFuture(true)
+                : log.registerRequest(
+                        getShortcutKey(), new RequestRegistration(new byte[0], MessageCodec.encode(logKey)));
+    }
+
     /** Returns the row count of each part that is committed. {@code shards} has the shard of each identity. */
     List<OptionalLong> findParts(List<Integer> shards, List<IdempotentPart> identities) {
         List<CompletableFuture<OptionalLong>> lookups = IntStream.range(0, shards.size())
@@ -156,6 +172,22 @@ final class IdempotentRequest {
                 .mapToLong(completion -> MessageCodec.decode(completion.context(), Long.class))
                 .filter(rowCount -> rowCount >= 0)
                 .findFirst();
+    }
+
+    /** A shortcut outlasts its target, after which the key is new again. */
+    private void followShortcut() {
+        if (shortcutLookup != null) {
+            logKey = Futures.getResult(shortcutLookup)
+                    .map(shortcut -> MessageCodec.decode(shortcut.context(), String.class))
+                    .filter(target ->
+                            Futures.getResult(log.findRegistration(target)).isPresent())
+                    .orElse(scopedKey);
+            shortcutLookup = null;
+        }
+    }
+
+    private String getShortcutKey() {
+        return "shortcut:" + scopedKey;
     }
 
     private boolean skipIfReleased(KeyRegistration registration) {

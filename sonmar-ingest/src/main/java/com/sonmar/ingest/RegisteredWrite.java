@@ -1,24 +1,25 @@
 package com.sonmar.ingest;
 
-import static java.util.Objects.requireNonNullElseGet;
-import com.sonmar.log.entry.RowChanges;
-import java.util.stream.Stream;
-import java.util.ArrayList;
-import java.util.function.Supplier;
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElseGet;
 
+import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.coordinator.PinnedCut;
 import com.sonmar.ingest.RepeatableSource.Evaluation;
 import com.sonmar.log.IdempotentPart;
+import com.sonmar.log.entry.RowChanges;
 import com.sonmar.union.Cut;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -117,7 +118,8 @@ final class RegisteredWrite implements BufferedWrite {
 
     @Override
     public List<Part> getParts() {
-        return Stream.concat(remainder.getParts().stream(), repeatedParts.stream()).toList();
+        return Stream.concat(remainder.getParts().stream(), repeatedParts.stream())
+                .toList();
     }
 
     @Override
@@ -152,7 +154,17 @@ final class RegisteredWrite implements BufferedWrite {
     @Override
     public List<Long> append(CountChange countChange) {
         KeyRegistration registered = requireNonNull(registration, "the key is not registered");
-        long rowCount = remainder.storedRowCount() + appendRemainder(registered, selectCountChange(countChange));
+        long rowCount;
+        try {
+            rowCount = remainder.storedRowCount() + appendRemainder(registered, selectCountChange(countChange));
+        } catch (SonmarException e) {
+            if (outcome.isPossiblyWritten()) {
+                // The outcome is unknown either way, so the error does not wait for the log.
+                var _ = request.recordShortcut();
+            }
+            throw e;
+        }
+        Futures.getResult(request.recordShortcut());
         if (!repeatedParts.isEmpty()) {
             PartAppender.appendAll(context, table, PartAppender.Append.createAll(repeatedParts, null, null), outcome);
         }
@@ -197,7 +209,10 @@ final class RegisteredWrite implements BufferedWrite {
                 remainder.partIndexes().stream().map(identities::get).toList());
         Function<List<Part>, BufferedWrite> conditionalWrites = evaluation.conditionalWrites();
         if (conditionalWrites != null) {
-            return conditionalWrites.apply(remainder.getParts()).append(countChange).getFirst();
+            return conditionalWrites
+                    .apply(remainder.getParts())
+                    .append(countChange)
+                    .getFirst();
         }
         return PartAppender.appendAll(
                         context,
@@ -266,7 +281,9 @@ final class RegisteredWrite implements BufferedWrite {
             Set<RowKey> keys = followsTruncate ? Set.of() : deletedKeys.get();
             if (!keys.isEmpty()) {
                 repeatedParts = selectKeys(
-                        requireNonNullElseGet(missing.evaluation(), () -> source.evaluateRetry(earlier)).parts(), keys);
+                        requireNonNullElseGet(missing.evaluation(), () -> source.evaluateRetry(earlier))
+                                .parts(),
+                        keys);
             }
             return missing;
         } catch (SonmarException e) {
@@ -282,7 +299,8 @@ final class RegisteredWrite implements BufferedWrite {
                     .filter(row -> keys.contains(RowKey.of(table, changes.rows(), row)))
                     .toArray();
             if (rows.length > 0) {
-                selected.add(Part.Unencoded.create(table, part.shard(), changes.select(rows, rows.length)).encode());
+                selected.add(Part.Unencoded.create(table, part.shard(), changes.select(rows, rows.length))
+                        .encode());
             }
         }
         return selected;

@@ -1,17 +1,26 @@
 package com.sonmar.ingest;
 
-import java.util.function.Supplier;
-import java.util.Set;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import com.google.common.hash.HashingInputStream;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.ingest.format.InputFormat;
+import java.util.Set;
+import java.util.function.Supplier;
 
 /** Evaluates the commands of one transaction that have an idempotency key. */
 record RegisteredWrites(
-        WriteContext context, WriteAdmission.Permit permit, WriteMemoryPool.Reservation memory, WriteOutcome outcome, boolean isFirstWrite) {
-    RegisteredWrite evaluateCommand(WriteCommand command, WriteOptions options, String key, CutEvaluator cut, Supplier<Set<RowKey>> deletedKeys) {
+        WriteContext context,
+        WriteAdmission.Permit permit,
+        WriteMemoryPool.Reservation memory,
+        WriteOutcome outcome,
+        boolean isFirstWrite) {
+    RegisteredWrite evaluateCommand(
+            WriteCommand command,
+            WriteOptions options,
+            String key,
+            CutEvaluator cut,
+            Supplier<Set<RowKey>> deletedKeys) {
         TableDefinition table = command.table();
         IdempotentRequest request = new IdempotentRequest(context.log(), table, key);
         WriteOptions.Statement statement = options.statement();

@@ -45,6 +45,7 @@ final class FakeCluster implements LogClient, CutResolver, QueryRunner {
     final InMemoryLogClient log = new InMemoryLogClient(SHARD_COUNT);
     volatile Function<AppendRequest, CompletableFuture<AppendResult>> appendHandler = log::append;
     volatile boolean oldCutsExpired;
+    volatile String expiredLogKey = "";
     private final AtomicLong clock = new AtomicLong();
     private volatile Catalog latestCatalog = Catalog.EMPTY;
     private volatile Catalog adoptedCatalog = Catalog.EMPTY;
@@ -173,12 +174,16 @@ final class FakeCluster implements LogClient, CutResolver, QueryRunner {
 
     @Override
     public CompletableFuture<RequestRegistration> registerRequest(String key, RequestRegistration registration) {
-        return log.registerRequest(key, registration);
+        return log.registerRequest(toStoredKey(key), registration);
     }
 
     @Override
     public CompletableFuture<Optional<RequestRegistration>> findRegistration(String idempotencyKey) {
-        return log.findRegistration(idempotencyKey);
+        return log.findRegistration(toStoredKey(idempotencyKey));
+    }
+
+    private String toStoredKey(String key) {
+        return key.equals(expiredLogKey) ? "renewed:" + key : key;
     }
 
     @Override

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ImmutableList;
 import com.sonmar.common.codec.MessageCodec;
+import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.TableDefinition;
@@ -19,6 +20,7 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a retry with an idempotency key finds after an attempt that wrote nothing, or only a part. */
 class RetryCompletionTest extends WriteFixture {
@@ -84,11 +86,23 @@ class RetryCompletionTest extends WriteFixture {
     }
 
     @Test
+    @ExpectedToFail(value = "the rows of the missing parts expire with the cut", withExceptions = SonmarException.class)
+    void retryCompletesAnInsertSelectWhoseCutHasExpired() {
+        gateway.execute(createLoad(COUNTERS, 20), NO_KEY);
+        WriteCommand copy = new WriteCommand.Insert(EVENTS, selectCounters(Expressions.TRUE, ID, N), null);
+        failOnShardZero(copy);
+        cluster.oldCutsExpired = true;
+
+        assertThat(gateway.execute(copy, WITH_KEY)).isEqualTo(20);
+    }
+
+    @Test
     void retryDoesNotDeleteAtAFreshCutAfterAnotherWriteOfItsTransaction() {
         gateway.execute(createLoad(COUNTERS, 20), NO_KEY);
         Runnable move = () -> {
             try (WriteTransaction transaction = gateway.beginTransaction()) {
-                transaction.add(new WriteCommand.Insert(EVENTS, selectCounters(Expressions.TRUE, ID, N), null), WITH_KEY);
+                transaction.add(
+                        new WriteCommand.Insert(EVENTS, selectCounters(Expressions.TRUE, ID, N), null), WITH_KEY);
                 transaction.add(new WriteCommand.Delete(COUNTERS, selectCounters(Expressions.TRUE, ID)), WITH_KEY);
                 transaction.commit();
             }
@@ -131,6 +145,19 @@ class RetryCompletionTest extends WriteFixture {
 
         assertThat(cluster.readRows(EVENTS)).hasSize(30);
         assertFails(SqlState.INVALID_PARAMETER_VALUE, () -> gateway.execute(createLoad(EVENTS, 10), WITH_KEY));
+    }
+
+    @Test
+    void keyOutlastsTheRegistrationOfARefusedAttempt() {
+        cluster.appendHandler = _ -> refuseAppend();
+        assertFails(SqlState.DISK_FULL, () -> gateway.execute(createLoad(EVENTS, 10), WITH_KEY));
+        cluster.appendHandler = cluster.log::append;
+        gateway.execute(createLoad(EVENTS, 10), WITH_KEY);
+        cluster.expiredLogKey = EVENTS.id() + ":" + WITH_KEY.idempotencyKey();
+
+        assertThat(gateway.execute(createLoad(EVENTS, 10), WITH_KEY)).isEqualTo(10);
+
+        assertThat(cluster.readRows(EVENTS)).hasSize(10);
     }
 
     @Test

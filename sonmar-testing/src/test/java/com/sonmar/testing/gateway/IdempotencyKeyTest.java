@@ -88,10 +88,11 @@ class IdempotencyKeyTest {
 
     @Test
     void moveThatAConcurrentUpdateInvalidatesWritesNothing() throws SQLException {
-        client.execute("CREATE TABLE pending (id integer PRIMARY KEY, amount integer); CREATE TABLE moved (amount integer);"
-                + " INSERT INTO pending VALUES (1, 100)");
-        String move = "BEGIN ISOLATION LEVEL REPEATABLE READ; " + SET_KEY + "INSERT INTO moved SELECT amount FROM pending; "
-                + SET_KEY + "DELETE FROM pending";
+        client.execute(
+                "CREATE TABLE pending (id integer PRIMARY KEY, amount integer); CREATE TABLE moved (amount integer);"
+                        + " INSERT INTO pending VALUES (1, 100)");
+        String move = "BEGIN ISOLATION LEVEL REPEATABLE READ; " + SET_KEY
+                + "INSERT INTO moved SELECT amount FROM pending; " + SET_KEY + "DELETE FROM pending";
         client.execute(move);
         cluster.execute("UPDATE pending SET amount = 250");
         client.assertFails("40001", "COMMIT");
