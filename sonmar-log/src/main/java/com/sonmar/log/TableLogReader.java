@@ -10,7 +10,7 @@ import java.util.function.Consumer;
 /** Reads one table's entries in one shard. Methods block. */
 public record TableLogReader(LogReader log, long tableId, int shard) {
     /** After a restart all tails read at once, and each holds up to two replies and a copy on the heap. */
-    private static final int MAX_READ_BYTES = Math.clamp(Runtime.getRuntime().maxMemory() >> 10, 1 << 18, 4 << 20);
+    public static final int MAX_READ_BYTES = Math.clamp(Runtime.getRuntime().maxMemory() >> 10, 1 << 18, 4 << 20);
     /** A cut's positions are committed, so a reader waits only for a replica to learn that. */
     private static final Duration COMMIT_WAIT = Duration.ofSeconds(10);
 

@@ -20,6 +20,11 @@ import org.jspecify.annotations.Nullable;
 
 /** One table's changes in one shard, from an archive snapshot's position on. It reads the log on demand. Thread-safe. */
 public final class ShardTail {
+    /** Reads this short need no permit: however many tables make them, they share the same few entries of the shard. */
+    private static final int MAX_UNQUEUED_ENTRY_COUNT = 64;
+
+    /** After this many rows, a long read lets those of other tables have its permit. */
+    private static final int ROWS_PER_PERMIT = 1 << 18;
 
     private final TableDefinition table;
     private final int shard;
@@ -72,22 +77,29 @@ public final class ShardTail {
     /** Reads up to the committed position {@code endPosition}, and possibly further. */
     public void readUpTo(long endPosition) {
         while (published.getEndPosition() < endPosition) {
-            reads.runOrAwait(() -> runLocked(lockedWriter -> reader.readRange(
+            Runnable read = () -> runLocked(lockedWriter -> reader.readRange(
                     published.getEndPosition(),
                     endPosition,
-                    Long.MAX_VALUE,
-                    result -> applyEntries(lockedWriter, result))));
+                    ROWS_PER_PERMIT,
+                    result -> applyEntries(lockedWriter, result)));
+            reads.runOrAwait(
+                    endPosition - published.getEndPosition() <= MAX_UNQUEUED_ENTRY_COUNT
+                            ? read
+                            : () -> heapBudget.runReader(shard, log.getShardCount(), read));
         }
     }
 
     /** Reads what is committed now, up to one reply's size, and returns whether the table has new changes. */
     public boolean readCommitted() {
         AtomicBoolean hasChanges = new AtomicBoolean();
-        runLocked(lockedWriter -> {
-            long rowCount = lockedWriter.getRowCount();
-            applyEntries(lockedWriter, reader.readCommitted(published.getEndPosition()));
-            hasChanges.set(lockedWriter.getRowCount() > rowCount);
-        });
+        heapBudget.runReader(
+                shard,
+                log.getShardCount(),
+                () -> runLocked(lockedWriter -> {
+                    long rowCount = lockedWriter.getRowCount();
+                    applyEntries(lockedWriter, reader.readCommitted(published.getEndPosition()));
+                    hasChanges.set(lockedWriter.getRowCount() > rowCount);
+                }));
         return hasChanges.get();
     }
 

@@ -2,19 +2,34 @@ package com.sonmar.union.tail;
 
 import com.google.common.collect.MapMaker;
 import com.sonmar.common.concurrent.Futures;
+import com.sonmar.common.error.SqlState;
+import com.sonmar.log.TableLogReader;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** Bounds the heap that all tails of a process use: their open chunks, and the entries that they are decoding. Thread-safe. */
+/** Bounds the heap that all tails of a process use: their open chunks, the log's replies, and the entries that they are decoding. Thread-safe. */
 final class TailHeapBudget {
     private static final long HEAP_BYTES_PER_DECODER = 256 << 20;
 
     /** Sealing leaves this part of the limit in use, so that the next entries do not start it again. */
     private static final double RETAINED_FRACTION = 0.75;
+
+    /** A read holds two replies and a copy. */
+    private static final long MAX_READ_COUNT =
+            Runtime.getRuntime().maxMemory() / 4 / (3L * TableLogReader.MAX_READ_BYTES);
+
+    private static final Duration READ_QUEUE_TIMEOUT = Duration.ofMinutes(2);
+
+    /** By shard, so that an unavailable shard does not delay the others. */
+    private final ConcurrentMap<Integer, Semaphore> readers = new ConcurrentHashMap<>();
 
     private final long maxOpenBytes;
     private final Semaphore decoders = new Semaphore(
@@ -27,6 +42,26 @@ final class TailHeapBudget {
 
     TailHeapBudget(long maxOpenBytes) {
         this.maxOpenBytes = maxOpenBytes;
+    }
+
+    /** Waits for a permit, and runs {@code step}, which reads the log of {@code shard}. The caller holds no tail's lock. */
+    void runReader(int shard, int shardCount, Runnable step) {
+        Semaphore permits = readers.computeIfAbsent(
+                shard, _ -> new Semaphore(Math.clamp(MAX_READ_COUNT / shardCount, 2, Integer.MAX_VALUE), true));
+        try {
+            if (!permits.tryAcquire(READ_QUEUE_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)) {
+                throw SqlState.SYSTEM_ERROR.toException(
+                        "a read of shard %d waited %d ms for the reads of other tables",
+                        shard, READ_QUEUE_TIMEOUT.toMillis());
+            }
+        } catch (InterruptedException e) {
+            throw Futures.toCancellation(e);
+        }
+        try {
+            step.run();
+        } finally {
+            permits.release();
+        }
     }
 
     /** Waits for a permit, and runs {@code step}, which decodes entries and does not block. */
