@@ -25,9 +25,9 @@ final class PartitionHistory {
 
     /** The earliest timestamp and the earliest position of a batch. */
     record Bound(long timestamp, @Nullable SourcePosition position) {
-        /** Returns whether an event at {@code other} may be later than one of the batch. */
+        /** Returns whether an event at {@code other} may be later than one of the batch. Offsets or timestamps order equal positions. */
         boolean admitsPosition(SourcePosition other) {
-            return position != null && other.comparePosition(position) >= 0;
+            return position != null && other.comparePosition(position) > 0;
         }
     }
 

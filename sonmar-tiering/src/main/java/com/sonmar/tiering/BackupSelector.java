@@ -46,6 +46,14 @@ final class BackupSelector {
         return backupsByLogId.keySet();
     }
 
+    /** Returns the highest catalog version of any log, including those of rehearsals and undone restores. */
+    long getMaxVersion() {
+        return backupsByLogId.values().stream()
+                .mapToLong(CatalogBackup::getVersion)
+                .max()
+                .orElseThrow();
+    }
+
     CatalogBackup getBackup(String logId) {
         CatalogBackup backup = backupsByLogId.get(logId);
         if (backup == null) {

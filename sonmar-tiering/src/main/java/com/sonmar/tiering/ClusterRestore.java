@@ -46,6 +46,7 @@ public final class ClusterRestore {
     private final ClusterInfo.Ancestor source;
     private final LogDisks disks;
     private final CatalogBackup backup;
+    private final long maxUsedVersion;
     private final Catalog catalog;
     private final RestoredLog log;
     private final List<SavedCut> incompleteCuts = new ArrayList<>();
@@ -85,6 +86,7 @@ public final class ClusterRestore {
         source = backups.readAncestor(stored);
         disks = LogDisks.scanDisks(rpc, nodes, stored);
         backup = stored.withCommits(disks.listCommits());
+        maxUsedVersion = Math.max(backup.getVersion(), backups.getMaxVersion());
         catalog = backup.buildCatalog(backup.getVersion());
         log = new RestoredLog(store, backup.cluster(), catalog, disks);
         log.requireEntries(catalog, log.getEndPositions());
@@ -124,7 +126,7 @@ public final class ClusterRestore {
                 Stream.concat(backup.cluster().ancestors().stream(), Stream.of(source))
                         .toList());
         CatalogBackup restored = new CatalogBackup(cluster, backup.versions());
-        restored = restored.withEdit(restored.getVersion() + VERSION_GAP, CatalogEdit.NONE);
+        restored = restored.withEdit(maxUsedVersion + VERSION_GAP, CatalogEdit.NONE);
         for (SavedCut cut : incompleteCuts) {
             restored = restored.withEdit(restored.getVersion() + 1, CatalogEdit.forRemoval(cut.id()));
             report.accept("Dropped the saved cut " + cut.name() + ": part of it is lost.");

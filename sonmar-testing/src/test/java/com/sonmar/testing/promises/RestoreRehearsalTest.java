@@ -58,7 +58,11 @@ class RestoreRehearsalTest {
             assertThat(mistakenReport).contains("Restored 2 tables");
 
             steps.replaceMetadata("log-1", "log-2", "log-3");
-            assertThat(steps.runRestore()).contains("No acknowledged write is lost");
+            String report = steps.runRestore();
+            assertThat(report).contains("No acknowledged write is lost");
+            // The tokens of the mistaken restore name none of the new log's versions.
+            assertThat(readBackupVersion(bucket, report) - readBackupVersion(bucket, mistakenReport))
+                    .isGreaterThanOrEqualTo(1_000_000);
             live.getProcesses().getNodes().forEach(node -> live.getProcesses().killNode(node.name()));
             LocalCluster.startOwned(live.getDirectory(), new ClusterOptions().putSetting("cut.retention", "1s"));
             assertThat(live.queryRows(COUNTS_QUERY)).containsExactly(List.of("300", "200"));
@@ -84,6 +88,8 @@ class RestoreRehearsalTest {
             steps.replaceMetadata();
             String report = steps.runRestore("--allow-data-loss");
             assertThat(report).contains("Restored 2 tables");
+            // An earlier release takes every key under backups/CLUSTER_ID/ for its own backup.
+            assertThat(parsePrefixes(report).getLast()).matches("backups/[^/]+\\.[^/]+");
             insertRows(live, "clicks", true);
             steps.startRemainingNodes();
             assertThat(rehearsal.queryRows(COUNTS_QUERY)).containsExactly(List.of("100", "100"));
@@ -98,6 +104,17 @@ class RestoreRehearsalTest {
                 return listDataFiles(directory).isEmpty();
             });
             return parsePrefixes(report);
+        }
+    }
+
+    private static long readBackupVersion(Path bucket, String report) throws IOException {
+        try (Stream<Path> files =
+                Files.list(bucket.resolve(parsePrefixes(report).getLast()))) {
+            return files.map(file -> file.getFileName().toString())
+                    .filter(name -> name.matches("\\d+"))
+                    .mapToLong(Long::parseLong)
+                    .max()
+                    .orElseThrow();
         }
     }
 

@@ -2,7 +2,6 @@ package com.sonmar.tiering.importer;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
@@ -12,6 +11,7 @@ import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -136,17 +136,21 @@ final class ImportPlanner {
 
     /** A source whose content this import has under another path was renamed, and not changed. */
     private void planChangedFiles(List<SourceFile> files, ChangedFilePolicy policy) {
-        ListMultimap<Path, ImportLedger.Source> sourcesByPath = ArrayListMultimap.create();
-        for (ImportLedger.Source source : ledger.sources()) {
-            sourcesByPath.put(SourcePaths.toCanonicalPath(Path.of(source.path())), source);
-            // A link in this path may point to another directory by now.
-            if (source.origin() != null && !source.origin().givenPath().equals(source.path())) {
-                sourcesByPath.put(
-                        SourcePaths.toCanonicalPath(Path.of(source.origin().givenPath())), source);
-            }
-        }
+        ListMultimap<Path, ImportLedger.Source> sourcesByPath =
+                Multimaps.index(ledger.sources(), source -> SourcePaths.toCanonicalPath(Path.of(source.path())));
+        // A link in a given path may point to another directory by now.
+        ListMultimap<Path, ImportLedger.Source> sourcesByGivenPath = Multimaps.index(
+                ledger.sources(),
+                source -> Path.of(
+                        source.origin() == null
+                                ? source.path()
+                                : source.origin().givenPath()));
         for (SourceFile file : files) {
-            List<ImportLedger.Source> versions = sourcesByPath.get(file.getCanonicalPath());
+            List<ImportLedger.Source> versions = Stream.concat(
+                            sourcesByPath.get(file.getCanonicalPath()).stream(),
+                            sourcesByGivenPath.get(file.getGivenPath()).stream())
+                    .sorted(Comparator.comparingLong(ImportLedger.Source::firstImportRow))
+                    .toList();
             if (versions.isEmpty()
                     || knownFiles.containsKey(versions.getLast())
                     || versions.contains(sourcesByFile.get(file))) {

@@ -181,6 +181,19 @@ class ImportIntegrityTest {
     }
 
     @Test
+    void keepsTheRowsOfAnotherFileThatALinkOnceNamed() throws IOException {
+        TableDefinition table = fixture.createTable(List.of(ID), List.of(), null);
+        Path link = Files.createSymbolicLink(
+                directory.resolve("latest"), writeIds("day-1/a.parquet", 1).getParent());
+        createImporter(_ -> {}).importFiles(table.name(), List.of(link), ChangedFilePolicy.REPLACE);
+        Path secondDay = writeIds("day-2/a.parquet", 2).getParent();
+        Files.delete(link);
+        Files.createSymbolicLink(link, secondDay);
+        createImporter(_ -> {}).importFiles(table.name(), List.of(secondDay), ChangedFilePolicy.REPLACE);
+        assertThat(readRows(table, 0)).containsExactlyInAnyOrder(List.of(1L), List.of(2L));
+    }
+
+    @Test
     @ExpectedToFail(
             value = "the ledger does not record the new path of a skipped file",
             withExceptions = AssertionError.class)
