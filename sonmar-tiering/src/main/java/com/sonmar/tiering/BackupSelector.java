@@ -75,22 +75,23 @@ final class BackupSelector {
                         clusterId, logIdsByNode));
     }
 
-    /** Selects the log that ran last. It throws if a log continued after a restore from it, because either may be a rehearsal. */
-    CatalogBackup selectWithoutDisks() {
-        List<CatalogBackup> started = backupsByLogId.values().stream()
-                .filter(backup -> backup.cluster().ancestors().isEmpty()
-                        || markers.hasHeartbeat(backup.cluster().logId()))
+    /** Returns the IDs of the logs that were restored from {@code logId}, directly or not, and have run. */
+    List<String> listStartedDescendants(String logId) {
+        return listStartedBackups().stream()
+                .map(CatalogBackup::cluster)
+                .filter(cluster -> cluster.ancestors().stream()
+                        .anyMatch(ancestor -> ancestor.logId().equals(logId)))
+                .map(ClusterInfo::logId)
                 .toList();
-        Set<ClusterInfo.Ancestor> restoredStates = started.stream()
-                .flatMap(backup -> backup.cluster().ancestors().stream())
-                .collect(Collectors.toSet());
-        List<CatalogBackup> candidates = (started.isEmpty() ? backupsByLogId.values() : started)
-                .stream()
-                        .filter(backup -> !restoredStates.contains(readAncestor(backup)))
-                        .toList();
+    }
+
+    /** Selects the only log that has run. It throws if there are several, because any restored one may be a rehearsal. */
+    CatalogBackup selectWithoutDisks() {
+        List<CatalogBackup> started = listStartedBackups();
+        List<CatalogBackup> candidates = started.isEmpty() ? List.copyOf(backupsByLogId.values()) : started;
         if (candidates.size() != 1) {
             throw SqlState.INVALID_PARAMETER_VALUE.toException(
-                    "several logs of cluster %s have run independently; choose one with --log-id: %s",
+                    "several logs of cluster %s have run; choose one with --log-id: %s",
                     clusterId, describeLogs(candidates));
         }
         return candidates.getFirst();
@@ -100,6 +101,13 @@ final class BackupSelector {
     ClusterInfo.Ancestor readAncestor(CatalogBackup backup) {
         return new ClusterInfo.Ancestor(
                 backup.cluster().logId(), backup.cluster().getObjectPrefix(), markers.readActivityToken(backup));
+    }
+
+    private List<CatalogBackup> listStartedBackups() {
+        return backupsByLogId.values().stream()
+                .filter(backup -> backup.cluster().ancestors().isEmpty()
+                        || markers.hasHeartbeat(backup.cluster().logId()))
+                .toList();
     }
 
     /** Returns false if a running log has replaced one of {@code names}. */

@@ -51,6 +51,7 @@ public final class ClusterRestore {
     private final RestoredLog log;
     private final List<SavedCut> incompleteCuts = new ArrayList<>();
     private final List<String> lostObjects;
+    private final List<String> laterLogIds;
 
     /**
      * Reads the backup and the disks, and changes nothing.
@@ -84,6 +85,7 @@ public final class ClusterRestore {
                     stored.cluster().shardCount(), MetadataSettings.SHARD_COUNT.key());
         }
         source = backups.readAncestor(stored);
+        laterLogIds = backups.listStartedDescendants(source.logId());
         disks = LogDisks.scanDisks(rpc, nodes, stored);
         backup = stored.withCommits(disks.listCommits());
         maxUsedVersion = Math.max(backup.getVersion(), backups.getMaxVersion());
@@ -175,6 +177,10 @@ public final class ClusterRestore {
                 .toList();
         if (!shards.isEmpty()) {
             losses.add("Idempotency keys of shards " + shards + " are lost, so a retry may be applied again.");
+        }
+        if (!laterLogIds.isEmpty()) {
+            losses.add("The logs " + laterLogIds
+                    + " have run since they were restored from this log, and their writes are not restored.");
         }
         if (!lostObjects.isEmpty()) {
             losses.add(

@@ -57,7 +57,6 @@ final class TableTask implements AutoCloseable {
     private final TieringContext context;
     private final SharedRound sharedRound;
     private final long tableId;
-    private final String tableName;
     private final Map<TableOption, String> options;
     private final TaskLease lease;
     private final ObjectLocations locations;
@@ -70,7 +69,7 @@ final class TableTask implements AutoCloseable {
     private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
     private final Counter tieredRows;
     private final Counter compactedFiles;
-    private final Gauge lag;
+    private @Nullable Gauge lag;
 
     private int remainingSharedRoundCount;
     private boolean isIdle = true;
@@ -101,7 +100,6 @@ final class TableTask implements AutoCloseable {
         this.context = context;
         this.lease = lease;
         tableId = table.id();
-        tableName = table.name();
         options = table.options();
         locations = new ObjectLocations(context.getTableLocation(tableId), lease.getId());
         committer = new ArchiveCommitter(context.archive(), context.metadata().getCatalogStore(), lease, locations);
@@ -114,11 +112,25 @@ final class TableTask implements AutoCloseable {
 
         tieredRows = context.meterRegistry().counter("sonmar.tiering.rows");
         compactedFiles = context.meterRegistry().counter("sonmar.compaction.files");
-        lag = Gauge.builder("sonmar.tiering.lag", this::getLagSeconds)
-                .description("Age of the newest cut that the archive covers")
-                .baseUnit("seconds")
-                .tag("table", tableName)
-                .register(context.meterRegistry());
+    }
+
+    /** Registers the lag under {@code tableName}, unless it is registered. */
+    synchronized void registerLag(String tableName) {
+        if (lag == null && !executor.isShutdown()) {
+            lag = Gauge.builder("sonmar.tiering.lag", this::getLagSeconds)
+                    .description("Age of the newest cut that the archive covers")
+                    .baseUnit("seconds")
+                    .tag("table", tableName)
+                    .register(context.meterRegistry());
+        }
+    }
+
+    /** Removes the lag unless it is registered under {@code tableName}. */
+    synchronized void removeOtherLag(@Nullable String tableName) {
+        if (lag != null && !Objects.equals(lag.getId().getTag("table"), tableName)) {
+            context.meterRegistry().remove(lag);
+            lag = null;
+        }
     }
 
     void startJobs() {
@@ -142,10 +154,9 @@ final class TableTask implements AutoCloseable {
                 "Expiry of table " + tableId, TieringNode.getExpiryInterval(context.settings()), this::collectObjects));
     }
 
-    /** Returns whether the task was started with the options of {@code table}, and with its name, which labels the lag. */
+    /** Returns whether the task was started with the options of {@code table}. */
     boolean hasOptionsOf(TableEntry table) {
-        return options.equals(table.definition().options())
-                && tableName.equals(table.definition().name());
+        return options.equals(table.definition().options());
     }
 
     boolean isRunning() {
@@ -165,7 +176,7 @@ final class TableTask implements AutoCloseable {
     public void close() {
         executor.shutdownNow();
         lease.close();
-        context.meterRegistry().remove(lag);
+        removeOtherLag(null);
     }
 
     private boolean runProcedure(MaintenanceRequest request) {

@@ -219,6 +219,9 @@ public final class TieringNode implements RoleService {
                     || !isAssignedHere(tableId)) {
                 tasks.remove(tableId);
                 task.close();
+            } else {
+                // Two tables may have exchanged their names, so all old ones go before any new one is registered.
+                task.removeOtherLag(catalog.getTable(tableId).definition().name());
             }
         });
         for (TableEntry entry : catalog.getTables()) {
@@ -232,6 +235,9 @@ public final class TieringNode implements RoleService {
                             tasks.put(table.id(), task);
                             task.startJobs();
                         });
+            }
+            if (tasks.get(table.id()) instanceof TableTask task) {
+                task.registerLag(table.name());
             }
         }
     }

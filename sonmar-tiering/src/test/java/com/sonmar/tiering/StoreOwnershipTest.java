@@ -18,6 +18,8 @@ import com.sonmar.log.LogClient;
 import com.sonmar.log.ReadRequest;
 import com.sonmar.logoffload.OffloadStore;
 import com.sonmar.logoffload.SegmentRange;
+import com.sonmar.metadata.CatalogBackup;
+import com.sonmar.metadata.ClusterInfo;
 import com.sonmar.metadata.MetadataClient;
 import com.sonmar.metadata.Role;
 import com.sonmar.node.Node;
@@ -139,6 +141,20 @@ class StoreOwnershipTest {
                 .writeSuccessor(metadata.getClusterInfo().logId(), "restored");
 
         assertThatThrownBy(maintenance::backUpCluster).hasMessageContaining("restored log restored has reclaimed");
+    }
+
+    @Test
+    void restoreDoesNotTakeARehearsalForTheSuccessorOfAStoppedCluster() {
+        CatalogBackup source = metadata.getCatalogStore().createBackup(metadata.getClusterInfo());
+        new BackupStore(store).writeBackup(source);
+        String clusterId = source.cluster().clusterId();
+        ClusterInfo rehearsal = new ClusterInfo(
+                clusterId, 1, "rehearsal", List.of(0L), List.of(new BackupSelector(store, null).readAncestor(source)));
+        new BackupStore(store).writeBackup(new CatalogBackup(rehearsal, source.versions()));
+        new LogMarkers(store, clusterId).writeHeartbeat("rehearsal");
+
+        assertThatThrownBy(() -> new BackupSelector(store, null).selectWithoutDisks())
+                .hasMessageContaining("--log-id");
     }
 
     @Test

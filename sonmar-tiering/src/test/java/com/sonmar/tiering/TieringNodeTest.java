@@ -277,6 +277,10 @@ class TieringNodeTest {
                 .map(gauge -> gauge.getId().getTag("table"))
                 .toList();
         await().atMost(TIMEOUT).until(listTableTags, List.of(table.name())::equals);
+        fixture.tierTable(table);
+        appendEvents(table, 0, 100);
+        fixture.tierTable(table);
+        List<String> objects = fixture.listObjects(table);
 
         fixture.metadata
                 .getCatalogStore()
@@ -284,6 +288,20 @@ class TieringNodeTest {
                         catalog.getTable(table.id()).withDefinition(table.withIdentity(table.id(), "renamed")))));
 
         await().atMost(TIMEOUT).until(listTableTags, List.of("renamed")::equals);
+        // An object's key names its task's lease, so the task has not restarted, which would postpone its next round.
+        appendEvents(table, 100, 100);
+        fixture.tierTable(table);
+        assertThat(fixture.listObjects(table).stream()
+                        .map(TieringNodeTest::getParentKey)
+                        .distinct())
+                .containsExactlyInAnyOrderElementsOf(objects.stream()
+                        .map(TieringNodeTest::getParentKey)
+                        .distinct()
+                        .toList());
+    }
+
+    private static String getParentKey(String location) {
+        return location.substring(0, location.lastIndexOf('/'));
     }
 
     @Test

@@ -42,7 +42,9 @@ class KafkaRestoreTest extends KafkaFixture {
         } finally {
             isStopped.set(true);
         }
-        assertThat(steps.runRestore()).contains("No acknowledged write is lost").doesNotContain("Kafka");
+        String report = steps.runRestore();
+        assertThat(report).contains("No acknowledged write is lost").doesNotContain("Kafka");
+        String logId = report.replaceFirst("(?s).*The new log (\\S+) .*", "$1");
         steps.startRemainingNodes();
         assertLoadedOnce("busy", producer.join());
         assertLoadedOnce("idle", sendBatch("idle", 0));
@@ -52,7 +54,7 @@ class KafkaRestoreTest extends KafkaFixture {
         assertLoadedOnce("idle", sendBatch("idle", BATCH_SIZE));
         cluster.execute("COMMENT ON TABLE idle IS 'changed'", "CALL sonmar.expire('busy')");
         steps.replaceMetadata();
-        assertThat(steps.runRestore("--allow-data-loss"))
+        assertThat(steps.runRestore("--allow-data-loss", "--log-id=" + logId))
                 .contains("The offsets of Kafka source idle are lost")
                 .doesNotContain("busy");
         steps.startRemainingNodes();

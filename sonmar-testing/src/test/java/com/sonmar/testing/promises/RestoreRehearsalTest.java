@@ -52,6 +52,10 @@ class RestoreRehearsalTest {
             RestoreSteps steps = new RestoreSteps(live);
             steps.replaceMetadata();
             assertThat(steps.runRestore("--allow-data-loss")).contains("choose one with --log-id");
+            steps.replaceMetadata("log-1", "log-2", "log-3");
+            assertThat(steps.runRestore())
+                    .contains("have run since they were restored from this log", "pass --allow-data-loss");
+            steps.replaceMetadata();
             deleteObjects(live, rehearsalPrefixes);
             assertThat(steps.runRestore()).contains("No log node is running", "pass --allow-data-loss");
             String mistakenReport = steps.runRestore("--allow-data-loss");
