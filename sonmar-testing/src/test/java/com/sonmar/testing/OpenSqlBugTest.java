@@ -1,0 +1,88 @@
+package com.sonmar.testing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import com.sonmar.metadata.Role;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The README's known issues that plain SQL shows. Only the last assertion of a test may fail. */
+class OpenSqlBugTest {
+    private static TestCluster cluster;
+
+    @BeforeAll
+    static void startCluster() {
+        cluster = TestCluster.start(options -> options.setNodeCount(Role.METADATA, 1));
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        cluster.close();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the TRUNCATE commits alone, and the load is deduplicated",
+            withExceptions = AssertionError.class)
+    void retriedReloadWithoutBeginKeepsItsRows() throws SQLException {
+        cluster.execute("CREATE TABLE prices (id int)");
+        for (int attempt = 0; attempt < 2; attempt++) {
+            cluster.execute("TRUNCATE prices; SET sonmar.idempotency_key = 'reload'; INSERT INTO prices VALUES (1)");
+        }
+        assertThat(cluster.queryRows("TABLE prices")).hasSize(1);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "only DROP TABLE and TRUNCATE conflict with a later write",
+            withExceptions = AssertionError.class)
+    void droppingACopiedColumnLosesNoConcurrentValue() throws SQLException {
+        cluster.execute(
+                "CREATE TABLE items (id int PRIMARY KEY, price int, new_price bigint)",
+                "INSERT INTO items VALUES (1, 10)");
+        try (SqlClient client = new SqlClient(cluster.openConnection())) {
+            client.execute("BEGIN; UPDATE items SET new_price = price");
+            client.execute("ALTER TABLE items DROP price");
+            cluster.execute("INSERT INTO items VALUES (2, 20)");
+            if (catchThrowableOfType(SQLException.class, () -> client.execute("COMMIT")) == null) {
+                assertThat(client.queryValue("SELECT new_price FROM items WHERE id = 2"))
+                        .isEqualTo("20");
+            }
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a write that reads an earlier one's table commits that first",
+            withExceptions = AssertionError.class)
+    void failedMessageKeepsNoWriteThatItsLastOneRead() throws SQLException {
+        cluster.execute(
+                "CREATE TABLE stock (id int PRIMARY KEY, n int)",
+                "CREATE TABLE shares (n int)",
+                "INSERT INTO stock VALUES (1, 1)");
+        catchThrowableOfType(
+                SQLException.class,
+                () -> cluster.execute("UPDATE stock SET n = 0; INSERT INTO shares SELECT 1 / n FROM stock"));
+        assertThat(cluster.queryRows("SELECT n FROM stock")).containsExactly(List.of("1"));
+    }
+
+    @Test
+    @ExpectedToFail(value = "the result has too few digits", withExceptions = SQLException.class)
+    void hourOfAFarDateIsComputed() throws SQLException {
+        cluster.execute("CREATE TABLE events (t timestamptz)", "INSERT INTO events VALUES ('56971-01-01 00:00+00')");
+        assertThat(cluster.queryRows("SELECT floor(extract(epoch FROM t) / 3600) * 3600 FROM events"))
+                .hasSize(1);
+    }
+
+    @Test
+    @ExpectedToFail(value = "the exact sums have no NaN", withExceptions = SQLException.class)
+    void correlationWithNanIsNan() throws SQLException {
+        assertThat(cluster.queryRows("SELECT corr(x, y) FROM (VALUES (1::float8, 1::float8), ('NaN', 2)) t (x, y)"))
+                .containsExactly(List.of("NaN"));
+    }
+}
