@@ -85,12 +85,17 @@ record RowChange(
 
     /**
      * A database that was replaced starts at lower positions, and a transaction can commit after a snapshot that has a higher position
-     * than its changes.
+     * than its changes. Without the sequence of both, positions do not order transactions that commit in the same millisecond.
      */
     private boolean isPositionDoubtful(RowChange other, int positionOrder) {
         return kind == Kind.SNAPSHOT_READ
                 || other.kind == Kind.SNAPSHOT_READ
-                || compareTimes(commitMillis, other.commitMillis) == -positionOrder;
+                || compareTimes(commitMillis, other.commitMillis) == -positionOrder
+                || (commitMillis >= 0 && commitMillis == other.commitMillis && hasSequence() != other.hasSequence());
+    }
+
+    private boolean hasSequence() {
+        return position != null && position.hasSequence();
     }
 
     private static int compareTimes(long left, long right) {

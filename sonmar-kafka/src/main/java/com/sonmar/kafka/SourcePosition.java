@@ -62,6 +62,11 @@ record SourcePosition(Map<String, String> valuesByField) {
         return comparePosition(other) < 0 && compareFields(other, FIELDS.subList(1, FIELDS.size())) < 0;
     }
 
+    /** The first transaction that a connector streams has no sequence. */
+    boolean hasSequence() {
+        return valuesByField.containsKey(SEQUENCE_FIELD);
+    }
+
     private int compareFields(SourcePosition other, List<String> fields) {
         for (String field : fields) {
             String left = valuesByField.get(field);

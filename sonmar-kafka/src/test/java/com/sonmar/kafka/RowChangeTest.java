@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.util.Optional;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -29,6 +30,15 @@ class RowChangeTest {
 
         assertThat(first.compareEvent(second)).isEqualTo(expectedOrder);
         assertThat(second.compareEvent(first)).isEqualTo(-expectedOrder);
+    }
+
+    /** PostgreSQL logs an insert before it waits for the transaction that deletes its key. */
+    @Test
+    void insertThatWaitedForTheConnectorsFirstTransactionIsNotOlder() throws IOException {
+        RowChange delete = createChange("d", "{\"lsn\": 10, \"sequence\": \"[null,\\\"10\\\"]\", \"ts_ms\": 5}", 1);
+        RowChange insert = createChange("c", "{\"lsn\": 9, \"sequence\": \"[\\\"11\\\",\\\"9\\\"]\", \"ts_ms\": 5}", 2);
+
+        assertThat(insert.isOlderThanPrevious(delete)).isFalse();
     }
 
     private static RowChange createChange(String operation, String source, int emitNanos) throws IOException {
