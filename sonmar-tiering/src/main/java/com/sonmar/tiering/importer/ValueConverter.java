@@ -15,6 +15,7 @@ import com.sonmar.functions.format.Utf8;
 import com.sonmar.functions.time.Dates;
 import com.sonmar.tiering.importer.SourceType.Kind;
 import java.math.BigDecimal;
+import java.math.MathContext;
 import java.time.Instant;
 import java.util.Optional;
 import java.util.UUID;
@@ -73,7 +74,7 @@ interface ValueConverter {
         return type.kind() != TypeKind.VARCHAR || Utf8.fitLength(type, data, start, end) == end;
     }
 
-    /** Returns whether {@code value} is {@code number}, or else has it as its shortest decimal while it is not written as an integer. */
+    /** Returns whether {@code value} is {@code number}, or else prints as it while that is not written as an integer. */
     static boolean isSameNumber(BigDecimal number, double value, boolean isReal) {
         if (!Double.isFinite(value)) {
             return false;
@@ -82,9 +83,10 @@ interface ValueConverter {
             return true;
         }
         boolean isInteger = number.scale() >= 0 && number.stripTrailingZeros().scale() <= 0;
+        BigDecimal shortest = new BigDecimal(isReal ? Float.toString((float) value) : Double.toString(value));
         return !isInteger
-                && new BigDecimal(isReal ? Float.toString((float) value) : Double.toString(value)).compareTo(number)
-                        == 0;
+                && (shortest.compareTo(number) == 0
+                        || new BigDecimal(value, new MathContext(number.precision())).compareTo(number) == 0);
     }
 
     private static @Nullable ValueConverter createNumericConverter(SourceType source, DataType target) {

@@ -88,6 +88,7 @@ class ImportIntegrityTest {
                 Arguments.of(DataType.DATE, "2024-01-01 10%3A00%3A00", "2024-01-01 00%3A00%3A00"),
                 Arguments.of(DataType.REAL, "16777217", "0.1"),
                 Arguments.of(DataType.DOUBLE, "9007199254740993", "1e+30"),
+                Arguments.of(DataType.DOUBLE, "0.100000000000000001", "0.10000000000000001"),
                 Arguments.of(DataType.ofVarchar(3), "abc%20", "ab%20"));
     }
 
