@@ -5,4 +5,4 @@
 - **Cause:** The cursor closed itself only if its own stream threw. A cancellation is thrown by the code that sends the rows.
 - **Fix:** A cursor records that a `FETCH` has not reached its end, and any error of the session closes such cursors. The next `FETCH` gets `34000`.
 - **Cost:** None.
-- **Test:** `CompleteResultTest.interruptedFetchClosesItsCursor`.
+- **Test:** `CompleteResultTest.cursorSkipsNoRowOfACanceledFetch`.

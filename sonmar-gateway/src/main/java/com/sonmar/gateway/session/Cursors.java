@@ -4,6 +4,7 @@ import com.google.common.collect.Maps;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BatchStream;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.execution.memory.Cancellation;
 import com.sonmar.pgwire.ResultColumn;
 import com.sonmar.pgwire.StatementResult;
 import java.util.LinkedHashMap;
@@ -28,8 +29,13 @@ final class Cursors {
         private boolean isCommitted;
         private boolean isExhausted;
 
-        /** Whether the last FETCH or MOVE has taken rows and not reached its end. */
+        /** Whether the last FETCH or MOVE has taken rows since the last Sync, and not reached its end. */
         private boolean isFetching;
+
+        /** The rows that the last FETCH or MOVE has yet to take. */
+        private long remainingCount;
+
+        private long fetchCount;
 
         /** The rest of the last batch that was read. */
         private @Nullable Batch remainder;
@@ -38,6 +44,15 @@ final class Cursors {
             this.sequence = sequence;
             this.rows = rows;
             this.withHold = withHold;
+        }
+
+        @Nullable
+        Batch readFetchedRows() {
+            isFetching = true;
+            Batch batch = remainingCount == 0 ? null : readRows(remainingCount);
+            remainingCount -= batch == null ? remainingCount : batch.rowCount();
+            isFetching = batch != null;
+            return batch;
         }
 
         @Nullable
@@ -87,16 +102,20 @@ final class Cursors {
     /** Returns the next {@code rowCount} rows as a stream. */
     StatementResult.Rows fetchRows(String name, long rowCount) {
         Cursor cursor = getCursor(name);
+        // As in PostgreSQL, an earlier FETCH moves over all its rows, even if its client has not read them.
+        while (cursor.readFetchedRows() != null) {
+            Cancellation.checkInterrupted();
+        }
+        cursor.remainingCount = rowCount;
+        long fetchNumber = ++cursor.fetchCount;
         BatchStream batches = new BatchStream() {
-            private long remainingCount = rowCount;
-
             @Override
             public @Nullable Batch readNext() {
-                cursor.isFetching = true;
-                Batch batch = remainingCount == 0 ? null : cursor.readRows(remainingCount);
-                remainingCount -= batch == null ? remainingCount : batch.rowCount();
-                cursor.isFetching = batch != null;
-                return batch;
+                if (cursor.fetchCount != fetchNumber) {
+                    throw SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.toException(
+                            "a later FETCH has moved cursor \"%s\" past the remaining rows of this one", name);
+                }
+                return cursor.readFetchedRows();
             }
 
             @Override
@@ -122,6 +141,11 @@ final class Cursors {
     /** Call it after an error: a client discards the rows of a failed FETCH, so that its next one would skip them. */
     void closeInterrupted() {
         closeCursors(cursor -> cursor.isFetching);
+    }
+
+    /** Call it at a Sync: a FETCH that has not reached its end by then is suspended at its client's row limit. */
+    void markSuspended() {
+        cursorsByName.values().forEach(cursor -> cursor.isFetching = false);
     }
 
     void closeAll() {

@@ -134,6 +134,7 @@ public final class GatewaySession implements Session {
 
     @Override
     public void endImplicitTransaction() {
+        transaction.getCursors().markSuspended();
         statementMemory.releaseMemory();
         logEntry = null;
         loadTicket.endQuery();

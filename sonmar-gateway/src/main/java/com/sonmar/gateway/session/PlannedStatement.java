@@ -113,11 +113,29 @@ final class PlannedStatement implements SessionStatement {
         return session.executeLogged(sql, () -> isRead() ? executeRead(_ -> parameters) : executeWrite(parameters));
     }
 
-    /** Executes the statement with the only row of {@code argumentQuery} as its parameters. A read evaluates that at its own cut. */
+    /**
+     * Executes the statement with the only row of {@code argumentQuery} as its parameters. A read evaluates that at its own cut,
+     * unless a hint selects the cut or both would draw the same {@code random()}. A write never evaluates it at {@code sonmar.cut}.
+     */
     StatementResult executeWithArguments(PlannedStatement argumentQuery) {
-        return isRead()
+        if (!isRead()) {
+            List<Value> parameters;
+            try (Lease lease = session.acquireReadCut(
+                    null, () -> new Lease(session.getCuts().takeFreshCut(), true))) {
+                parameters = toParameters(argumentQuery.startAtCut(lease.pinnedCut()));
+            }
+            return execute(parameters);
+        }
+        return statement.cutHint() == null && !argumentQuery.isVolatile()
                 ? session.executeLogged(sql, () -> executeRead(cut -> toParameters(argumentQuery.startAtCut(cut))))
                 : execute(toParameters(((StatementResult.Rows) argumentQuery.execute(List.of())).batches()));
+    }
+
+    private boolean isVolatile() {
+        try (Lease lease = acquireCut(() -> new Lease(session.getCuts().getSharedQueryCut(), false))) {
+            return Plans.containsNode(
+                    ((BoundStatement.Query) planStatement(lease.pinnedCut())).plan(), Plans::isVolatile);
+        }
     }
 
     private BatchStream startAtCut(PinnedCut cut) {

@@ -7,7 +7,6 @@ import com.sonmar.testing.SqlClient;
 import com.sonmar.testing.TestCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
@@ -33,22 +32,30 @@ class CompleteResultTest {
     }
 
     @Test
-    void interruptedFetchClosesItsCursor() throws SQLException {
+    void cursorSkipsNoRowOfACanceledFetch() throws SQLException {
         try (SqlClient client = new SqlClient(cluster.openConnection())) {
             client.execute(
-                    "DECLARE numbers CURSOR WITH HOLD FOR SELECT n, n::float8 / 7 FROM generate_series(1, 100000) n");
-            client.assertFails("22012", "SELECT 1 / 0");
+                    "DECLARE numbers CURSOR WITH HOLD FOR SELECT n, n::float8 / 7 FROM generate_series(1, 5000000) n");
             assertThat(client.queryValue("FETCH 1 FROM numbers")).isEqualTo("1");
-            try (Statement statement = client.connection().createStatement()) {
-                client.connection().setAutoCommit(false);
-                statement.setFetchSize(10);
-                ResultSet rows = statement.executeQuery("FETCH ALL FROM numbers");
-                assertThat(rows.next()).isTrue();
-                // The error ends the FETCH while it holds rows that it has not sent, as a cancellation does.
-                client.assertFails("22012", "SELECT 1 / 0");
-                client.connection().setAutoCommit(true);
+            client.assertFails("57014", "SET statement_timeout = 100; FETCH ALL FROM numbers");
+            // The cancellation may also precede the first row.
+            try {
+                assertThat(client.queryValue("FETCH 1 FROM numbers")).isEqualTo("2");
+            } catch (SQLException e) {
+                assertThat(e.getSQLState()).isEqualTo("34000");
             }
-            client.assertFails("34000", "FETCH 1 FROM numbers");
+        }
+    }
+
+    @Test
+    void fetchWhoseClientReadsOnlySomeRowsMovesItsCursorByAllOfThem() throws SQLException {
+        try (SqlClient client = new SqlClient(cluster.openConnection());
+                Statement statement = client.connection().createStatement()) {
+            client.execute("DECLARE numbers CURSOR WITH HOLD FOR SELECT generate_series(1, 100000)");
+            statement.setMaxRows(1);
+            statement.executeQuery("FETCH 50000 FROM numbers").close();
+            client.assertFails("22012", "SELECT 1 / 0");
+            assertThat(client.queryValue("FETCH 1 FROM numbers")).isEqualTo("50001");
         }
     }
 

@@ -63,6 +63,24 @@ class StoredDefinitionTest {
     }
 
     @Test
+    void executeEvaluatesItsArgumentsOutsideAHintAndForAWriteAtAFreshCut() throws SQLException {
+        cluster.execute("CREATE TABLE audit (t timestamptz)", "CALL sonmar.save_cut('earlier', sonmar.current_cut())");
+        try (SqlClient client = new SqlClient(cluster.openConnection())) {
+            client.execute("PREPARE hinted (text) AS SELECT /*+ cut('earlier') */ $1 = sonmar.current_cut()");
+            assertThat(client.queryValue("EXECUTE hinted (sonmar.current_cut())"))
+                    .isEqualTo("f");
+            client.execute("PREPARE draw (float8) AS SELECT $1 = random()");
+            assertThat(client.queryValue("EXECUTE draw (random())")).isEqualTo("f");
+
+            client.execute("PREPARE log_time (timestamptz) AS INSERT INTO audit VALUES ($1)");
+            client.execute("SET sonmar.cut = 'earlier'");
+            client.execute("EXECUTE log_time (now())");
+        }
+        assertThat(cluster.queryRows("SELECT t > taken_at FROM audit, sonmar.saved_cuts"))
+                .containsExactly(List.of("t"));
+    }
+
+    @Test
     void wholeRowInAViewFollowsAlterTable() throws SQLException {
         cluster.execute(
                 "CREATE TABLE orders (id int PRIMARY KEY, amount int)",
