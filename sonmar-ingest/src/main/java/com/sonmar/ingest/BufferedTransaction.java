@@ -33,6 +33,7 @@ final class BufferedTransaction implements WriteTransaction {
     /** By write index, the cuts at which a later evaluation reads tables. */
     private final NavigableMap<Integer, CutEvaluator> retainedCuts = new TreeMap<>();
 
+    private final RetryCheck retryCheck = new RetryCheck();
     private final RowListEvaluator rowLists = new RowListEvaluator();
     private boolean usable = true;
     private boolean isCommitted;
@@ -69,6 +70,10 @@ final class BufferedTransaction implements WriteTransaction {
         int writeIndex = writes.size();
         try {
             long rowCount = addCommand(command, options, cut);
+            boolean isRetry = writes.getLast() instanceof RegisteredWrite registered && registered.isRetry();
+            if (isRetry || (rowCount > 0 && command.readsTargetRows())) {
+                retryCheck.recordWrite(writeIndex, command, isRetry, transactionCut != null);
+            }
             lastStatementCut = cut;
             usable = true;
             return rowCount;
@@ -109,6 +114,7 @@ final class BufferedTransaction implements WriteTransaction {
     @Override
     public void rollBackTo(int savepoint) {
         writes.subList(savepoint, writes.size()).clear();
+        retryCheck.rollBackTo(savepoint);
         rowsByTableId.values().forEach(rows -> rows.rollBackTo(savepoint));
         rowsByTableId.values().removeIf(rows -> !rows.hasWrites());
         retainedCuts.tailMap(savepoint).values().forEach(CutEvaluator::close);
@@ -175,6 +181,7 @@ final class BufferedTransaction implements WriteTransaction {
     }
 
     private void startCommit(BufferedWrite.CountChange countChange, boolean isPartial) {
+        retryCheck.checkWrites();
         rowsByTableId.values().forEach(BufferedRows::markIdempotentWritesDiverged);
         waitForWindow();
         writes.forEach(BufferedWrite::registerKey);

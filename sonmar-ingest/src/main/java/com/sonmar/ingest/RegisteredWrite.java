@@ -112,6 +112,10 @@ final class RegisteredWrite implements BufferedWrite {
         return registration == null ? null : registration.attempt().cut();
     }
 
+    boolean isRetry() {
+        return registration != null;
+    }
+
     long getReportedRowCount() {
         return reportedRowCount;
     }

@@ -10,7 +10,7 @@ import java.time.Duration;
 import java.util.List;
 
 /** Delays a write while its table has a {@link WriteLock}. Removing another's lock fails that commit, so no clock decides safety. */
-record WriteLockWaiter(CatalogStore store, CutResolver cuts) {
+public record WriteLockWaiter(CatalogStore store, CutResolver cuts) {
     /** After this time the lock's gateway is taken to have failed. */
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
@@ -18,9 +18,12 @@ record WriteLockWaiter(CatalogStore store, CutResolver cuts) {
 
     /** Returns once the locks that the table has in {@code catalog} are gone. */
     void waitForRemoval(Catalog catalog, long tableId) {
-        List<WriteLock> locks = catalog.getWriteLocks().stream()
+        waitForRemoval(catalog.getWriteLocks().stream()
                 .filter(lock -> lock.tableId() == tableId)
-                .toList();
+                .toList());
+    }
+
+    public void waitForRemoval(List<WriteLock> locks) {
         long startNanos = System.nanoTime();
         while (locks.stream().anyMatch(cuts.getCatalog().getWriteLocks()::contains)) {
             if (System.nanoTime() - startNanos < TIMEOUT.toNanos()) {

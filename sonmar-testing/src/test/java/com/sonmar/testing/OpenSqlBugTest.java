@@ -107,6 +107,24 @@ class OpenSqlBugTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "a retry repeats only the keys that its own DELETE finds",
+            withExceptions = AssertionError.class)
+    void secondRetryOfAReloadKeepsItsRows() throws SQLException {
+        String reload =
+                "BEGIN; DELETE FROM rates; SET sonmar.idempotency_key = 'rates'; INSERT INTO rates SELECT generate_series(1, 40000)";
+        cluster.execute("CREATE TABLE rates (id int PRIMARY KEY)", reload, "COMMIT");
+        try (SqlClient client = new SqlClient(cluster.openConnection())) {
+            client.execute(reload);
+            cluster.execute("DELETE FROM rates WHERE id = 1");
+            catchThrowableOfType(SQLException.class, () -> client.execute("COMMIT"));
+            client.execute(reload + "; COMMIT");
+            assertThat(Integer.parseInt(client.queryValue("SELECT count(*) FROM rates")))
+                    .isGreaterThanOrEqualTo(39_999);
+        }
+    }
+
+    @Test
     @ExpectedToFail(value = "the result has too few digits", withExceptions = SQLException.class)
     void hourOfAFarDateIsComputed() throws SQLException {
         cluster.execute("CREATE TABLE events (t timestamptz)", "INSERT INTO events VALUES ('56971-01-01 00:00+00')");

@@ -8,6 +8,7 @@ import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.CatalogObject.WriteLock;
 import com.sonmar.coordinator.CutResolver;
 import com.sonmar.coordinator.PinnedCut;
+import com.sonmar.ingest.WriteLockWaiter;
 import com.sonmar.log.LogClient;
 import com.sonmar.log.ReadRequest;
 import com.sonmar.log.ReadResult;
@@ -81,6 +82,12 @@ public record CopiedTableGuard(CatalogStore store, CutResolver cuts, LogClient l
                 .forEach(held.locks::add);
         try {
             cuts.publish(locked.getContentVersion());
+            // The holder of an earlier lock may be about to store its own copy and empty the table.
+            new WriteLockWaiter(store, cuts)
+                    .waitForRemoval(locked.getWriteLocks().stream()
+                            .filter(lock -> readCutsByTableId.containsKey(lock.tableId()) && !held.locks.contains(lock))
+                            .toList());
+            cuts.publish(store.getCached().getContentVersion());
             checkTables(readCutsByTableId, checkedPositions, held);
             return held;
         } catch (RuntimeException e) {
@@ -96,11 +103,15 @@ public record CopiedTableGuard(CatalogStore store, CutResolver cuts, LogClient l
             readCutsByTableId.forEach((tableId, readCut) -> {
                 TableEntry table = fresh.getCatalog().getTable(tableId);
                 try {
-                    long contentId = readContentId(store.getVersion(readCut.catalogVersion())
+                    TableEntry readTable = store.getVersion(readCut.catalogVersion())
                             .findTable(tableId)
-                            .orElseGet(() -> new TableEntry(table.definition(), List.of(), null, false)));
+                            .orElseGet(() -> new TableEntry(table.definition(), List.of(), null, false));
+                    long contentId = readContentId(readTable);
                     List<Long> startPositions = checkedPositions.isEmpty() ? readCut.positions() : checkedPositions;
-                    if (contentId != readContentId(table) || hasRows(tableId, startPositions, endPositions)) {
+                    if (readTable.definition().truncateVersion()
+                                    != table.definition().truncateVersion()
+                            || contentId != readContentId(table)
+                            || hasRows(tableId, startPositions, endPositions)) {
                         throw createConflictError(table);
                     }
                     held.contentIdsByTableId.put(tableId, contentId);

@@ -11,7 +11,11 @@ import java.net.Socket;
 import java.net.URI;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -47,6 +51,52 @@ class IdempotencyKeyTest {
     @AfterEach
     void closeConnection() throws SQLException {
         client.close();
+    }
+
+    @Test
+    void retriedSynchronizationKeepsItsLoadedRows() throws SQLException {
+        client.execute(
+                "CREATE TABLE products (id int PRIMARY KEY, is_stale boolean); INSERT INTO products VALUES (1, false), (9, false)");
+        String transaction = "BEGIN; UPDATE products SET is_stale = true; " + SET_KEY
+                + "INSERT INTO products VALUES (1, false), (2, false); DELETE FROM products WHERE is_stale; COMMIT";
+        client.execute(transaction);
+        client.assertFails("40003", transaction);
+        assertThat(client.queryRows("SELECT id FROM products WHERE NOT is_stale"))
+                .hasSize(2);
+    }
+
+    /** A crash between the registrations of two keys leaves the DELETE as new as one without a key is. */
+    @Test
+    void retriedMoveDeletesNoRowThatItsCopyLacks() throws SQLException {
+        client.execute(
+                "CREATE TABLE outbox (id int PRIMARY KEY); CREATE TABLE sent (id int); INSERT INTO outbox VALUES (1)");
+        String move = "BEGIN ISOLATION LEVEL REPEATABLE READ; " + SET_KEY
+                + "INSERT INTO sent SELECT * FROM outbox; DELETE FROM outbox; COMMIT";
+        client.execute(move);
+        client.execute(move);
+        client.execute("INSERT INTO outbox VALUES (2)");
+        client.assertFails("40003", move);
+        client.execute("ROLLBACK");
+        assertThat(client.queryRows("TABLE outbox UNION ALL TABLE sent")).hasSize(2);
+    }
+
+    @Test
+    void overlappingCopiesBeforeATruncateStoreEachRowOnce() throws Exception {
+        client.execute("CREATE TABLE staged (id int); CREATE TABLE drained (id int)");
+        try (SqlClient other = new SqlClient(cluster.openConnection());
+                ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            for (int round = 1; round <= 5; round++) {
+                client.execute("INSERT INTO staged VALUES (" + round + ")");
+                List<Callable<Integer>> commits = new ArrayList<>();
+                for (SqlClient session : List.of(client, other)) {
+                    session.execute("BEGIN; INSERT INTO drained SELECT * FROM staged; TRUNCATE staged");
+                    commits.add(() -> session.execute("COMMIT"));
+                }
+                executor.invokeAll(commits);
+                assertThat(client.queryRows("TABLE drained UNION ALL TABLE staged"))
+                        .hasSize(round);
+            }
+        }
     }
 
     @Test
