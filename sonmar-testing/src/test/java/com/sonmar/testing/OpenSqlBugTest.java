@@ -125,6 +125,17 @@ class OpenSqlBugTest {
     }
 
     @Test
+    @ExpectedToFail(value = "the arguments count as a query of the transaction", withExceptions = SQLException.class)
+    void preparedDeleteRunsInRepeatableRead() throws SQLException {
+        cluster.execute(
+                "CREATE TABLE tasks (id int PRIMARY KEY)",
+                "INSERT INTO tasks VALUES (1)",
+                "PREPARE finish (int) AS DELETE FROM tasks WHERE id = $1",
+                "BEGIN ISOLATION LEVEL REPEATABLE READ; EXECUTE finish (1); COMMIT");
+        assertThat(cluster.queryRows("TABLE tasks")).isEmpty();
+    }
+
+    @Test
     @ExpectedToFail(value = "the result has too few digits", withExceptions = SQLException.class)
     void hourOfAFarDateIsComputed() throws SQLException {
         cluster.execute("CREATE TABLE events (t timestamptz)", "INSERT INTO events VALUES ('56971-01-01 00:00+00')");
