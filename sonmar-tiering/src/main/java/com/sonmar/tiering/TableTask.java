@@ -121,6 +121,7 @@ final class TableTask implements AutoCloseable {
                     .description("Age of the newest cut that the archive covers")
                     .baseUnit("seconds")
                     .tag("table", tableName)
+                    .tag("table_id", Long.toString(tableId))
                     .register(context.meterRegistry());
         }
     }

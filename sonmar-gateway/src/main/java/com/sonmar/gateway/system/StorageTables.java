@@ -124,12 +124,15 @@ public record StorageTables(MetadataClient metadata, RpcClient rpc, Archive arch
                                 table,
                                 archive.loadSnapshot(table).findTotals(),
                                 coordinator.countTailChanges(table, context.getCut()),
-                                Optional.ofNullable(
-                                        lagsByTable.get(table.definition().name())))))
+                                Optional.ofNullable(lagsByTable.get(
+                                        Long.toString(table.definition().id()))))))
                 .toList();
     }
 
-    /** A table has no lag while no tiering node that answers holds its task. */
+    /**
+     * Returns the lags by table ID, since a dropped table's task may still report under a name that is in use again. A
+     * table has no lag while no tiering node that answers holds its task.
+     */
     private Map<String, Lag> readLags() {
         Map<String, Lag> lagsByTable = new ConcurrentHashMap<>();
         List<CompletableFuture<Void>> replies = metadata.getMembership().getMembers(Role.TIERING).stream()
@@ -140,8 +143,9 @@ public record StorageTables(MetadataClient metadata, RpcClient rpc, Archive arch
                                 ClusterTables.NODE_TIMEOUT)
                         .exceptionally(_ -> new NodeReport.GaugeValue[0])
                         .thenAccept(gauges -> Arrays.stream(gauges)
+                                .filter(gauge -> gauge.tags().containsKey("table_id"))
                                 .forEach(gauge -> lagsByTable.put(
-                                        gauge.tags().get("table"), new Lag(member.name(), gauge.value())))))
+                                        gauge.tags().get("table_id"), new Lag(member.name(), gauge.value())))))
                 .toList();
         replies.forEach(Futures::getResult);
         return lagsByTable;

@@ -87,6 +87,23 @@ class TakeoverTest {
     }
 
     @Test
+    void recreatedTableDoesNotShowTheTaskHolderOfTheDroppedOne() throws Exception {
+        for (int round = 0; round < 12; round++) {
+            cluster.execute("DROP TABLE t", "CREATE TABLE t (id bigint, amount bigint)");
+
+            String firstHolder = await().pollDelay(Duration.ZERO)
+                    .atMost(TIMEOUT)
+                    .until(TakeoverTest::findTaskHolder, Objects::nonNull);
+            // Tasks are reassigned every 250 ms, so the dropped table's has ended after this delay.
+            String laterHolder = await().pollDelay(Duration.ofMillis(600))
+                    .atMost(TIMEOUT)
+                    .until(TakeoverTest::findTaskHolder, Objects::nonNull);
+
+            assertThat(firstHolder).isEqualTo(laterHolder);
+        }
+    }
+
+    @Test
     void pinOfAPausedGatewayEndsAndItsTransactionThenFails() throws Exception {
         client.execute("CALL sonmar.tier('t')");
         Path pinnedFile = listDataFiles().getFirst();
