@@ -3,11 +3,11 @@ package com.sonmar.common.concurrent;
 import com.sonmar.common.error.SonmarException;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 public final class TaskGroup implements AutoCloseable {
     private final int maxThreadCount;
     private final Deque<Runnable> queue = new ArrayDeque<>();
-    /** Ordered, so that simulations repeat. Concurrent, because {@link #close} has seen it change despite the monitor. See journal/scale.md. */
-    private final Set<Thread> threads = new CopyOnWriteArraySet<>();
+    /** Ordered, so that simulations repeat. */
+    private final Set<Thread> threads = new LinkedHashSet<>();
 
     private @Nullable Throwable failure;
     private boolean isClosed;
