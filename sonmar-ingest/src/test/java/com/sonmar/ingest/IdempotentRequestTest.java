@@ -25,10 +25,12 @@ class IdempotentRequestTest extends WriteFixture {
         cluster.appendHandler =
                 _ -> CompletableFuture.completedFuture(new AppendResult.Unknown("the request was lost"));
         assertFails(SqlState.STATEMENT_COMPLETION_UNKNOWN, () -> gateway.execute(createLoad(EVENTS, 100), WITH_KEY));
+        cluster.appendHandler = cluster.log::append;
+        gateway.execute(createLoad(EVENTS, 100), NO_KEY);
         try (WriteService otherGateway = startGateway(Map.of())) {
             assertThat(captureMinPositions(otherGateway)).isEqualTo(ends);
         }
-        assertThat(cluster.readRows(EVENTS)).hasSize(101);
+        assertThat(cluster.readRows(EVENTS)).hasSize(201);
     }
 
     @Test

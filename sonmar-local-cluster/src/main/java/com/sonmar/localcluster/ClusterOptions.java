@@ -97,11 +97,6 @@ public final class ClusterOptions {
         return this;
     }
 
-    /** Returns whether a new cluster would have more nodes than this machine has cores. */
-    public boolean isOversubscribed() {
-        return ClusterSpec.create(this).isOversubscribed();
-    }
-
     OptionalInt getBasePort() {
         return basePort;
     }

@@ -54,13 +54,16 @@ public final class TestCluster implements AutoCloseable {
 
     /** Starts a cluster after {@code configure} has changed the default options. */
     public static TestCluster start(Consumer<ClusterOptions> configure) {
+        return startOptimized(options -> configure.accept(options.disableOptimizingCompiler()));
+    }
+
+    /** Like {@link #start}, but with production's JVM options, so that the nodes run the vectorized code. */
+    public static TestCluster startOptimized(Consumer<ClusterOptions> configure) {
         PortRange ports = PortRange.reserve();
         try {
             Path directory = Files.createTempDirectory(Files.createDirectories(Path.of("target", "clusters")), "");
-            ClusterOptions options = new ClusterOptions()
-                    .setBasePort(ports.getBasePort())
-                    .setHeapBytes(HEAP_BYTES)
-                    .disableOptimizingCompiler();
+            ClusterOptions options =
+                    new ClusterOptions().setBasePort(ports.getBasePort()).setHeapBytes(HEAP_BYTES);
             configure.accept(options);
             return new TestCluster(ports, directory, LocalCluster.startOwned(directory, options));
         } catch (IOException | RuntimeException e) {

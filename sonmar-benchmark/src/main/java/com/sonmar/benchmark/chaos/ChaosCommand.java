@@ -37,6 +37,9 @@ public final class ChaosCommand implements Callable<Integer> {
     private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(2);
     private static final Duration MAX_DURATION = Duration.ofHours(1);
 
+    /** On fewer cores, the optimizing compilers of 13 restarted JVMs leave none for the workload. */
+    private static final int MIN_OPTIMIZED_CORE_COUNT = 8;
+
     @Option(
             names = "--seed",
             paramLabel = "N",
@@ -174,7 +177,7 @@ public final class ChaosCommand implements Callable<Integer> {
                 .putSetting("tiering.interval", "2s")
                 .putSetting("tiering.shared-round-rows", "100")
                 .putSetting("log.segment-size", "1MiB");
-        if (options.isOversubscribed()) {
+        if (Runtime.getRuntime().availableProcessors() < MIN_OPTIMIZED_CORE_COUNT) {
             options.disableOptimizingCompiler();
         }
         settings.forEach(options::putSetting);

@@ -13,6 +13,7 @@ public interface Checker {
     static Map<String, Checker> createAll(Duration cutRetention, Duration recoveryTimeout) {
         Map<String, Checker> checkers = new LinkedHashMap<>();
         checkers.put("no lost acknowledged write", new LostWriteChecker());
+        checkers.put("a delete takes effect once", new SingleDeleteChecker());
         checkers.put("no duplicate", new DuplicateChecker());
         checkers.put("no refused or invented row", new RefusedWriteChecker());
         checkers.put("no stale answer", new StaleReadChecker());

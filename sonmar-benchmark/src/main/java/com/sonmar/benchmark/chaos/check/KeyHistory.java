@@ -84,10 +84,17 @@ final class KeyHistory {
 
     /** Returns whether some delete can have taken effect between {@code write} and {@code read}. */
     boolean isDeletePossible(Write write, Interval read) {
+        return listDeletes().stream().anyMatch(delete -> isDeleteBetween(delete, write, read));
+    }
+
+    boolean isDeleteBetween(Write delete, Write write, Interval read) {
+        return getAppliedMicros(delete.id()) >= write.interval().startMicros() && !read.precedes(delete.interval());
+    }
+
+    List<Write> listDeletes() {
         return writes.stream()
-                .anyMatch(delete -> delete.effect() == Write.Effect.DELETE
-                        && getAppliedMicros(delete.id()) >= write.interval().startMicros()
-                        && !read.precedes(delete.interval()));
+                .filter(write -> write.effect() == Write.Effect.DELETE)
+                .toList();
     }
 
     private void addWrite(Write write) {

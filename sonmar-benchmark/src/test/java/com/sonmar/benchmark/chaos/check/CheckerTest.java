@@ -90,6 +90,16 @@ class CheckerTest {
     }
 
     @Test
+    void rejectsOrderThatVanishesTwiceAfterOneUnknownDelete() {
+        addOrder(1, Effect.DELETE, Outcome.UNKNOWN);
+        addOrder(2, Effect.INSERT, Outcome.ACKNOWLEDGED);
+        addOrderRead(3, 2);
+        addOrder(4, Effect.INSERT, Outcome.ACKNOWLEDGED);
+        addOrderRead(5, 3);
+        assertViolation(new SingleDeleteChecker(), "no unused delete");
+    }
+
+    @Test
     void rejectsUpdateThatMissesAnExistingOrder() {
         Row row = addOrder(1, Effect.INSERT, Outcome.ACKNOWLEDGED);
         writes.add(new Write(
