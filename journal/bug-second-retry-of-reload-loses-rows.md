@@ -1,7 +1,6 @@
-# A second retry of `DELETE` and a load commits with rows missing
+# A second retry of `DELETE` and a load committed with rows missing
 
 - **Found by:** the tester who checked this release's change, which is a model.
-- **State:** open. [The first fix](bug-retried-delete-and-load-empties-table.md) covers only a retry that completes.
-- **Cause:** A retry repeats the keys that its own `DELETE` finds. Those that a failed retry has deleted are neither found nor in a missing part.
-- **Also:** the check of repetitions in `TransactionHistoryTest` is too weak. It makes a repetition optional, and does not order it after its `DELETE`.
-- **Test:** `OpenSqlBugTest.secondRetryOfAReloadKeepsItsRows`, expected to fail.
+- **Cause:** A retry repeated the keys that its own `DELETE` found. Those that a failed retry had deleted were neither found nor in a missing part.
+- **Fix:** [A retry skips the `DELETE`](transaction-retries.md) once the load has a stored part.
+- **Test:** `IdempotencyKeyTest.secondRetryOfAReloadKeepsItsRows`, `TransactionRetryTest.reloadKeepsItsRows`.

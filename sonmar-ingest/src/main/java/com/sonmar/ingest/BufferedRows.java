@@ -1,21 +1,16 @@
 package com.sonmar.ingest;
 
-import static java.util.Objects.requireNonNull;
-
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.log.entry.RowChanges;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +25,7 @@ final class BufferedRows {
     private final Map<RowKey, Version> versionsByKey = new LinkedHashMap<>();
     private final NavigableMap<Integer, BufferedWrite> unindexedWrites = new TreeMap<>();
     private final NavigableMap<Integer, IndexedWrite> indexedWrites = new TreeMap<>();
-    private final NavigableSet<Integer> idempotentWriteIndexes = new TreeSet<>();
+    private final NavigableMap<Integer, RegisteredWrite> idempotentWrites = new TreeMap<>();
     private final Set<RowKey> divergedKeys = new HashSet<>();
 
     record Version(
@@ -50,10 +45,14 @@ final class BufferedRows {
 
     void addWrite(int writeIndex, BufferedWrite write) {
         unindexedWrites.put(writeIndex, write);
+        if (write instanceof RegisteredWrite registered) {
+            idempotentWrites.put(writeIndex, registered);
+        }
     }
 
-    void markLastWriteIdempotent() {
-        idempotentWriteIndexes.add(unindexedWrites.lastKey());
+    /** Returns the writes with an idempotency key that follow {@code writeIndex}. */
+    Collection<RegisteredWrite> listIdempotentWritesAfter(int writeIndex) {
+        return idempotentWrites.tailMap(writeIndex, false).values();
     }
 
     boolean hasWrites() {
@@ -62,29 +61,7 @@ final class BufferedRows {
 
     /** Makes the rows of all added writes visible to the other methods. */
     void indexWrites() {
-        indexWritesBefore(Integer.MAX_VALUE);
-    }
-
-    /** Returns the keys that the writes before {@code endIndex} delete without an idempotency key, and thus in every attempt. */
-    Set<RowKey> findDeletedKeys(int endIndex) {
-        List<Integer> writeIndexes = Stream.of(indexedWrites, unindexedWrites)
-                .flatMap(writes -> writes.headMap(endIndex).keySet().stream())
-                .filter(writeIndex -> !idempotentWriteIndexes.contains(writeIndex))
-                .toList();
-        if (!table.isKeyed() || writeIndexes.isEmpty()) {
-            return Set.of();
-        }
-        indexWritesBefore(writeIndexes.getLast() + 1);
-        return writeIndexes.stream()
-                .flatMap(writeIndex -> requireNonNull(indexedWrites.get(writeIndex)).keys().stream())
-                .filter(key -> findVersionBefore(key, endIndex) instanceof Version version
-                        && version.change().isDelete()
-                        && !idempotentWriteIndexes.contains(version.writeIndex()))
-                .collect(Collectors.toSet());
-    }
-
-    private void indexWritesBefore(int endIndex) {
-        while (!unindexedWrites.headMap(endIndex).isEmpty()) {
+        while (!unindexedWrites.isEmpty()) {
             int writeIndex = unindexedWrites.firstKey();
             IndexedWrite indexed = new IndexedWrite(new ArrayList<>(), memory.createChild());
             indexedWrites.put(writeIndex, indexed);
@@ -103,7 +80,7 @@ final class BufferedRows {
     /** Discards the writes from {@code writeIndex} on, and releases the memory of their versions. */
     void rollBackTo(int writeIndex) {
         unindexedWrites.tailMap(writeIndex).clear();
-        idempotentWriteIndexes.tailSet(writeIndex).clear();
+        idempotentWrites.tailMap(writeIndex).clear();
         removeVersions(writeIndex);
     }
 
@@ -147,7 +124,7 @@ final class BufferedRows {
     /** Another attempt may store a write with an idempotency key first, and others may change its rows afterwards. */
     void markIdempotentWritesDiverged() {
         indexedWrites.forEach((writeIndex, write) -> {
-            if (idempotentWriteIndexes.contains(writeIndex)) {
+            if (idempotentWrites.containsKey(writeIndex)) {
                 divergedKeys.addAll(write.keys());
             }
         });

@@ -10,9 +10,11 @@ import com.sonmar.coordinator.PinnedCut;
 import com.sonmar.union.Cut;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Supplier;
@@ -33,7 +35,17 @@ final class BufferedTransaction implements WriteTransaction {
     /** By write index, the cuts at which a later evaluation reads tables. */
     private final NavigableMap<Integer, CutEvaluator> retainedCuts = new TreeMap<>();
 
-    private final RetryCheck retryCheck = new RetryCheck();
+    private final Map<Long, KeyCoverage> coverageByTableId = new HashMap<>();
+
+    /** By write index, the rows of the preceding writes that a retry skips. A rollback to before that write restores them. */
+    private final NavigableMap<Integer, BufferedRows> skippedRows = new TreeMap<>();
+
+    /** By table ID, the index of the first write with an idempotency key that has read the table as a source. */
+    private final Map<Long, Integer> copyIndexesByTableId = new HashMap<>();
+
+    /** The tables that any write has read as a source. */
+    private final Set<Long> sourceTableIds = new HashSet<>();
+
     private final RowListEvaluator rowLists = new RowListEvaluator();
     private boolean usable = true;
     private boolean isCommitted;
@@ -50,6 +62,9 @@ final class BufferedTransaction implements WriteTransaction {
 
     /** Whether a statement has read the transaction's cut for more than the rows that it changes. */
     private boolean dependsOnTransactionCut;
+
+    /** Whether a statement changes rows that an earlier attempt has copied, which must therefore be unchanged since. */
+    private boolean followsRetriedCopy;
 
     BufferedTransaction(WriteContext context, WriteAdmission.Permit permit, WriteMemoryPool.Reservation memory) {
         this.context = context;
@@ -69,17 +84,24 @@ final class BufferedTransaction implements WriteTransaction {
                 transactionCut != null && !command.listSourceTables().isEmpty();
         int writeIndex = writes.size();
         try {
-            long rowCount = addCommand(command, options, cut);
-            boolean isRetry = writes.getLast() instanceof RegisteredWrite registered && registered.isRetry();
-            if (isRetry || (rowCount > 0 && command.readsTargetRows())) {
-                retryCheck.recordWrite(writeIndex, command, isRetry, transactionCut != null);
+            long rowCount = command.readsTargetRows()
+                            && copyIndexesByTableId.get(command.table().id()) instanceof Integer copyIndex
+                    ? addChangeOfCopiedTable((RegisteredWrite) writes.get(copyIndex), command, options, cut)
+                    : addCommand(command, options, cut);
+            if (writes.size() > writeIndex) {
+                getCoverage(command.table()).recordWrite(writeIndex, writes.getLast(), command, options);
+            }
+            for (TableDefinition source : command.listSourceTables()) {
+                sourceTableIds.add(source.id());
+                if (options.idempotencyKey() != null) {
+                    copyIndexesByTableId.putIfAbsent(source.id(), writeIndex);
+                }
             }
             lastStatementCut = cut;
             usable = true;
             return rowCount;
         } catch (SonmarException e) {
-            // An earlier attempt with the key may have written, unless the data is invalid (class 2x), as it was then.
-            throw e.getState().getCode().startsWith("2") ? e : outcome.translateFailure(e);
+            throw translateFailureBeforeAppend(e);
         } finally {
             if (!retainedCuts.containsKey(writeIndex)) {
                 cut.close();
@@ -114,7 +136,12 @@ final class BufferedTransaction implements WriteTransaction {
     @Override
     public void rollBackTo(int savepoint) {
         writes.subList(savepoint, writes.size()).clear();
-        retryCheck.rollBackTo(savepoint);
+        coverageByTableId.values().forEach(coverage -> coverage.rollBackTo(savepoint));
+        copyIndexesByTableId.values().removeIf(writeIndex -> writeIndex >= savepoint);
+        for (BufferedRows rows : skippedRows.tailMap(savepoint).values()) {
+            requireNonNull(rowsByTableId.put(rows.getTable().id(), rows)).rollBackTo(savepoint);
+        }
+        skippedRows.tailMap(savepoint).clear();
         rowsByTableId.values().forEach(rows -> rows.rollBackTo(savepoint));
         rowsByTableId.values().removeIf(rows -> !rows.hasWrites());
         retainedCuts.tailMap(savepoint).values().forEach(CutEvaluator::close);
@@ -128,7 +155,8 @@ final class BufferedTransaction implements WriteTransaction {
 
     @Override
     public List<Long> commit() {
-        return appendWrites(BufferedWrite.CountChange.ACCEPT, writes.size(), false);
+        return appendWrites(
+                followsRetriedCopy ? getReportedCountChange() : BufferedWrite.CountChange.ACCEPT, writes.size(), false);
     }
 
     @Override
@@ -150,19 +178,26 @@ final class BufferedTransaction implements WriteTransaction {
         }
         writes.clear();
         rowsByTableId.clear();
+        coverageByTableId.clear();
+        skippedRows.clear();
         releaseCuts();
         totalMemory.close();
         permit.close();
     }
 
     private BufferedWrite.CountChange getReportedCountChange() {
-        return dependsOnTransactionCut ? BufferedWrite.CountChange.FAIL_IF_ROW_CHANGED : BufferedWrite.CountChange.FAIL;
+        return dependsOnTransactionCut || followsRetriedCopy
+                ? BufferedWrite.CountChange.FAIL_IF_ROW_CHANGED
+                : BufferedWrite.CountChange.FAIL;
     }
 
     /** Appends the remaining writes before {@code endIndex}. {@code isPartial} tells that the commit has further steps. */
     private List<Long> appendWrites(BufferedWrite.CountChange countChange, int endIndex, boolean isPartial) {
         checkState(usable, "the transaction has failed or ended");
         usable = false;
+        if (!hasStartedCommit) {
+            skipAppliedWrites();
+        }
         try {
             if (!hasStartedCommit) {
                 hasStartedCommit = true;
@@ -173,15 +208,36 @@ final class BufferedTransaction implements WriteTransaction {
                 rowCounts.addAll(write.append(countChange));
             }
             appendedWriteCount = endIndex;
-            isCommitted = !isPartial;
+            if (!isPartial) {
+                coverageByTableId.values().forEach(KeyCoverage::recordCommit);
+                isCommitted = true;
+            }
             return rowCounts;
         } catch (RuntimeException | OutOfMemoryError e) {
             throw outcome.translateFailure(e);
         }
     }
 
+    /** An earlier attempt with a key may have written. Invalid data (class 2x) and a refusal (0A000) would fail every retry alike. */
+    private SonmarException translateFailureBeforeAppend(SonmarException failure) {
+        return failure.getState().getCode().startsWith("2") || failure.getState() == SqlState.FEATURE_NOT_SUPPORTED
+                ? failure
+                : outcome.translateFailure(failure);
+    }
+
+    private void skipAppliedWrites() {
+        try {
+            for (KeyCoverage coverage : coverageByTableId.values()) {
+                for (int writeIndex : coverage.selectSkippedWrites(memory)) {
+                    writes.set(writeIndex, new SkippedWrite(((ConditionalWrite) writes.get(writeIndex)).getRowCount()));
+                }
+            }
+        } catch (SonmarException e) {
+            throw translateFailureBeforeAppend(e);
+        }
+    }
+
     private void startCommit(BufferedWrite.CountChange countChange, boolean isPartial) {
-        retryCheck.checkWrites();
         rowsByTableId.values().forEach(BufferedRows::markIdempotentWritesDiverged);
         waitForWindow();
         writes.forEach(BufferedWrite::registerKey);
@@ -214,6 +270,35 @@ final class BufferedTransaction implements WriteTransaction {
         }
     }
 
+    /**
+     * Adds a change of a table that {@code copy} has read. A retry does not copy again, so the change must not reach newer rows: it
+     * reads the first attempt's cut, and gets a key that is derived from that of the copy.
+     */
+    private long addChangeOfCopiedTable(
+            RegisteredWrite copy, WriteCommand command, WriteOptions options, CutEvaluator cut) {
+        String attemptId = copy.pinAttemptId();
+        String key = options.idempotencyKey();
+        if (key == null
+                && options.statement() != null
+                && !hasWrites(command.table().id())) {
+            key = "follows:" + attemptId + ":" + options.statement().digest();
+        }
+        if (key == null) {
+            long rowCount = addCommand(command, options, cut);
+            if (rowCount > 0 && copy.isRetry() && cut.isTransactionCut()) {
+                throw SqlState.FEATURE_NOT_SUPPORTED.toException(
+                        "an earlier attempt with idempotency key \"%s\" has copied table \"%s\", so this statement could change rows that were not copied; check the table, and run the transaction with new keys",
+                        copy.getClientKey(), command.table().name());
+            }
+            return rowCount;
+        }
+        if (copy.findRegisteredCut() instanceof Cut copyCut) {
+            cut.setCut(copyCut);
+            followsRetriedCopy = true;
+        }
+        return addRegisteredWrite(command, options, key, cut);
+    }
+
     private long addCommand(WriteCommand command, WriteOptions options, CutEvaluator cut) {
         TableDefinition table = command.table();
         String timeZone = options.timeZone();
@@ -244,13 +329,16 @@ final class BufferedTransaction implements WriteTransaction {
                         table.name());
             }
         }
-        BufferedRows buffered = getBufferedRows(table);
-        int writeIndex = writes.size();
-        RegisteredWrite write = new RegisteredWrites(context, permit, memory, outcome, writes.isEmpty())
-                .evaluateCommand(command, options, key, cut, () -> buffered.findDeletedKeys(writeIndex));
+        RegisteredWrite write = new RegisteredWrites(
+                        context, permit, memory, outcome, sourceTableIds.contains(table.id()))
+                .evaluateCommand(command, options, key, cut, getCoverage(table).digestPrecedingWrites());
+        if (write.skipsPrecedingWrites()) {
+            skippedRows.put(writes.size(), requireNonNull(rowsByTableId.remove(table.id())));
+        } else if (!hasWrites(table.id()) && !command.readsTargetRows()) {
+            write.checkRowsNotDeleted();
+        }
         retainedCuts.put(writes.size(), cut);
         addWrite(table, write);
-        getBufferedRows(table).markLastWriteIdempotent();
         return write.getReportedRowCount();
     }
 
@@ -291,6 +379,10 @@ final class BufferedTransaction implements WriteTransaction {
     private void addWrite(TableDefinition table, BufferedWrite write) {
         getBufferedRows(table).addWrite(writes.size(), write);
         writes.add(write);
+    }
+
+    private KeyCoverage getCoverage(TableDefinition table) {
+        return coverageByTableId.computeIfAbsent(table.id(), _ -> new KeyCoverage());
     }
 
     private BufferedRows getBufferedRows(TableDefinition table) {

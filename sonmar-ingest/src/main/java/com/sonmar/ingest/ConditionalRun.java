@@ -98,6 +98,7 @@ final class ConditionalRun implements BufferedWrite {
                 && writes.size() == 1
                 && first.request() == null
                 && first.getRowCount() == 1
+                && buffered.listIdempotentWritesAfter(first.writeIndex()).isEmpty()
                 && first.statement().readsOnlyOwnRows()
                 && findExaminedKeys(buffered.getDivergedKeys()).isEmpty()) {
             PendingKey key = collectKeys(first, parts.getFirst()).getFirst();
@@ -129,12 +130,11 @@ final class ConditionalRun implements BufferedWrite {
 
     private List<Long> appendLocked(CountChange countChange, List<Part> parts) {
         RunReplay replay = new RunReplay(writes, countChange);
-        ConditionalAppender appender = new ConditionalAppender(
-                context,
-                table,
-                first.outcome(),
-                (freshCut, keys) -> replay.replayKeys(keys, replay.readRows(freshCut, keys)::get)
-                        .forEach(key -> buffered.markKeyDiverged(key.getKey())));
+        ConditionalAppender appender = new ConditionalAppender(context, table, first.outcome(), (freshCut, keys) -> {
+            checkLaterWritesNotStored(keys);
+            replay.replayKeys(keys, replay.readRows(freshCut, keys)::get)
+                    .forEach(key -> buffered.markKeyDiverged(key.getKey()));
+        });
         addKeys(appender);
         try {
             long committedCount = context.keyLocks().runLocked(table.id(), parts, appender::appendUntilCommitted);
@@ -142,6 +142,15 @@ final class ConditionalRun implements BufferedWrite {
             return first.request() != null ? List.of(committedCount) : replay.getRowCounts();
         } finally {
             writes.forEach(write -> write.cut().close());
+        }
+    }
+
+    /** The conflict may be with a row that another attempt has stored for a later write, which this attempt would then skip. */
+    private void checkLaterWritesNotStored(List<PendingKey> keys) {
+        Collection<RegisteredWrite> laterWrites = buffered.listIdempotentWritesAfter(first.writeIndex());
+        if (!laterWrites.isEmpty()) {
+            Set<RowKey> rowKeys = keys.stream().map(PendingKey::getKey).collect(Collectors.toSet());
+            laterWrites.forEach(write -> write.checkNotStored(rowKeys));
         }
     }
 

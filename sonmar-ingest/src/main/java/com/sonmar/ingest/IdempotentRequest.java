@@ -158,6 +158,17 @@ final class IdempotentRequest {
                         getShortcutKey(), new RequestRegistration(new byte[0], MessageCodec.encode(logKey)));
     }
 
+    /** Records that a transaction has appended the writes with {@code digest}, which follow that of {@code registration}. */
+    void recordCommit(KeyRegistration registration, String digest) {
+        Futures.getResult(log.registerRequest(
+                toCommitKey(registration, digest), new RequestRegistration(new byte[0], new byte[0])));
+    }
+
+    boolean hasRecordedCommit(KeyRegistration registration, String digest) {
+        return Futures.getResult(log.findRegistration(toCommitKey(registration, digest)))
+                .isPresent();
+    }
+
     /** Returns the row count of each part that is committed. {@code shards} has the shard of each identity. */
     List<OptionalLong> findParts(List<Integer> shards, List<IdempotentPart> identities) {
         List<CompletableFuture<OptionalLong>> lookups = IntStream.range(0, shards.size())
@@ -208,6 +219,10 @@ final class IdempotentRequest {
 
     private static Disposition decodeDisposition(RequestRegistration stored) {
         return MessageCodec.decode(stored.context(), Disposition.class);
+    }
+
+    private static String toCommitKey(KeyRegistration registration, String digest) {
+        return "committed:" + registration.attempt().attemptId() + ":" + digest;
     }
 
     private static String toDispositionKey(String ownerId) {

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param digests of the parts or the plan, and then of the request as the client sent it, if that is known
  */
 record KeyRegistration(List<HashCode> digests, Attempt attempt) {
-    static final int FORMAT_VERSION = 3;
+    static final int FORMAT_VERSION = 4;
     private static final int DIGEST_BYTES = 32;
 
     /**
@@ -27,7 +27,9 @@ record KeyRegistration(List<HashCode> digests, Attempt attempt) {
      * @param cut null for rows that do not depend on one
      * @param minPositions one for each shard that has a part, in shard order; null with a cut, and in format version 1
      * @param layout null before format version 3
-     * @param followsTruncate whether the write's transaction truncates its table first
+     * @param followsTruncate whether the write's session or transaction truncates its table first
+     * @param precedingDigest of the statements that the key {@linkplain KeyCoverage covers} and that precede its write, or null
+     * @param deleteDigest see {@link WriteOptions.Statement#deleteDigest}
      */
     record Attempt(
             int formatVersion,
@@ -35,7 +37,9 @@ record KeyRegistration(List<HashCode> digests, Attempt attempt) {
             @Nullable Cut cut,
             @Nullable List<Long> minPositions,
             @Nullable PartLayout layout,
-            boolean followsTruncate) {}
+            boolean followsTruncate,
+            @Nullable String precedingDigest,
+            @Nullable String deleteDigest) {}
 
     static KeyRegistration decode(RequestRegistration stored, String clientKey) {
         Attempt attempt = MessageCodec.decode(stored.context(), Attempt.class);

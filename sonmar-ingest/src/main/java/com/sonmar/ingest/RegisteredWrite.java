@@ -9,17 +9,16 @@ import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.coordinator.PinnedCut;
 import com.sonmar.ingest.RepeatableSource.Evaluation;
+import com.sonmar.ingest.WriteOptions.Truncation;
 import com.sonmar.log.IdempotentPart;
-import com.sonmar.log.entry.RowChanges;
 import com.sonmar.union.Cut;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,8 +26,8 @@ import org.jspecify.annotations.Nullable;
  * binds nothing. A retry asks the shards which parts they have, and builds and appends only the others.
  *
  * <p>A transaction that truncates the table removes the parts of earlier attempts. Its retry appends all parts again,
- * with identities that name its own TRUNCATE. Likewise a retry repeats the rows whose keys an earlier write of the
- * transaction, which has no idempotency key, deletes again.
+ * with identities that name its own TRUNCATE. If the first attempt follows a TRUNCATE that its session has committed, its
+ * parts likewise belong to the table's last TRUNCATE. {@link KeyCoverage} deals with its other writes to the table.
  */
 final class RegisteredWrite implements BufferedWrite {
     private final WriteContext context;
@@ -36,7 +35,7 @@ final class RegisteredWrite implements BufferedWrite {
     private final IdempotentRequest request;
     private final RepeatableSource source;
     private final boolean followsTruncate;
-    private final Supplier<Set<RowKey>> deletedKeys;
+    private final PrecedingChanges precedingChanges;
     private final WriteOutcome outcome;
     private final long reportedRowCount;
     private Remainder remainder;
@@ -46,11 +45,19 @@ final class RegisteredWrite implements BufferedWrite {
 
     private boolean isRegistered;
 
-    /** The rows of a retry whose keys are among {@code deletedKeys}. They have no identity. */
-    private List<Part> repeatedParts = List.of();
+    /** Whether other statements of the transaction were evaluated for the attempt that {@link #pinAttemptId} returned. */
+    private boolean hasDependentWrites;
 
-    /** What the transaction changes in the table before this write, in every attempt. */
-    record PrecedingChanges(boolean hasTruncate, Supplier<Set<RowKey>> deletedKeys) {}
+    /**
+     * What the session changes in the table before this write.
+     *
+     * @param digest of the transaction's writes that the key covers, or null
+     * @param deleteDigest see {@link WriteOptions.Statement#deleteDigest}
+     */
+    record PrecedingChanges(
+            Truncation truncation,
+            @Nullable String digest,
+            @Nullable String deleteDigest) {}
 
     /**
      * What this attempt has to append.
@@ -99,8 +106,9 @@ final class RegisteredWrite implements BufferedWrite {
         this.table = table;
         this.request = request;
         this.source = source;
-        this.followsTruncate = precedingChanges.hasTruncate();
-        this.deletedKeys = precedingChanges.deletedKeys();
+        this.followsTruncate = precedingChanges.truncation() == Truncation.PENDING;
+        this.precedingChanges = precedingChanges;
+        hasDependentWrites = coversPrecedingWrites();
         this.outcome = outcome;
         registration = earlier;
         remainder = evaluateRemainder(earlier);
@@ -120,10 +128,102 @@ final class RegisteredWrite implements BufferedWrite {
         return reportedRowCount;
     }
 
+    TableDefinition getTable() {
+        return table;
+    }
+
+    String getClientKey() {
+        return request.getClientKey();
+    }
+
+    /** Returns the ID of the key's first attempt. The commit fails if another attempt turns out to be the first. */
+    String pinAttemptId() {
+        hasDependentWrites = true;
+        return registration == null
+                ? request.getAttemptId()
+                : registration.attempt().attemptId();
+    }
+
+    /** Returns whether earlier attempts are known to have stored all parts. */
+    boolean isComplete() {
+        return remainder.evaluation() == null;
+    }
+
+    /** Returns whether an earlier attempt had stored a part at the last lookup. Before format version 3 that cannot be ruled out. */
+    boolean hasStoredPart() {
+        Evaluation evaluation = remainder.evaluation();
+        return registration != null
+                && !followsTruncate
+                && (registration.attempt().layout() == null
+                        || (evaluation == null
+                                ? !registration.attempt().layout().shards().isEmpty()
+                                : remainder.partIndexes().size()
+                                        < evaluation.parts().size()));
+    }
+
+    boolean coversPrecedingWrites() {
+        return precedingChanges.digest() != null;
+    }
+
+    /** Returns whether an earlier attempt has applied the statements that precede this write. */
+    boolean skipsPrecedingWrites() {
+        return hasStoredPart()
+                && coversPrecedingWrites()
+                && Objects.equals(
+                        precedingChanges.digest(),
+                        requireNonNull(registration).attempt().precedingDigest());
+    }
+
+    void recordCommit(String digest) {
+        request.recordCommit(requireNonNull(registration), digest);
+    }
+
+    boolean hasRecordedCommit(String digest) {
+        return request.hasRecordedCommit(requireNonNull(registration), digest);
+    }
+
+    boolean writesAnyKey(Set<RowKey> keys) {
+        return !keys.isEmpty()
+                && listAllParts().stream()
+                        .flatMap(part -> listKeys(part).stream())
+                        .anyMatch(keys::contains);
+    }
+
+    /** Throws 40003 if another attempt may have stored one of {@code keys}, which a preceding write is about to change. */
+    void checkNotStored(Set<RowKey> keys) {
+        KeyRegistration registered = requireNonNull(registration);
+        PartLayout layout = registered.attempt().layout();
+        if ((layout == null || findStoredParts(registered, layout).stream().anyMatch(OptionalLong::isPresent))
+                && writesAnyKey(keys)) {
+            throw createOverlapError();
+        }
+    }
+
+    /** Throws 0A000 if the session has repeated a DELETE that precedes the first attempt too, and stored rows are missing. */
+    void checkRowsNotDeleted() {
+        if (!hasStoredPart()
+                || precedingChanges.deleteDigest() == null
+                || !precedingChanges
+                        .deleteDigest()
+                        .equals(requireNonNull(registration).attempt().deleteDigest())) {
+            return;
+        }
+        List<Part> parts = listAllParts();
+        try (CutEvaluator cut = CutEvaluator.createRowReader(context, table)) {
+            for (int index = 0; index < parts.size(); index++) {
+                List<RowKey> keys = remainder.partIndexes().contains(index) ? List.of() : listKeys(parts.get(index));
+                if (!cut.readRows(keys, false).keySet().containsAll(keys)) {
+                    throw SqlState.FEATURE_NOT_SUPPORTED.toException(
+                            "an earlier attempt has stored the write with idempotency key \"%s\", and this session has repeated the DELETE before it, so table \"%s\" lacks its rows; load them with a new key, and put both statements in one transaction",
+                            getClientKey(), table.name());
+                }
+            }
+        }
+    }
+
     @Override
     public List<Part> getParts() {
-        return Stream.concat(remainder.getParts().stream(), repeatedParts.stream())
-                .toList();
+        return remainder.getParts();
     }
 
     @Override
@@ -144,6 +244,9 @@ final class RegisteredWrite implements BufferedWrite {
             }
             if (!isRegistered) {
                 remainder = evaluateRemainder(registration);
+                if (hasDependentWrites) {
+                    throw createOverlapError();
+                }
             }
         }
     }
@@ -169,9 +272,6 @@ final class RegisteredWrite implements BufferedWrite {
             throw e;
         }
         Futures.getResult(request.recordShortcut());
-        if (!repeatedParts.isEmpty()) {
-            PartAppender.appendAll(context, table, PartAppender.Append.createAll(repeatedParts, null, null), outcome);
-        }
         if (countChange != CountChange.ACCEPT && rowCount != reportedRowCount) {
             throw SqlState.STATEMENT_COMPLETION_UNKNOWN.toException(
                     "the write with idempotency key \"%s\" affected %d rows, not the %d that it reported; retry the transaction",
@@ -266,11 +366,12 @@ final class RegisteredWrite implements BufferedWrite {
                         evaluation.cut(),
                         minPositions,
                         layout,
-                        followsTruncate));
+                        precedingChanges.truncation() != Truncation.NONE,
+                        precedingChanges.digest(),
+                        precedingChanges.deleteDigest()));
     }
 
     private Remainder evaluateRemainder(@Nullable KeyRegistration earlier) {
-        repeatedParts = List.of();
         if (earlier == null) {
             return Remainder.ofAllParts(source.evaluateFirstAttempt(), false);
         }
@@ -281,33 +382,32 @@ final class RegisteredWrite implements BufferedWrite {
         }
         outcome.markPossiblyWritten();
         try {
-            Remainder missing = evaluateRetry(earlier);
-            Set<RowKey> keys = followsTruncate ? Set.of() : deletedKeys.get();
-            if (!keys.isEmpty()) {
-                repeatedParts = selectKeys(
-                        requireNonNullElseGet(missing.evaluation(), () -> source.evaluateRetry(earlier))
-                                .parts(),
-                        keys);
-            }
-            return missing;
+            return evaluateRetry(earlier);
         } catch (SonmarException e) {
             throw outcome.translateFailure(e);
         }
     }
 
-    private List<Part> selectKeys(List<Part> parts, Set<RowKey> keys) {
-        List<Part> selected = new ArrayList<>();
-        for (Part part : parts) {
-            RowChanges changes = part.getChanges();
-            int[] rows = IntStream.range(0, changes.getRowCount())
-                    .filter(row -> keys.contains(RowKey.of(table, changes.rows(), row)))
-                    .toArray();
-            if (rows.length > 0) {
-                selected.add(Part.Unencoded.create(table, part.shard(), changes.select(rows, rows.length))
-                        .encode());
-            }
-        }
-        return selected;
+    private List<Part> listAllParts() {
+        return requireNonNullElseGet(remainder.evaluation(), () -> source.evaluateRetry(requireNonNull(registration)))
+                .parts();
+    }
+
+    private List<RowKey> listKeys(Part part) {
+        List<RowKey> keys = new ArrayList<>();
+        KeyChange.forEachChange(table, part.getChanges(), (key, _) -> keys.add(key));
+        return keys;
+    }
+
+    private List<OptionalLong> findStoredParts(KeyRegistration registered, PartLayout layout) {
+        return request.findParts(layout.shards(), createIdentities(registered, layout.shards(), table));
+    }
+
+    private SonmarException createOverlapError() {
+        outcome.markPossiblyWritten();
+        return SqlState.STATEMENT_COMPLETION_UNKNOWN.toException(
+                "another attempt with idempotency key \"%s\" has run at the same time; retry the transaction",
+                getClientKey());
     }
 
     private Remainder evaluateRetry(KeyRegistration earlier) {
@@ -321,8 +421,7 @@ final class RegisteredWrite implements BufferedWrite {
                     ? Remainder.ofCompleteWrite(rowCount.getAsLong())
                     : Remainder.ofAllParts(source.evaluateRetry(earlier), false);
         }
-        List<OptionalLong> rowCounts =
-                request.findParts(layout.shards(), createIdentities(earlier, layout.shards(), table));
+        List<OptionalLong> rowCounts = findStoredParts(earlier, layout);
         long storedRowCount =
                 rowCounts.stream().flatMapToLong(OptionalLong::stream).sum();
         List<Integer> missingIndexes = IntStream.range(0, rowCounts.size())

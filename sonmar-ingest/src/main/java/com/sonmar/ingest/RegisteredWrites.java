@@ -4,9 +4,10 @@ import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import com.google.common.hash.HashingInputStream;
 import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.ingest.WriteOptions.Truncation;
 import com.sonmar.ingest.format.InputFormat;
-import java.util.Set;
-import java.util.function.Supplier;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Evaluates the commands of one transaction that have an idempotency key. */
 record RegisteredWrites(
@@ -14,13 +15,13 @@ record RegisteredWrites(
         WriteAdmission.Permit permit,
         WriteMemoryPool.Reservation memory,
         WriteOutcome outcome,
-        boolean isFirstWrite) {
+        boolean isTableCopied) {
     RegisteredWrite evaluateCommand(
             WriteCommand command,
             WriteOptions options,
             String key,
             CutEvaluator cut,
-            Supplier<Set<RowKey>> deletedKeys) {
+            @Nullable String precedingDigest) {
         TableDefinition table = command.table();
         IdempotentRequest request = new IdempotentRequest(context.log(), table, key);
         WriteOptions.Statement statement = options.statement();
@@ -38,14 +39,16 @@ record RegisteredWrites(
         } else {
             // At a fresh cut a retry could fail, or report another row count.
             earlier = request.findRegistration();
-            source = new RepeatableStatement(context, command, options, request, cut, isFirstWrite, memory, outcome);
+            source = new RepeatableStatement(context, command, options, request, cut, isTableCopied, memory, outcome);
         }
         if (source instanceof RepeatableRows && statement != null && table.isKeyed()) {
             // Later statements of a retried transaction must read the stored rows, which they may have changed already.
             earlier = request.findRegistration();
         }
-        RegisteredWrite.PrecedingChanges precedingChanges =
-                new RegisteredWrite.PrecedingChanges(statement != null && statement.followsTruncate(), deletedKeys);
+        RegisteredWrite.PrecedingChanges precedingChanges = new RegisteredWrite.PrecedingChanges(
+                statement == null ? Truncation.NONE : statement.truncation(),
+                precedingDigest,
+                statement == null ? null : Objects.toString(statement.deleteDigest(), null));
         return new RegisteredWrite(context, table, request, source, earlier, precedingChanges, outcome);
     }
 

@@ -58,7 +58,7 @@ final class RepeatableStatement implements RepeatableSource {
             WriteOptions options,
             IdempotentRequest request,
             CutEvaluator ownCut,
-            boolean isFirstWrite,
+            boolean isTableCopied,
             WriteMemoryPool.Reservation memory,
             WriteOutcome outcome) {
         this.context = context;
@@ -66,7 +66,7 @@ final class RepeatableStatement implements RepeatableSource {
         this.options = options;
         this.request = request;
         this.ownCut = ownCut;
-        this.mayUseFreshCut = isFirstWrite && !ownCut.isTransactionCut();
+        this.mayUseFreshCut = !isTableCopied && !ownCut.isTransactionCut();
         this.memory = memory;
         this.outcome = outcome;
         this.table = command.table();

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param timeZone as {@code SHOW TimeZone} prints it; it applies to expressions and to timestamps without an offset
  * @param idempotencyKey scoped to the table; its reuse for another write is SQLSTATE 22023
  * @param userName whose limits apply to the statement's scans; null if none do
- * @param statement null without an idempotency key, and for rows that do not come from SQL
+ * @param statement null for rows that do not come from SQL, and for an INSERT or COPY without an idempotency key
  */
 public record WriteOptions(
         String timeZone,
@@ -18,13 +18,26 @@ public record WriteOptions(
         @Nullable String userName,
         @Nullable Statement statement) {
     /**
-     * The SQL statement of a write with an idempotency key.
+     * The SQL statement of a write that a retry must recognize.
      *
      * @param digest the SHA-256 of what the client sent, which identifies a retry even if its plan differs
      * @param version2Text the text whose digest identifies the statement in registrations of format versions 1 and 2
-     * @param followsTruncate whether the statement's transaction truncates its table first
+     * @param truncation whether the session has truncated the table before the statement
+     * @param deleteDigest the digest of the session's last DELETE from the table since its last write with a key, or null
      */
-    public record Statement(HashCode digest, Supplier<String> version2Text, boolean followsTruncate) {}
+    public record Statement(
+            HashCode digest,
+            Supplier<String> version2Text,
+            Truncation truncation,
+            @Nullable HashCode deleteDigest) {}
+
+    public enum Truncation {
+        NONE,
+        /** The table's last TRUNCATE is one that the session has committed. */
+        COMMITTED,
+        /** The statement's transaction truncates the table first. */
+        PENDING
+    }
 
     public WriteOptions(String timeZone, @Nullable String idempotencyKey, @Nullable String userName) {
         this(timeZone, idempotencyKey, userName, null);

@@ -219,18 +219,20 @@ class RetryCompletionTest extends WriteFixture {
     }
 
     @Test
-    void retryRepeatsOnlyTheRowsThatItsTransactionDeletesAgain() {
+    void retryOfAPartialDeleteAndALoadKeepsANewerRow() {
         for (int attempt = 0; attempt < 2; attempt++) {
             try (WriteTransaction transaction = gateway.beginTransaction()) {
-                transaction.add(new WriteCommand.Delete(COUNTERS, selectCounters(createEquality(N, 0), ID)), NO_KEY);
-                assertThat(transaction.add(createLoad(COUNTERS, 3), WITH_KEY)).isEqualTo(3);
+                transaction.add(
+                        new WriteCommand.Delete(COUNTERS, selectCounters(createEquality(N, 0), ID)),
+                        createOptions("delete", null));
+                assertThat(transaction.add(createLoad(COUNTERS, 3), createOptions("load", "key")))
+                        .isEqualTo(3);
                 transaction.commitReportedCounts();
             }
             if (attempt == 0) {
                 gateway.execute(createInsert(COUNTERS, null, 2, 50), NO_KEY);
             }
         }
-
         assertThat(readCounters()).isEqualTo(Map.of(0L, 0L, 1L, 0L, 2L, 50L));
     }
 

@@ -29,6 +29,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class TransactionHistoryTest extends WriteFixture {
     private static final int KEY_COUNT = 2;
     private static final int REQUEST_COUNT = 14;
+    private static final int MAX_RETRY_COUNT = 3;
     private static final long MODULUS = 1_000_003;
 
     private final List<Statement> statements = new ArrayList<>();
@@ -120,10 +121,15 @@ class TransactionHistoryTest extends WriteFixture {
         WriteTransaction transaction;
         List<Statement> request = List.of();
         boolean isRetry;
+        int retryCount;
+
+        /** Whether the retries send the statements of an acknowledged first attempt, all of which its key covers. */
+        boolean repeatsCoveredRequest;
+
         boolean isBatch;
         long start;
 
-        /** For each write, its statement, or null for one to another table. */
+        /** For each write, its statement, or null for one that must not change the counters. */
         final List<Statement> writes = new ArrayList<>();
 
         final List<Long> rowCounts = new ArrayList<>();
@@ -146,15 +152,20 @@ class TransactionHistoryTest extends WriteFixture {
         }
 
         private void startAttempt() {
-            if (isRetry) {
-                // A retry applies a write without an idempotency key again, so that write gets a new token.
-                request = request.stream()
-                        .map(old -> old.idempotencyKey != null ? old : createStatement(old.kind, old.keys, false))
-                        .toList();
-            } else {
+            if (!isRetry) {
                 startedRequestCount++;
                 request = generateRequest();
                 isBatch = random.nextBoolean();
+                retryCount = 0;
+                repeatsCoveredRequest = false;
+            } else {
+                retryCount++;
+                if (!repeatsCoveredRequest) {
+                    // A retry applies another write without an idempotency key anew, so that write gets a new token.
+                    request = request.stream()
+                            .map(old -> old.idempotencyKey != null ? old : createStatement(old.kind, old.keys, false))
+                            .toList();
+                }
             }
             transaction = service.beginTransaction();
             start = ++time;
@@ -170,9 +181,16 @@ class TransactionHistoryTest extends WriteFixture {
                 transaction.add(createIncrement(Expressions.TRUE), NO_KEY);
                 transaction.rollBackTo(savepoint);
             }
-            rowCounts.add(
-                    transaction.add(statement.createCommand(), new WriteOptions("UTC", statement.idempotencyKey)));
-            writes.add(statement);
+            // Without its text, a write with a key finds an earlier attempt only at the commit, as an upload does.
+            WriteOptions options = statement.idempotencyKey != null
+                            && request.getFirst().idempotencyKey != null
+                            && statement.token % 2 == 0
+                            && request.stream().allMatch(other -> other.idempotencyKey != null)
+                    ? new WriteOptions("UTC", statement.idempotencyKey)
+                    : createOptions("statement " + statement.token, statement.idempotencyKey);
+            rowCounts.add(transaction.add(statement.createCommand(), options));
+            // A covered write must have no further effect.
+            writes.add(repeatsCoveredRequest && statement.idempotencyKey == null ? null : statement);
             if (random.nextInt(4) == 0) {
                 rowCounts.add(transaction.add(createInsert(EVENTS, null, 0, 0), NO_KEY));
                 writes.add(null);
@@ -190,16 +208,24 @@ class TransactionHistoryTest extends WriteFixture {
                 }
                 recordExecutions(finalCounts, ++time);
                 acknowledgedRequestCount++;
-                isRetry = hasIdempotencyKey && random.nextInt(3) > 0 && !isRetry;
+                repeatsCoveredRequest |= retryCount == 0 && isCoveredByKey(request) && random.nextBoolean();
+                isRetry = hasIdempotencyKey && random.nextInt(3) > 0 && retryCount < MAX_RETRY_COUNT;
             } catch (SonmarException e) {
-                assertThat(e.getState())
-                        .as(e.getMessage())
-                        .isIn(SqlState.SERIALIZATION_FAILURE, SqlState.STATEMENT_COMPLETION_UNKNOWN);
+                if (e.getState() == SqlState.FEATURE_NOT_SUPPORTED) {
+                    assertThat(isRetry && !repeatsCoveredRequest)
+                            .as(e.getMessage())
+                            .isTrue();
+                    assertThat(e).hasMessageContaining("a preceding write without a key");
+                } else {
+                    assertThat(e.getState())
+                            .as(e.getMessage())
+                            .isIn(SqlState.SERIALIZATION_FAILURE, SqlState.STATEMENT_COMPLETION_UNKNOWN);
+                }
                 boolean isUnknown = e.getState() == SqlState.STATEMENT_COMPLETION_UNKNOWN;
                 if (isUnknown) {
                     recordExecutions(Collections.nCopies(writes.size(), null), ++time);
                 }
-                isRetry = hasIdempotencyKey && isUnknown && !isRetry;
+                isRetry = hasIdempotencyKey && isUnknown && retryCount < MAX_RETRY_COUNT;
             } finally {
                 transaction.close();
                 transaction = null;
@@ -261,7 +287,11 @@ class TransactionHistoryTest extends WriteFixture {
     private List<Statement> generateRequest() {
         boolean hasIdempotencyKeys = random.nextInt(3) == 0;
         List<Statement> request = new ArrayList<>();
-        for (int remaining = 1 + random.nextInt(4); remaining > 0; remaining--) {
+        if (hasIdempotencyKeys && random.nextInt(3) == 0) {
+            request.add(createStatement(random.nextBoolean() ? Kind.DELETE : Kind.UPDATE, List.of(0, 1), false));
+            request.add(createStatement(Kind.INSERT, List.of(random.nextInt(KEY_COUNT)), true));
+        }
+        for (int remaining = 1 + random.nextInt(4) - request.size(); remaining > 0; remaining--) {
             Kind kind = Kind.values()[random.nextInt(Kind.values().length)];
             List<Integer> keys =
                     List.of(List.of(0), List.of(0), List.of(1), List.of(0, 1)).get(random.nextInt(4));
@@ -269,6 +299,12 @@ class TransactionHistoryTest extends WriteFixture {
             request.add(createStatement(kind, keys, hasIdempotencyKeys && (request.isEmpty() || kind == Kind.INSERT)));
         }
         return request;
+    }
+
+    private static boolean isCoveredByKey(List<Statement> request) {
+        return request.getFirst().idempotencyKey == null
+                && request.stream()
+                        .allMatch(statement -> statement.idempotencyKey != null || statement.kind != Kind.INSERT);
     }
 
     private Statement createStatement(Kind kind, List<Integer> keys, boolean hasIdempotencyKey) {
@@ -320,33 +356,23 @@ class TransactionHistoryTest extends WriteFixture {
                     first.start(),
                     decisive.end(),
                     decisive.rowCount() == null,
-                    predecessors,
+                    new ArrayList<>(predecessors),
                     row -> statement.applyToRow(row, decisive.rowCount()));
             operations.put(statement, operation);
             histories.get(key).addOperation(operation);
-            addRepetitions(statement, key);
         }
+        operations.forEach((statement, operation) -> addRetryPredecessors(statement, operation, operations));
     }
 
-    /** A retry may store its row again, but only after its own DELETE without an idempotency key has removed that row. */
-    private void addRepetitions(Statement statement, int key) {
-        for (Execution retry : statement.executions.subList(1, statement.executions.size())) {
-            boolean followsDelete = retry.predecessors().stream()
-                    .anyMatch(earlier -> earlier != null
-                            && earlier.kind == Kind.DELETE
-                            && earlier.idempotencyKey == null
-                            && earlier.keys.contains(key));
-            if (followsDelete) {
-                histories
-                        .get(key)
-                        .addOperation(new Operation(
-                                "repeated INSERT " + statement.token,
-                                retry.start(),
-                                retry.end(),
-                                true,
-                                List.of(),
-                                row -> statement.applyToRow(row, null)));
-            }
-        }
+    /** Each acknowledged attempt leaves its writes in program order, also if an earlier attempt has stored one of them. */
+    private static void addRetryPredecessors(
+            Statement statement, Operation operation, Map<Statement, Operation> operations) {
+        statement.executions.stream()
+                .filter(execution -> execution.rowCount() != null)
+                .flatMap(execution -> execution.predecessors().stream())
+                .filter(operations::containsKey)
+                .filter(earlier -> earlier.idempotencyKey == null
+                        && earlier.executions.getFirst().rowCount() == earlier.keys.size())
+                .forEach(earlier -> operation.predecessors().add(operations.get(earlier)));
     }
 }

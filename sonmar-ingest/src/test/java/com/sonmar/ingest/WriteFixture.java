@@ -3,6 +3,7 @@ package com.sonmar.ingest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.hash.Hashing;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.Column;
@@ -56,6 +57,16 @@ abstract class WriteFixture {
     @AfterEach
     void stopGateway() {
         gateway.close();
+    }
+
+    /** Returns the options of an SQL statement with {@code text}. {@code idempotencyKey} may be null. */
+    static WriteOptions createOptions(String text, String idempotencyKey) {
+        return new WriteOptions(
+                "UTC",
+                idempotencyKey,
+                null,
+                new WriteOptions.Statement(
+                        Hashing.sha256().hashUnencodedChars(text), () -> text, WriteOptions.Truncation.NONE, null));
     }
 
     static Expression createConstant(long value) {

@@ -215,7 +215,9 @@ final class QueryHandler implements AutoCloseable {
         boolean wasInBlock = session.getTransactionStatus() != TransactionStatus.IDLE;
         StatementResult result = statement.execute(parameters);
         if (result instanceof StatementResult.Completion completion) {
-            if (session.hasWriteGroup()) {
+            if (statement.isSetting()) {
+                writer.writeCommandComplete(completion.tag());
+            } else if (session.hasWriteGroup()) {
                 writer.holdCommandComplete(completion.tag());
             } else {
                 // BEGIN and ROLLBACK end a write group without committing it.

@@ -27,18 +27,6 @@ class OpenSqlBugTest {
 
     @Test
     @ExpectedToFail(
-            value = "the TRUNCATE commits alone, and the load is deduplicated",
-            withExceptions = AssertionError.class)
-    void retriedReloadWithoutBeginKeepsItsRows() throws SQLException {
-        cluster.execute("CREATE TABLE prices (id int)");
-        for (int attempt = 0; attempt < 2; attempt++) {
-            cluster.execute("TRUNCATE prices; SET sonmar.idempotency_key = 'reload'; INSERT INTO prices VALUES (1)");
-        }
-        assertThat(cluster.queryRows("TABLE prices")).hasSize(1);
-    }
-
-    @Test
-    @ExpectedToFail(
             value = "only DROP TABLE and TRUNCATE conflict with a later write",
             withExceptions = AssertionError.class)
     void droppingACopiedColumnLosesNoConcurrentValue() throws SQLException {
@@ -104,35 +92,6 @@ class OpenSqlBugTest {
         String definition =
                 cluster.queryRows("SELECT pg_get_viewdef('start')").getFirst().getFirst();
         assertThat(cluster.queryRows(definition)).isEqualTo(cluster.queryRows("TABLE start"));
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "a retry repeats only the keys that its own DELETE finds",
-            withExceptions = AssertionError.class)
-    void secondRetryOfAReloadKeepsItsRows() throws SQLException {
-        String reload =
-                "BEGIN; DELETE FROM rates; SET sonmar.idempotency_key = 'rates'; INSERT INTO rates SELECT generate_series(1, 40000)";
-        cluster.execute("CREATE TABLE rates (id int PRIMARY KEY)", reload, "COMMIT");
-        try (SqlClient client = new SqlClient(cluster.openConnection())) {
-            client.execute(reload);
-            cluster.execute("DELETE FROM rates WHERE id = 1");
-            catchThrowableOfType(SQLException.class, () -> client.execute("COMMIT"));
-            client.execute(reload + "; COMMIT");
-            assertThat(Integer.parseInt(client.queryValue("SELECT count(*) FROM rates")))
-                    .isGreaterThanOrEqualTo(39_999);
-        }
-    }
-
-    @Test
-    @ExpectedToFail(value = "the arguments count as a query of the transaction", withExceptions = SQLException.class)
-    void preparedDeleteRunsInRepeatableRead() throws SQLException {
-        cluster.execute(
-                "CREATE TABLE tasks (id int PRIMARY KEY)",
-                "INSERT INTO tasks VALUES (1)",
-                "PREPARE finish (int) AS DELETE FROM tasks WHERE id = $1",
-                "BEGIN ISOLATION LEVEL REPEATABLE READ; EXECUTE finish (1); COMMIT");
-        assertThat(cluster.queryRows("TABLE tasks")).isEmpty();
     }
 
     @Test

@@ -18,8 +18,10 @@ import com.sonmar.metadata.TableEntry;
 import com.sonmar.sql.statement.SchemaCommand;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -50,6 +52,9 @@ public final class PendingSchemaChanges {
     private final SystemTables systemTables;
     private final User user;
     private final List<Step> steps = new ArrayList<>();
+
+    /** By table ID, the version of the last TRUNCATE that the session has committed. */
+    private final Map<Long, Long> truncateVersionsByTableId = new HashMap<>();
 
     /**
      * @param stagingName the table that the command renames, if the step creates one
@@ -108,6 +113,11 @@ public final class PendingSchemaChanges {
     public boolean emptiesTable(int stepCount, long tableId) {
         return steps.subList(0, stepCount).stream()
                 .anyMatch(step -> step.emptiedTableIds().contains(tableId));
+    }
+
+    /** Returns whether this session has committed the last TRUNCATE of {@code table}. */
+    public boolean hasCommittedTruncate(TableDefinition table) {
+        return Long.valueOf(table.truncateVersion()).equals(truncateVersionsByTableId.get(table.id()));
     }
 
     private IntStream listLayoutChanges(Set<Long> tableIds) {
@@ -202,6 +212,11 @@ public final class PendingSchemaChanges {
             edits.addAll(locks.createRemovals(latest));
             return edits;
         });
+        committed.stream()
+                .flatMap(step -> step.emptiedTableIds().stream())
+                .flatMap(tableId -> catalog.findTable(tableId).stream())
+                .map(TableEntry::definition)
+                .forEach(table -> truncateVersionsByTableId.put(table.id(), table.truncateVersion()));
         committed.clear();
         steps.replaceAll(step -> step.withCommittedTables(catalog));
         publishChange(cuts, catalog);

@@ -38,7 +38,12 @@ record CommandStatement(GatewaySession session, Command command, String sql) imp
 
     @Override
     public boolean canJoinWriteGroup() {
-        return command instanceof Command.Begin || command instanceof Command.Rollback;
+        return command instanceof Command.Begin || command instanceof Command.Rollback || isSetting();
+    }
+
+    @Override
+    public boolean isSetting() {
+        return command instanceof Command.SetSetting || command instanceof Command.ResetSetting;
     }
 
     @Override

@@ -16,12 +16,14 @@ import org.jspecify.annotations.Nullable;
 final class LargeStatement implements SessionStatement {
     private final GatewaySession session;
     private final String sql;
+    private final boolean isSetting;
     private SoftReference<SessionStatement> cachedStatement;
     private @Nullable List<DataType> parameterTypes;
 
     LargeStatement(GatewaySession session, String sql, SessionStatement statement) {
         this.session = session;
         this.sql = sql;
+        isSetting = statement.isSetting();
         cachedStatement = new SoftReference<>(statement);
     }
 
@@ -45,6 +47,11 @@ final class LargeStatement implements SessionStatement {
     @Override
     public StatementResult execute(List<Value> parameters) {
         return loadStatement().execute(parameters);
+    }
+
+    @Override
+    public boolean isSetting() {
+        return isSetting;
     }
 
     @Override

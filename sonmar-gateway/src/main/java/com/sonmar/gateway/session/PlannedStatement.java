@@ -80,7 +80,7 @@ final class PlannedStatement implements SessionStatement {
     public boolean canJoinWriteGroup() {
         return switch (statement.kind()) {
             case COPY_FROM -> true;
-            case INSERT, UPDATE, DELETE -> !readsBufferedWrites();
+            case INSERT, UPDATE, DELETE -> !readsBufferedWrites() && !needsStoredTarget();
             default -> false;
         };
     }
@@ -88,6 +88,22 @@ final class PlannedStatement implements SessionStatement {
     @Override
     public boolean readsCopyData() {
         return statement.kind() == Kind.COPY_FROM;
+    }
+
+    /** With an idempotency key, an UPDATE, DELETE or ON CONFLICT cannot read the buffered rows of its target. */
+    private boolean needsStoredTarget() {
+        Transaction transaction = session.getTransaction();
+        return session.getVariables().getValueIfSet(SessionVariable.IDEMPOTENCY_KEY) != null
+                && switch (planStatement(session.getCuts().getSharedCut())) {
+                    case BoundStatement.Insert insert ->
+                        insert.onConflict() != null
+                                && transaction.hasWrites(insert.table().id());
+                    case BoundStatement.Update update ->
+                        transaction.hasWrites(update.table().id());
+                    case BoundStatement.Delete delete ->
+                        transaction.hasWrites(delete.table().id());
+                    default -> false;
+                };
     }
 
     /** Returns whether the statement scans a table with buffered writes, apart from its target. */
@@ -120,8 +136,11 @@ final class PlannedStatement implements SessionStatement {
     StatementResult executeWithArguments(PlannedStatement argumentQuery) {
         if (!isRead()) {
             List<Value> parameters;
-            try (Lease lease = session.acquireReadCut(
-                    null, () -> new Lease(session.getCuts().takeFreshCut(), true))) {
+            SessionCuts cuts = session.getCuts();
+            try (Lease lease = session.getTransaction().isRepeatableRead()
+                    ? new Lease(cuts.getTransactionCutForWrite(), false)
+                    : new Lease(cuts.takeFreshCut(), true)) {
+                session.synchronizePermissions();
                 parameters = toParameters(argumentQuery.startAtCut(lease.pinnedCut()));
             }
             return execute(parameters);

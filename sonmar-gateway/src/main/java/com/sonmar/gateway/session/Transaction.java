@@ -2,6 +2,7 @@ package com.sonmar.gateway.session;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.hash.HashCode;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.execution.plan.PlanNode;
@@ -14,7 +15,9 @@ import com.sonmar.ingest.WriteTransaction;
 import com.sonmar.pgwire.TransactionStatus;
 import com.sonmar.union.Cut;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +44,9 @@ final class Transaction {
     private final CommitOrder commitOrder;
     private final Cursors cursors = new Cursors();
     private final List<Savepoint> savepoints = new ArrayList<>();
+
+    /** By table ID, the digest of the session's last DELETE since its last write with an idempotency key. It outlasts transactions. */
+    private final Map<Long, HashCode> deleteDigestsByTableId = new HashMap<>();
 
     private @Nullable WriteTransaction writes;
     private long provisionalRowCount;
@@ -97,6 +103,11 @@ final class Transaction {
 
     PendingSchemaChanges getSchemaChanges() {
         return schemaChanges;
+    }
+
+    @Nullable
+    HashCode findDeleteDigest(long tableId) {
+        return deleteDigestsByTableId.get(tableId);
     }
 
     Cursors getCursors() {
@@ -188,6 +199,11 @@ final class Transaction {
         long rowCount = writes.add(command, options, isRepeatableRead() ? cuts::getTransactionCutForWrite : null);
         for (TableDefinition source : command.listSourceTables()) {
             commitOrder.recordCopy(source.id(), writes.getLastReadCut());
+        }
+        if (options.idempotencyKey() != null) {
+            deleteDigestsByTableId.remove(command.table().id());
+        } else if (command instanceof WriteCommand.Delete && options.statement() != null) {
+            deleteDigestsByTableId.put(command.table().id(), options.statement().digest());
         }
         provisionalRowCount += rowCount;
         tagPrefixes.add(tagPrefix);

@@ -9,6 +9,7 @@ import com.sonmar.functions.expression.Expressions;
 import com.sonmar.ingest.ConflictAction;
 import com.sonmar.ingest.WriteCommand;
 import com.sonmar.ingest.WriteOptions;
+import com.sonmar.ingest.WriteOptions.Truncation;
 import com.sonmar.ingest.format.InputFormat;
 import com.sonmar.sql.statement.BoundStatement;
 import com.sonmar.sql.statement.BoundStatement.OnConflict;
@@ -29,7 +30,9 @@ record WriteStatements(GatewaySession session) {
                 session.getTimeZone(),
                 key,
                 session.getUser().name(),
-                key == null ? null : describeStatement(statement, bound, values));
+                key != null || bound instanceof BoundStatement.Update || bound instanceof BoundStatement.Delete
+                        ? describeStatement(statement, bound, values)
+                        : null);
         Transaction transaction = session.getTransaction();
         return switch (bound) {
             case BoundStatement.Insert insert ->
@@ -85,17 +88,21 @@ record WriteStatements(GatewaySession session) {
             case BoundStatement.Delete delete -> delete.table();
             default -> ((BoundStatement.CopyFrom) bound).table();
         };
-        boolean followsTruncate = session.getCuts()
+        boolean hasPendingTruncate = session.getCuts()
                 .getSharedCut()
                 .getCatalog()
                 .findTable(table.id())
                 .filter(committed -> committed.definition().truncateVersion() != table.truncateVersion())
                 .isPresent();
+        Transaction transaction = session.getTransaction();
+        Truncation committedTruncation =
+                transaction.getSchemaChanges().hasCommittedTruncate(table) ? Truncation.COMMITTED : Truncation.NONE;
         return new WriteOptions.Statement(
                 StatementDigests.digestStatement(
                         statement, values.subList(0, bound.parameters().types().size()), session.getTimeZone()),
                 () -> statement.syntax() + " " + values,
-                followsTruncate);
+                hasPendingTruncate ? Truncation.PENDING : committedTruncation,
+                transaction.findDeleteDigest(table.id()));
     }
 
     private void checkSource(PlanNode source, String statementName) {

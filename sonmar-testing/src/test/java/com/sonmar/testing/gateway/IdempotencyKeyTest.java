@@ -59,13 +59,13 @@ class IdempotencyKeyTest {
                 "CREATE TABLE products (id int PRIMARY KEY, is_stale boolean); INSERT INTO products VALUES (1, false), (9, false)");
         String transaction = "BEGIN; UPDATE products SET is_stale = true; " + SET_KEY
                 + "INSERT INTO products VALUES (1, false), (2, false); DELETE FROM products WHERE is_stale; COMMIT";
-        client.execute(transaction);
-        client.assertFails("40003", transaction);
+        for (int attempt = 0; attempt < 3; attempt++) {
+            client.execute(transaction);
+        }
         assertThat(client.queryRows("SELECT id FROM products WHERE NOT is_stale"))
                 .hasSize(2);
     }
 
-    /** A crash between the registrations of two keys leaves the DELETE as new as one without a key is. */
     @Test
     void retriedMoveDeletesNoRowThatItsCopyLacks() throws SQLException {
         client.execute(
@@ -75,8 +75,8 @@ class IdempotencyKeyTest {
         client.execute(move);
         client.execute(move);
         client.execute("INSERT INTO outbox VALUES (2)");
-        client.assertFails("40003", move);
-        client.execute("ROLLBACK");
+        client.execute(move.replace("REPEATABLE READ", "READ COMMITTED"));
+        client.execute(move);
         assertThat(client.queryRows("TABLE outbox UNION ALL TABLE sent")).hasSize(2);
     }
 
@@ -111,6 +111,83 @@ class IdempotencyKeyTest {
 
         assertThat(client.queryValue("SELECT array_agg(id ORDER BY id) FROM reloaded"))
                 .isEqualTo("{1,2}");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"truncated, TRUNCATE", "deleted, DELETE FROM"})
+    void retriedReloadInOneMessageKeepsItsRows(String table, String removal) throws SQLException {
+        client.execute("CREATE TABLE " + table + " (id integer PRIMARY KEY)");
+        for (int attempt = 0; attempt < 3; attempt++) {
+            cluster.execute("%s %s; %s INSERT INTO %2$s VALUES (1), (2)".formatted(removal, table, SET_KEY));
+            assertThat(client.queryRows("TABLE " + table)).hasSize(2);
+        }
+    }
+
+    @Test
+    void retriedScriptWithATruncateKeepsAllItsLoads() throws SQLException {
+        client.execute("CREATE TABLE scripted (id integer)");
+        String load = "SET sonmar.idempotency_key = '%d'; INSERT INTO scripted VALUES (%<d)";
+        for (int attempt = 0; attempt < 3; attempt++) {
+            cluster.execute("TRUNCATE scripted", load.formatted(1), load.formatted(2), load.formatted(1));
+            cluster.execute(load.formatted(2));
+            assertThat(client.queryRows("TABLE scripted")).hasSize(2);
+        }
+    }
+
+    @Test
+    void retriedScriptWithADeleteFailsOnlyIfRowsAreMissing() throws SQLException {
+        client.execute("CREATE TABLE purged (id integer PRIMARY KEY)");
+        String harmlessLoad = "SET sonmar.idempotency_key = 'negative'; INSERT INTO purged VALUES (-1)";
+        String load = SET_KEY + "INSERT INTO purged VALUES (1)";
+        for (int attempt = 0; attempt < 2; attempt++) {
+            cluster.execute("DELETE FROM purged WHERE id > 0", harmlessLoad);
+        }
+        cluster.execute("DELETE FROM purged", load, load);
+        for (int attempt = 0; attempt < 2; attempt++) {
+            client.execute("DELETE FROM purged");
+            client.assertFails("0A000", load);
+        }
+    }
+
+    @Test
+    void secondRetryOfAReloadKeepsItsRows() throws SQLException {
+        String reload = "BEGIN; DELETE FROM rates; " + SET_KEY + "INSERT INTO rates SELECT generate_series(1, 40000)";
+        client.execute("CREATE TABLE rates (id int PRIMARY KEY); " + reload + "; COMMIT; " + reload);
+        cluster.execute("DELETE FROM rates WHERE id = 1");
+        client.execute("COMMIT; " + reload + "; COMMIT");
+        assertThat(client.queryValue("SELECT count(*) FROM rates")).isEqualTo("39999");
+    }
+
+    @Test
+    void retriedReloadKeepsItsSecondLoad() throws SQLException {
+        client.execute("CREATE TABLE corrected (id integer PRIMARY KEY, n integer)");
+        for (int attempt = 0; attempt < 3; attempt++) {
+            client.execute("BEGIN; DELETE FROM corrected; " + SET_KEY + "INSERT INTO corrected VALUES (1, 10), (2, -1);"
+                    + " DELETE FROM corrected WHERE n < 0; SET sonmar.idempotency_key = 'corrections';"
+                    + " INSERT INTO corrected VALUES (1, 11); COMMIT");
+            assertThat(client.queryRows("TABLE corrected")).containsExactly(List.of("1", "11"));
+        }
+    }
+
+    @Test
+    void messageWithSeveralKeysCommitsTogether() throws SQLException {
+        client.execute("CREATE TABLE grouped (id integer PRIMARY KEY, n integer)");
+        String insert = SET_KEY + "INSERT INTO grouped VALUES (1, 0); SET sonmar.idempotency_key = 'second'; ";
+        client.assertFails("23502", insert + "INSERT INTO grouped VALUES (NULL, 0)");
+        assertThat(client.queryRows("TABLE grouped")).isEmpty();
+        for (int attempt = 0; attempt < 2; attempt++) {
+            client.execute(insert + "UPDATE grouped SET n = n + 1");
+        }
+        assertThat(client.queryValue("SELECT n FROM grouped")).isEqualTo("1");
+    }
+
+    @Test
+    void preparedDeleteRunsInRepeatableRead() throws SQLException {
+        cluster.execute(
+                "CREATE TABLE tasks (id int PRIMARY KEY); INSERT INTO tasks VALUES (1)",
+                "PREPARE finish (int) AS DELETE FROM tasks WHERE id = $1",
+                "BEGIN ISOLATION LEVEL REPEATABLE READ; EXECUTE finish (1); COMMIT");
+        assertThat(client.queryRows("TABLE tasks")).isEmpty();
     }
 
     @Test

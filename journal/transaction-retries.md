@@ -1,0 +1,43 @@
+# Retries of transactions in which only some writes have a key
+
+A key covered one write, and the transaction's other writes ran again. Seven bugs followed from that, in two shapes:
+
+- **Reload:** a write without a key precedes a load with one. In the retry it follows the stored load, and deletes or changes its rows.
+- **Move:** a write without a key follows a copy with one. In the retry it deletes rows that the skipped copy has not read.
+
+Three patches repeated the deleted rows, or refused the retry. Each looked only at what the current attempt had found, so a failed or paused attempt defeated it.
+
+## The rule
+
+A write that depends on a write with a key is applied once too, and the evidence for that is in the log.
+
+- Writes are appended in order. A stored part of the load therefore proves that the earlier writes are complete. The registration has their digest, and a retry with the same statements
+  skips them. Without a stored part they run again, and precede the whole load.
+- Nothing proves the writes after the load complete, so the commit records that. A retry that finds the record skips them too.
+- A change of a copied table gets a key that is derived from the copy's registration. If that key is new, the change reads the copy's cut.
+- Attempts can overlap. A conditional append succeeds only if its rows are unchanged since a cut, and after each new cut the write asks whether the later load has a part. So it never
+  removes a row of that load. An attempt that finds another one's registration only at its commit fails with `40003`, and its retry succeeds.
+
+## What cannot be told apart
+
+| Requests | Choice |
+| --- | --- |
+| A retried script with a separate `DELETE` and a load; a late retry of the load after a deliberate `DELETE` | If the sessions of both attempts ran the same `DELETE` first, and rows are missing, the load fails with `0A000`. Otherwise it reports its count. |
+| The same with `TRUNCATE` | If the first attempt's session had truncated the table, the load belongs to the table's last `TRUNCATE`, and is stored again. It is never in the table twice. |
+| The same, if the load is an upload or has a connection of its own | The gateway sees exactly the requests of a late retry, which must not bring rows back. It reports its count. |
+| An attempt died after the load, before or within a later `UPDATE` | The `UPDATE` has no identity, so the retry fails with `0A000`. A later `DELETE` just runs again. |
+| Other statements precede a stored load, and change its rows | It is another request: `0A000`. `40003` was rejected, because clients repeat it forever. |
+
+## Rejected
+
+- Storing the whole load again whenever a write precedes it. It needs no state, but overwrites newer rows that the first statement does not touch.
+- A derived key for every write of the transaction. A key is documented as covering the next write, and programs may send a new statement beside an old key.
+  For that reason a table's first key covers nothing if no write without a key precedes it.
+- Refusing the first attempt: such transactions work.
+
+## Costs
+
+None was measured. Each `UPDATE` and `DELETE` hashes its text. A reload with later writes has one more log append. The `DELETE` of a move has a registration.
+After a conflict, a write that precedes a load with a key looks up that load's parts.
+
+`TransactionRetryTest` interrupts two attempts at each stage. `TransactionHistoryTest` again requires that a write with a key takes effect once, now over up to three retries, and in program order in every acknowledged attempt.

@@ -1,0 +1,160 @@
+package com.sonmar.ingest;
+
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import com.sonmar.common.error.SqlState;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which of a transaction's writes to one table, without an idempotency key, a retry must not apply again.
+ *
+ * <p>Writes are appended in order, so a stored part of a write with a key proves that all earlier writes are complete. If they ran
+ * again they would follow that part, which is never stored twice. So the table's first key <em>covers</em> the UPDATE and DELETE
+ * statements before it, and then also those after it. A retry skips the covered ones that are complete. Any other write that
+ * would change the rows of a later, stored write is refused.
+ */
+final class KeyCoverage {
+    private final NavigableMap<Integer, Entry> entriesByWriteIndex = new TreeMap<>();
+
+    /** Whether a write has had a key, also one that was rolled back. */
+    private boolean hasUsedKey;
+
+    /** @param digest null unless the write is an UPDATE or DELETE without a key */
+    private record Entry(BufferedWrite write, @Nullable HashCode digest, boolean isDelete) {}
+
+    void recordWrite(int writeIndex, BufferedWrite write, WriteCommand command, WriteOptions options) {
+        HashCode digest =
+                write instanceof ConditionalWrite && options.statement() instanceof WriteOptions.Statement statement
+                        ? statement.digest()
+                        : null;
+        entriesByWriteIndex.put(writeIndex, new Entry(write, digest, command instanceof WriteCommand.Delete));
+        hasUsedKey |= write instanceof RegisteredWrite;
+    }
+
+    void rollBackTo(int writeIndex) {
+        entriesByWriteIndex.tailMap(writeIndex).clear();
+    }
+
+    /** Returns the digest of the writes that a key on the next write covers, or null if it covers none. */
+    @Nullable
+    String digestPrecedingWrites() {
+        return hasUsedKey ? null : digestWrites(entriesByWriteIndex.values());
+    }
+
+    /** Returns the indexes of the writes that an earlier attempt has applied. Throws 0A000 if the others cannot be applied safely. */
+    Set<Integer> selectSkippedWrites(WriteMemoryPool.Reservation memory) {
+        Set<Integer> skippedIndexes = new HashSet<>();
+        Map.Entry<Integer, RegisteredWrite> covering = findCoveringWrite();
+        if (covering != null && covering.getValue().skipsPrecedingWrites()) {
+            if (isCommitted(covering)) {
+                skippedIndexes.addAll(entriesByWriteIndex.keySet());
+                skippedIndexes.removeAll(listKeyedWrites().keySet());
+            } else {
+                skippedIndexes.addAll(
+                        entriesByWriteIndex.headMap(covering.getKey()).keySet());
+                checkFollowingWrites(covering);
+            }
+        }
+        checkStoredRowsUnchanged(skippedIndexes, memory);
+        return skippedIndexes;
+    }
+
+    /** Records that all writes are appended, if covered ones follow the key. No stored part proves those complete. */
+    void recordCommit() {
+        Map.Entry<Integer, RegisteredWrite> covering = findCoveringWrite();
+        if (covering != null && digestFollowingWrites(covering.getKey()) instanceof String digest) {
+            covering.getValue().recordCommit(digest);
+        }
+    }
+
+    private Map.@Nullable Entry<Integer, RegisteredWrite> findCoveringWrite() {
+        Map.Entry<Integer, RegisteredWrite> first = listKeyedWrites().firstEntry();
+        return first != null && first.getValue().coversPrecedingWrites() ? first : null;
+    }
+
+    private NavigableMap<Integer, RegisteredWrite> listKeyedWrites() {
+        NavigableMap<Integer, RegisteredWrite> writes = new TreeMap<>();
+        if (hasUsedKey) {
+            entriesByWriteIndex.forEach((writeIndex, entry) -> {
+                if (entry.write() instanceof RegisteredWrite write) {
+                    writes.put(writeIndex, write);
+                }
+            });
+        }
+        return writes;
+    }
+
+    private boolean isCommitted(Map.Entry<Integer, RegisteredWrite> covering) {
+        return listKeyedWrites().values().stream().allMatch(RegisteredWrite::isComplete)
+                && digestFollowingWrites(covering.getKey()) instanceof String digest
+                && covering.getValue().hasRecordedCommit(digest);
+    }
+
+    /** Returns null unless writes without a key follow {@code coveringIndex}, and all of them have a digest. */
+    private @Nullable String digestFollowingWrites(int coveringIndex) {
+        return digestWrites(entriesByWriteIndex.tailMap(coveringIndex).values().stream()
+                .filter(entry -> !(entry.write() instanceof RegisteredWrite))
+                .toList());
+    }
+
+    /** An interrupted attempt may have applied an UPDATE that follows complete writes, to rows that this one does not load again. */
+    private void checkFollowingWrites(Map.Entry<Integer, RegisteredWrite> covering) {
+        for (Entry entry : entriesByWriteIndex.tailMap(covering.getKey()).values()) {
+            if (entry.write() instanceof RegisteredWrite write && !write.isComplete()) {
+                return;
+            }
+            if (entry.write() instanceof ConditionalWrite write && !entry.isDelete() && write.getRowCount() > 0) {
+                throw SqlState.FEATURE_NOT_SUPPORTED.toException(
+                        "an earlier attempt with idempotency key \"%s\" has loaded table \"%s\", and may have applied the later update too; run the transaction with new keys",
+                        covering.getValue().getClientKey(), write.getTable().name());
+            }
+        }
+    }
+
+    private void checkStoredRowsUnchanged(Set<Integer> skippedIndexes, WriteMemoryPool.Reservation memory) {
+        List<BufferedWrite> unindexedWrites = new ArrayList<>();
+        Set<RowKey> changedKeys = new HashSet<>();
+        entriesByWriteIndex.forEach((writeIndex, entry) -> {
+            if (!(entry.write() instanceof RegisteredWrite retry)) {
+                if (!skippedIndexes.contains(writeIndex)) {
+                    unindexedWrites.add(entry.write());
+                }
+            } else if (retry.hasStoredPart() && retry.getTable().isKeyed()) {
+                unindexedWrites.stream()
+                        .flatMap(write -> write.getParts().stream())
+                        .forEach(part -> {
+                            memory.reserve(RowKey.ESTIMATED_BYTES * part.getRowCount());
+                            KeyChange.forEachChange(
+                                    retry.getTable(), part.getChanges(), (key, _) -> changedKeys.add(key));
+                        });
+                unindexedWrites.clear();
+                if (retry.writesAnyKey(changedKeys)) {
+                    throw SqlState.FEATURE_NOT_SUPPORTED.toException(
+                            "an earlier attempt has stored the write with idempotency key \"%s\", whose rows in table \"%s\" a preceding write without a key would now replace or delete; run the transaction with new keys",
+                            retry.getClientKey(), retry.getTable().name());
+                }
+            }
+        });
+    }
+
+    /** Returns null if there are no {@code entries}, or one has no digest. */
+    private static @Nullable String digestWrites(Collection<Entry> entries) {
+        Hasher hasher = Hashing.sha256().newHasher();
+        for (Entry entry : entries) {
+            if (entry.digest() == null) {
+                return null;
+            }
+            hasher.putBytes(entry.digest().asBytes());
+        }
+        return entries.isEmpty() ? null : hasher.hash().toString();
+    }
+}
