@@ -89,7 +89,7 @@ public final class LogNode implements RoleService {
 
     @Override
     public boolean isReady() {
-        return server.isReady();
+        return server.isReady() && !server.isIsolated();
     }
 
     @Override

@@ -12,6 +12,7 @@ import com.sonmar.log.protocol.ShardRecord;
 import com.sonmar.log.runtime.EventLoop;
 import com.sonmar.logserver.replication.PeerMonitor;
 import com.sonmar.logserver.replication.PeerProtocol;
+import com.sonmar.logserver.replication.RelayedEpochStore;
 import com.sonmar.logserver.replication.ReplicationContext;
 import com.sonmar.logserver.replication.ReplicationOptions;
 import com.sonmar.logserver.replication.Shard;
@@ -20,6 +21,7 @@ import com.sonmar.logserver.storage.EntryStore;
 import com.sonmar.logserver.wal.DiskIdentity;
 import com.sonmar.logserver.wal.WriteAheadLog;
 import com.sonmar.metadata.ClusterInfo;
+import com.sonmar.metadata.EpochStore;
 import com.sonmar.metadata.Member;
 import com.sonmar.rpc.NodeAddress;
 import com.sonmar.rpc.RpcMethod;
@@ -56,6 +58,7 @@ public final class LogServer {
 
     private final Set<Integer> shardsBeingCreated = new HashSet<>();
     private volatile boolean isReady;
+    private volatile boolean isIsolated;
     private volatile boolean isDraining;
     private volatile boolean isDrained;
     private volatile boolean isWritable = true;
@@ -89,15 +92,17 @@ public final class LogServer {
                 EntryStore::createStateBuilder);
         EntryStore store = new EntryStore(loop, wal, shardCount, LogServerSettings.getCacheBytes(settings));
         ReplicationOptions options = LogServerSettings.getReplicationOptions(settings, shardCount);
+        PeerMonitor peers = new PeerMonitor(self, loop, environment.rpcClient(), options, shardCount);
+        EpochStore epochStore = new RelayedEpochStore(environment.epochStore(), loop, environment.rpcClient(), peers);
         context = new ReplicationContext(
                 self,
                 loop,
                 environment.readExecutor(),
                 environment.rpcClient(),
-                new ShardDirectory(loop, environment.epochStore(), shardCount),
+                new ShardDirectory(loop, epochStore, shardCount),
                 wal,
                 store,
-                new PeerMonitor(self, loop, environment.rpcClient(), options, shardCount),
+                peers,
                 options,
                 minPositions,
                 environment.meters());
@@ -123,6 +128,12 @@ public final class LogServer {
         register(PeerProtocol.HEARTBEAT, _ -> CompletableFuture.completedFuture(getStatus()));
         register(PeerProtocol.REPLICATE, request -> getShard(request.shard()).replicate(request));
         register(PeerProtocol.FETCH, reader::fetch);
+        register(PeerProtocol.READ_RECORD, request -> environment.epochStore().read(request.shard()));
+        register(
+                PeerProtocol.REPLACE_RECORD,
+                request -> environment
+                        .epochStore()
+                        .compareAndSet(request.shard(), request.expectedVersion(), request.data()));
         register(PeerProtocol.ANNOUNCE, record -> {
             context.directory().adopt(record);
             return CompletableFuture.completedFuture(true);
@@ -145,6 +156,11 @@ public final class LogServer {
      */
     public boolean isReady() {
         return isReady;
+    }
+
+    /** Returns whether this node has no working connections with any other log node. It is thread-safe. */
+    public boolean isIsolated() {
+        return isIsolated;
     }
 
     /** Returns false while this node's disk refuses appends. It is thread-safe. */
@@ -243,6 +259,7 @@ public final class LogServer {
                 context.wal().isSlow(),
                 isDraining,
                 liveIncarnations,
+                context.peers().listUnreachableAddresses(),
                 shardStatuses);
     }
 
@@ -274,6 +291,7 @@ public final class LogServer {
         isDrained = isDraining
                 && shards.size() == shardCount
                 && shards.values().stream().allMatch(Shard::isReplicatedElsewhere);
+        isIsolated = context.peers().isIsolated();
         isWritable = context.wal().isWritable();
         writableNodeCount = context.peers().getLiveStatuses().stream()
                 .filter(PeerProtocol.NodeStatus::isWritable)

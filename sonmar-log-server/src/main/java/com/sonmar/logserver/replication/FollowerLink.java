@@ -4,6 +4,7 @@ import com.sonmar.log.protocol.Replica;
 import com.sonmar.logserver.storage.EpochLog;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /**
  * Streams a leader's entries to one follower, with a few requests in flight; entries that arrive meanwhile share the
@@ -19,9 +20,14 @@ final class FollowerLink {
     private final int shard;
     private final EpochLog log;
     private final Replica follower;
+    private final BooleanSupplier mustSyncFirst;
     private final Runnable onProgress;
     private long nextPosition;
     private long durableEnd;
+
+    /** The highest durable end of the leader that the follower is known to have received. */
+    private long reportedLeaderEnd;
+
     private int inFlightCount;
     /** Rises at each failure, so that the outcomes of earlier requests are ignored. */
     private int generation;
@@ -30,13 +36,21 @@ final class FollowerLink {
     private boolean isProbing;
     private boolean isStopped;
 
-    FollowerLink(ReplicationContext context, int shard, EpochLog log, Replica follower, Runnable onProgress) {
+    FollowerLink(
+            ReplicationContext context,
+            int shard,
+            EpochLog log,
+            Replica follower,
+            BooleanSupplier mustSyncFirst,
+            Runnable onProgress) {
         this.context = context;
         this.shard = shard;
         this.log = log;
         this.follower = follower;
+        this.mustSyncFirst = mustSyncFirst;
         this.onProgress = onProgress;
         durableEnd = log.getFirstPosition();
+        reportedLeaderEnd = durableEnd;
     }
 
     long getDurableEnd() {
@@ -52,8 +66,11 @@ final class FollowerLink {
         if (isStopped || isProbing || isReading || inFlightCount >= MAX_IN_FLIGHT_COUNT) {
             return;
         }
-        if (nextPosition >= log.getHighestEnd()) {
-            if (inFlightCount == 0 && durableEnd < nextPosition) {
+        boolean isSyncedFirst = mustSyncFirst.getAsBoolean();
+        long endPosition = isSyncedFirst ? log.getDurableEnd() : log.getHighestEnd();
+        if (nextPosition >= endPosition) {
+            if (inFlightCount == 0
+                    && (durableEnd < nextPosition || (isSyncedFirst && reportedLeaderEnd < endPosition))) {
                 scheduleProbe();
             }
             return;
@@ -62,7 +79,7 @@ final class FollowerLink {
         int readGeneration = generation;
         // A trim may advance nextPosition while the read waits for the disk.
         long firstPosition = nextPosition;
-        log.readEntries(firstPosition, log.getHighestEnd(), MAX_REQUEST_BYTES, entries -> {
+        log.readEntries(firstPosition, endPosition, MAX_REQUEST_BYTES, entries -> {
             isReading = false;
             if (readGeneration == generation && entries.isEmpty()) {
                 scheduleProbe();
@@ -74,7 +91,8 @@ final class FollowerLink {
     }
 
     private void sendRequest(long firstPosition, List<byte[]> entries) {
-        var request = new PeerProtocol.Replicate(log.getKind(), shard, log.getEpoch(), firstPosition, entries);
+        var request = new PeerProtocol.Replicate(
+                log.getKind(), shard, log.getEpoch(), firstPosition, entries, log.getDurableEnd());
         int requestGeneration = generation;
         nextPosition = firstPosition + entries.size();
         inFlightCount++;
@@ -94,6 +112,7 @@ final class FollowerLink {
             return;
         }
         durableEnd = Math.max(durableEnd, reply.durableEnd());
+        reportedLeaderEnd = Math.max(reportedLeaderEnd, request.leaderDurableEnd());
         onProgress.run();
         if (requestGeneration != generation) {
             return;

@@ -50,7 +50,12 @@ final class KeyRunWriter {
         blocks.stop();
     }
 
+    boolean hasLostBlock() {
+        return blocks.hasLostEntry();
+    }
+
     void runTick() {
+        blocks.runTick();
         updateManifest();
         if (leader.isServing() && leader.getHistory().getKeyedRecordBytes() >= options.runHeapBytes()) {
             startRun();

@@ -227,7 +227,11 @@ final class Leader {
         writer.appendEntry(entry);
     }
 
-    void advanceCommit() {
-        writer.advanceCommit();
+    void runTick() {
+        writer.runTick();
+    }
+
+    boolean hasLostEntry() {
+        return writer.hasLostEntry();
     }
 }

@@ -1,5 +1,7 @@
 package com.sonmar.logserver.replication;
 
+import static java.util.Objects.requireNonNull;
+
 import com.sonmar.log.protocol.Replica;
 import com.sonmar.log.protocol.ShardRecord;
 import com.sonmar.log.runtime.EventLoop;
@@ -15,15 +17,24 @@ import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** The failure detector: sends a heartbeat to every other log node each tick, and keeps their replies. */
+/**
+ * The failure detector: sends a heartbeat to every other log node each tick, and keeps their replies. Replication needs the
+ * connections that either node opens, so a peer is live only if it answers this node and gets this node's answers.
+ */
 public final class PeerMonitor {
     /** Undelivered heartbeats in a row, as when the port is closed, that mark a node down before the timeout. */
     private static final int MAX_UNDELIVERED_COUNT = 3;
+
+    private static final int ISOLATION_TIMEOUT_FACTOR = 5;
 
     private static final class Peer {
         PeerProtocol.@Nullable NodeStatus status;
         long statusRequestTick;
         long lastReplyTick;
+
+        /** The last reply that did not list this node as unreachable. */
+        long lastMutualReplyTick;
+
         int undeliveredCount;
     }
 
@@ -40,6 +51,7 @@ public final class PeerMonitor {
     private List<Placement.Node> view = List.of();
     private List<List<Replica>> placement = List.of();
     private long viewTick;
+    private long lastLivePeerTick;
     private long tick;
 
     public PeerMonitor(Replica self, EventLoop loop, RpcClient rpc, ReplicationOptions options, int shardCount) {
@@ -74,6 +86,9 @@ public final class PeerMonitor {
                         peer.status = status;
                         peer.statusRequestTick = requestTick;
                         peer.lastReplyTick = tick;
+                        if (!status.unreachableAddresses().contains(self.address())) {
+                            peer.lastMutualReplyTick = tick;
+                        }
                         peer.undeliveredCount = 0;
                         diskBudget.addReport(status, liveNodes.size(), completedBytes);
                     }
@@ -91,10 +106,9 @@ public final class PeerMonitor {
         Map<String, LiveNode> previousNodes = liveNodes;
         liveNodes = new TreeMap<>();
         for (Peer peer : peers.values()) {
-            if (peer.status != null
-                    && tick - peer.lastReplyTick <= options.getFailureTicks()
-                    && peer.undeliveredCount < MAX_UNDELIVERED_COUNT) {
-                addLiveNode(peer.status, previousNodes);
+            if (isReachable(peer) && tick - peer.lastMutualReplyTick <= options.getFailureTicks()) {
+                addLiveNode(requireNonNull(peer.status), previousNodes);
+                lastLivePeerTick = tick;
             }
         }
         addLiveNode(ownStatus, previousNodes);
@@ -106,6 +120,24 @@ public final class PeerMonitor {
             viewTick = tick;
             placement = Placement.assignShards(view, shardCount);
         }
+    }
+
+    private boolean isReachable(Peer peer) {
+        return peer.status != null
+                && tick - peer.lastReplyTick <= options.getFailureTicks()
+                && peer.undeliveredCount < MAX_UNDELIVERED_COUNT;
+    }
+
+    public List<NodeAddress> listUnreachableAddresses() {
+        return peers.entrySet().stream()
+                .filter(peer -> !isReachable(peer.getValue()))
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    /** Returns whether no other node has been live for several failure timeouts. */
+    public boolean isIsolated() {
+        return tick - lastLivePeerTick > ISOLATION_TIMEOUT_FACTOR * options.getFailureTicks();
     }
 
     private void addLiveNode(PeerProtocol.NodeStatus status, Map<String, LiveNode> previousNodes) {
@@ -125,6 +157,12 @@ public final class PeerMonitor {
 
     List<Replica> getLiveReplicas() {
         return view.stream().map(Placement.Node::replica).toList();
+    }
+
+    List<Replica> listLivePeers() {
+        return getLiveReplicas().stream()
+                .filter(replica -> !replica.equals(self))
+                .toList();
     }
 
     /** Returns the last status of exactly this incarnation, if it is live. */
@@ -151,10 +189,17 @@ public final class PeerMonitor {
         return findStatus(replica).filter(PeerProtocol.NodeStatus::isSlow).isPresent();
     }
 
-    /** Returns whether a node has been live for the whole rebalance delay. */
+    /**
+     * Returns whether a node has been live for the whole rebalance delay, and reaches all live nodes. As a leader, one with a
+     * broken link would remove a follower that the next leader adds again.
+     */
     boolean isSteady(Replica replica) {
         return findLiveNode(replica)
                 .filter(node -> tick - node.sinceTick() >= options.getRebalanceTicks())
+                .filter(node -> view.stream()
+                        .allMatch(other -> node.status()
+                                .liveIncarnations()
+                                .contains(other.replica().incarnation())))
                 .isPresent();
     }
 

@@ -3,8 +3,11 @@ package com.sonmar.logserver.replication;
 import com.sonmar.log.protocol.Replica;
 import com.sonmar.log.protocol.ShardRecord;
 import com.sonmar.logserver.wal.LogKind;
+import com.sonmar.metadata.VersionedBytes;
+import com.sonmar.rpc.NodeAddress;
 import com.sonmar.rpc.RpcMethod;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The requests between log nodes. */
 public final class PeerProtocol {
@@ -21,7 +24,18 @@ public final class PeerProtocol {
     public static final RpcMethod<ShardRecord, Boolean> ANNOUNCE =
             new RpcMethod<>("log.announce", ShardRecord.class, Boolean.class);
 
+    /** Reads a shard's record for a node that reaches no metadata node. */
+    public static final RpcMethod<ReadRecord, VersionedBytes> READ_RECORD =
+            new RpcMethod<>("log.read-record", ReadRecord.class, VersionedBytes.class);
+
+    public static final RpcMethod<ReplaceRecord, Boolean> REPLACE_RECORD =
+            new RpcMethod<>("log.replace-record", ReplaceRecord.class, Boolean.class);
+
     private PeerProtocol() {}
+
+    public record ReadRecord(int shard) {}
+
+    public record ReplaceRecord(int shard, int expectedVersion, byte[] data) {}
 
     public record Heartbeat() {}
 
@@ -29,7 +43,8 @@ public final class PeerProtocol {
      * A node's reply to a heartbeat.
      *
      * @param headroomBytes how much more all leaders together may send it
-     * @param liveIncarnations the nodes that answer its own heartbeats
+     * @param liveIncarnations the nodes that it has working connections with in both directions
+     * @param unreachableAddresses the nodes that do not answer its own heartbeats
      */
     public record NodeStatus(
             Replica replica,
@@ -38,6 +53,7 @@ public final class PeerProtocol {
             boolean isSlow,
             boolean isDraining,
             List<Long> liveIncarnations,
+            List<NodeAddress> unreachableAddresses,
             List<ShardStatus> shards) {}
 
     /**
@@ -47,8 +63,9 @@ public final class PeerProtocol {
      */
     public record ShardStatus(int recordVersion, long completeEpoch) {}
 
-    /** With no entries, it only asks for the follower's ends. */
-    public record Replicate(LogKind kind, int shard, long epoch, long firstPosition, List<byte[]> entries) {}
+    /** With no entries, it only exchanges the ends of the leader and the follower. */
+    public record Replicate(
+            LogKind kind, int shard, long epoch, long firstPosition, List<byte[]> entries, long leaderDurableEnd) {}
 
     /** An {@code acceptedEnd} before the request's end means that its entries would have left a gap. */
     public record ReplicateReply(long acceptedEnd, long durableEnd) {}
@@ -59,10 +76,21 @@ public final class PeerProtocol {
     /**
      * A fenced node's copy of the claimed epoch.
      *
-     * @param acceptedEnd an original incarnation has not acknowledged and never will acknowledge anything beyond it
+     * @param acceptedEnd an original incarnation has not acknowledged and never will acknowledge anything beyond it,
+     *     unless {@code hasLostEntries}
      * @param missingEntryCount the key blocks and the entries of earlier epochs that it lacks
+     * @param hasLostEntries it is an original follower, and its entry at {@code acceptedEnd} has turned out corrupt
+     * @param leaderDurableEnd the highest end that the leader has reported to this follower as fsynced on its own disk
+     * @param committedEnd the final committed end, if this is the original leader
      */
-    public record FenceReply(Replica replica, long acceptedEnd, long durableEnd, long missingEntryCount) {}
+    public record FenceReply(
+            Replica replica,
+            long acceptedEnd,
+            long durableEnd,
+            long missingEntryCount,
+            boolean hasLostEntries,
+            long leaderDurableEnd,
+            @Nullable Long committedEnd) {}
 
     public record Fetch(LogKind kind, int shard, long epoch, long fromPosition, long endPosition) {}
 

@@ -11,10 +11,14 @@ import java.util.List;
 /**
  * Appends to one log of a leader's epoch. An entry goes to the followers and to the local WAL at the same time, and is
  * committed once any two of the replicas have fsynced it, with or without the leader.
+ *
+ * <p>While a follower cannot write, the leader fsyncs each entry before it sends it, and reports that. If the leader is lost too,
+ * the other follower then knows that all its entries are on two disks, and {@link Recovery} needs no further copy.
  */
 final class QuorumWriter {
     private final ReplicationContext context;
     private final int shard;
+    private final List<Replica> followers;
     private final EpochLog log;
     private final CommitTracker commits;
     private final List<FollowerLink> links = new ArrayList<>();
@@ -27,8 +31,9 @@ final class QuorumWriter {
         shard = record.shard();
         log = context.store().getEpoch(shard, record.epoch().number()).getLog(kind);
         commits = new CommitTracker(context.loop(), log.getFirstPosition());
-        for (Replica follower : record.epoch().getFollowers()) {
-            links.add(new FollowerLink(context, shard, log, follower, this::advanceCommit));
+        followers = record.epoch().getFollowers();
+        for (Replica follower : followers) {
+            links.add(new FollowerLink(context, shard, log, follower, this::mustSyncFirst, this::advanceCommit));
         }
     }
 
@@ -49,12 +54,34 @@ final class QuorumWriter {
             context.loop().execute(() -> {
                 isFlushScheduled = false;
                 links.forEach(FollowerLink::sendEntries);
-                context.wal().runAfterSync(this::advanceCommit);
+                context.wal().runAfterSync(() -> {
+                    advanceCommit();
+                    if (mustSyncFirst()) {
+                        links.forEach(FollowerLink::sendEntries);
+                    }
+                });
             });
         }
     }
 
-    void advanceCommit() {
+    private boolean mustSyncFirst() {
+        return !followers.stream().allMatch(context.peers()::mayBeWritable)
+                && context.wal().isWritable();
+    }
+
+    /** Reacts to what no append or reply signals: a corrupt entry was replaced, or a disk has changed its state. */
+    void runTick() {
+        advanceCommit();
+        links.forEach(FollowerLink::sendEntries);
+    }
+
+    /** Returns whether this node's copy of an uncommitted entry has turned out corrupt. */
+    boolean hasLostEntry() {
+        long missingPosition = log.getFirstMissingPosition();
+        return commits.getCommittedEnd() <= missingPosition && missingPosition < log.getHighestEnd();
+    }
+
+    private void advanceCommit() {
         if (isStopped) {
             return;
         }

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +18,8 @@ import org.slf4j.LoggerFactory;
  *
  * <ol>
  *   <li>Wait for a {@link SealQuorum}. The highest accepted end among the old replicas is the end to seal at.
- *   <li>Name that end in the next requests, so that nodes copy up to it, until two of them have fsynced it.
+ *   <li>Name that end in the next requests, so that nodes copy up to it, until two of them have fsynced it. If no
+ *       second node can write, one is enough for an end that is known to be on another disk, whose node may be down.
  *   <li>Replace the claim with the sealed end and the next epoch, by compare-and-set.
  * </ol>
  *
@@ -100,7 +102,11 @@ final class Recovery {
         replies.keySet().retainAll(participantNames);
         List<Replica> responders =
                 replies.values().stream().map(PeerProtocol.FenceReply::replica).toList();
-        if (!SealQuorum.isSatisfied(record.epoch(), responders)) {
+        List<Replica> corruptReplicas = replies.values().stream()
+                .filter(PeerProtocol.FenceReply::hasLostEntries)
+                .map(PeerProtocol.FenceReply::replica)
+                .toList();
+        if (!SealQuorum.isSatisfied(record.epoch(), responders, corruptReplicas)) {
             return;
         }
         targetEnd = replies.values().stream()
@@ -121,15 +127,47 @@ final class Recovery {
             hasReportedLoss = true;
             return;
         }
-        List<Replica> holders = replies.values().stream()
-                .filter(reply -> reply.durableEnd() >= targetEnd)
+        if (!contactedNodes.containsAll(participantNames)) {
+            return;
+        }
+        List<Replica> holders = listHolders(targetEnd);
+        if (holders.size() >= 2) {
+            proposeSeal(targetEnd);
+        } else if (responders.size() >= 2
+                && responders.stream().filter(context.peers()::mayBeWritable).allMatch(holders::contains)) {
+            findReplicatedEnd().ifPresent(this::proposeSeal);
+        }
+    }
+
+    private List<Replica> listHolders(long endPosition) {
+        return replies.values().stream()
+                .filter(reply -> reply.durableEnd() >= endPosition)
                 .map(PeerProtocol.FenceReply::replica)
                 .toList();
-        if (holders.size() >= 2 && contactedNodes.containsAll(participantNames)) {
-            isProposing = true;
-            context.directory()
-                    .propose(record.withNextEpoch(targetEnd, holders, chooseReplicas()), this::finishProposal);
+    }
+
+    /** Returns an end that includes every acknowledged entry, and that a responder and another replica have fsynced. */
+    private Optional<Long> findReplicatedEnd() {
+        for (PeerProtocol.FenceReply reply : replies.values()) {
+            if (reply.committedEnd() != null) {
+                return Optional.of(reply.committedEnd())
+                        .filter(end -> !listHolders(end).isEmpty());
+            }
         }
+        // A leader that has restarted and answers shows what its disk has now.
+        boolean isOnLeaderDisk = !replies.containsKey(record.epoch().getLeader().name())
+                && replies.values().stream().anyMatch(reply -> reply.leaderDurableEnd() >= targetEnd);
+        return Optional.of(targetEnd)
+                .filter(end -> isOnLeaderDisk && !listHolders(end).isEmpty());
+    }
+
+    private void proposeSeal(long endPosition) {
+        isProposing = true;
+        List<Replica> holders = listHolders(endPosition);
+        context.directory()
+                .propose(
+                        record.withNextEpoch(endPosition, holders, chooseReplicas(endPosition, holders)),
+                        this::finishProposal);
     }
 
     private void finishProposal() {
@@ -147,7 +185,7 @@ final class Recovery {
         }
     }
 
-    private List<Replica> chooseReplicas() {
+    private List<Replica> chooseReplicas(long endPosition, List<Replica> holders) {
         PeerMonitor peers = context.peers();
         String leaderName = record.epoch().getLeader().name();
         List<Placement.Candidate> candidates = replies.values().stream()
@@ -157,8 +195,9 @@ final class Recovery {
                         peers.isSlow(reply.replica()),
                         peers.isSteady(reply.replica())
                                 || reply.replica().name().equals(leaderName),
-                        reply.missingEntryCount(),
-                        targetEnd - reply.durableEnd()))
+                        // A sole holder leads, since the others cannot write what they lack.
+                        holders.equals(List.of(reply.replica())) ? -1 : reply.missingEntryCount(),
+                        endPosition - reply.durableEnd()))
                 .toList();
         return Placement.chooseReplicas(peers.getPreferredReplicas(record.shard()), candidates);
     }

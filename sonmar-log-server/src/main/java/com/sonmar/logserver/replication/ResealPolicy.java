@@ -26,6 +26,7 @@ final class ResealPolicy {
         RESTARTED,
         LEADER_DOWN,
         FOLLOWER_DOWN,
+        ENTRY_LOST,
         TOO_FEW_REPLICAS,
         TOO_FEW_ZONES,
         DISK_FULL,
@@ -41,6 +42,7 @@ final class ResealPolicy {
     private long epochTicks;
     private long claimTicks;
     private long unwritableTicks;
+    private long lostEntryTicks;
     private int claimCount;
     private boolean hasReportedLostDisks;
 
@@ -56,8 +58,13 @@ final class ResealPolicy {
         claimCount++;
     }
 
-    /** Advances the timeouts by one tick, and returns why to claim the epoch of {@code record}, if at all. */
-    Optional<Reason> runTick(ShardRecord record) {
+    /**
+     * Advances the timeouts by one tick, and returns why to claim the epoch of {@code record}, if at all.
+     *
+     * @param hasLostEntry this node leads, and cannot replicate an uncommitted entry because its copy is corrupt
+     */
+    Optional<Reason> runTick(ShardRecord record, boolean hasLostEntry) {
+        lostEntryTicks = hasLostEntry ? lostEntryTicks + 1 : 0;
         epochTicks++;
         claimTicks++;
         unwritableTicks = peers.mayBeWritable(context.self()) ? 0 : unwritableTicks + 1;
@@ -100,6 +107,9 @@ final class ResealPolicy {
         if (Collections.min(downTicksByFollower.values()) > 0
                 || Collections.max(downTicksByFollower.values()) >= FOLLOWER_TIMEOUT_FACTOR * failureTicks) {
             return Reason.FOLLOWER_DOWN;
+        }
+        if (lostEntryTicks >= failureTicks) {
+            return Reason.ENTRY_LOST;
         }
         List<Replica> replicas = record.epoch().replicas();
         if (replicas.size()
@@ -163,6 +173,6 @@ final class ResealPolicy {
                     record.shard(),
                     lostDisks);
         }
-        return liveReplicas.size() >= 2 && SealQuorum.isSatisfied(record.epoch(), liveReplicas);
+        return liveReplicas.size() >= 2 && SealQuorum.isSatisfied(record.epoch(), liveReplicas, List.of());
     }
 }

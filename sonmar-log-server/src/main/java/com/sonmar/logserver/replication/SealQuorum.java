@@ -11,17 +11,20 @@ final class SealQuorum {
     /**
      * Any two replicas may have acknowledged an entry. A restarted one may have an old disk and cannot know it, so
      * either every pair includes an original incarnation, or all have answered and at most one disk is damaged.
+     *
+     * @param corruptReplicas the original incarnations that have lost an entry, and so count as damaged disks
      */
-    static boolean isSatisfied(Epoch epoch, List<Replica> responders) {
-        long originalCount =
-                epoch.replicas().stream().filter(responders::contains).count();
+    static boolean isSatisfied(Epoch epoch, List<Replica> responders, List<Replica> corruptReplicas) {
+        long originalCount = epoch.replicas().stream()
+                .filter(replica -> responders.contains(replica) && !corruptReplicas.contains(replica))
+                .count();
         long answerCount = responders.stream()
                 .filter(responder -> epoch.hasNode(responder.name()))
                 .count();
         int replicaCount = epoch.replicas().size();
         return originalCount >= Math.max(1, replicaCount - 1)
                 || (answerCount == replicaCount
-                        && findLostDisks(epoch, responders).size() < 2);
+                        && findLostDisks(epoch, responders).size() + corruptReplicas.size() < 2);
     }
 
     /** Returns the names of the replicas whose disk is known to have been replaced since the epoch opened. */

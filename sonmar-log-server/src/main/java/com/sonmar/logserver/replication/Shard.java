@@ -45,6 +45,9 @@ public final class Shard {
     /** The committed end when this node last stopped leading. */
     private long formerCommittedEnd;
 
+    /** The highest end of the open epoch that its leader has reported as fsynced on its own disk. */
+    private long leaderDurableEnd;
+
     public Shard(ReplicationContext context, ShardRecord record) {
         this.context = context;
         this.record = record;
@@ -73,6 +76,7 @@ public final class Shard {
         boolean isNewEpoch = newRecord.epoch().number() != record.epoch().number();
         record = newRecord;
         if (isNewEpoch) {
+            leaderDurableEnd = 0;
             policy = new ResealPolicy(context);
         }
         if (isNewEpoch || record.claimant() != null) {
@@ -140,13 +144,14 @@ public final class Shard {
     public void runTick() {
         backfill.fetchNextGap();
         if (leader != null) {
-            // The leader's own durable end also advances when a corrupt entry is replaced.
-            leader.advanceCommit();
+            leader.runTick();
         }
         if (keyRunWriter != null) {
             keyRunWriter.runTick();
         }
-        Optional<ResealPolicy.Reason> reason = policy.runTick(record);
+        boolean hasLostEntry =
+                (leader != null && leader.hasLostEntry()) || (keyRunWriter != null && keyRunWriter.hasLostBlock());
+        Optional<ResealPolicy.Reason> reason = policy.runTick(record, hasLostEntry);
         if (isProposing) {
             return;
         }
@@ -235,6 +240,9 @@ public final class Shard {
         if (!isUnfencedFollower()) {
             throw createRoleError("is not an unfenced follower");
         }
+        if (request.kind() == LogKind.ENTRIES) {
+            leaderDurableEnd = Math.max(leaderDurableEnd, request.leaderDurableEnd());
+        }
         if (context.wal().isQueueFull()) {
             throw createRoleError("has a full WAL queue");
         }
@@ -262,11 +270,18 @@ public final class Shard {
         EpochLog log = getOpenLog(LogKind.ENTRIES);
         // After a crash, entries beyond a gap may be a torn tail that no node can complete.
         boolean isOriginal = record.epoch().replicas().contains(context.self());
+        long intactEnd = isOriginal ? log.getFirstMissingPosition() : log.getDurableEnd();
+        // Only the leader acknowledges, so it knows whether a corrupt entry of its own must be kept.
+        boolean isLeader = record.epoch().getLeader().equals(context.self());
+        long committedEnd = Math.max(formerCommittedEnd, log.getFirstPosition());
         return new PeerProtocol.FenceReply(
                 context.self(),
-                isOriginal ? log.getHighestEnd() : log.getDurableEnd(),
+                Math.max(intactEnd, committedEnd),
                 log.getDurableEnd(),
-                context.store().countMissingEntries(record));
+                context.store().countMissingEntries(record),
+                isOriginal && !isLeader && intactEnd < log.getHighestEnd(),
+                leaderDurableEnd,
+                isLeader ? committedEnd : null);
     }
 
     private boolean isUnfencedFollower() {

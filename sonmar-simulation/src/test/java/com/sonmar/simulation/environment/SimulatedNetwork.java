@@ -30,6 +30,7 @@ public final class SimulatedNetwork {
     private final Scheduler scheduler;
     private final Map<String, Endpoint> endpointsByHost = new HashMap<>();
     private final List<Link> cutLinks = new ArrayList<>();
+    private final List<Link> blockedConnections = new ArrayList<>();
     private Conditions conditions = Conditions.HEALTHY;
     private BiConsumer<Object, Object> replyObserver = (_, _) -> {};
     private BiConsumer<ThreadedProcess, String> requestListener = (_, _) -> {};
@@ -54,6 +55,13 @@ public final class SimulatedNetwork {
         Link link = new Link(sender, receiver);
         cutLinks.add(link);
         scheduler.schedule(duration, () -> cutLinks.remove(link));
+    }
+
+    /** Drops the RPC requests of {@code client} to {@code server}, but not its replies, as a stateful firewall does. */
+    public void blockConnections(String client, String server, Duration duration) {
+        Link link = new Link(client, server);
+        blockedConnections.add(link);
+        scheduler.schedule(duration, () -> blockedConnections.remove(link));
     }
 
     /** Calls {@code observer} with each RPC request and its handler's reply. */
@@ -110,6 +118,9 @@ public final class SimulatedNetwork {
             announceRequest(process, method.name());
             CompletableFuture<R> result = new CompletableFuture<>();
             scheduler.schedule(timeout, () -> failCall(result, RpcException.Delivery.UNKNOWN));
+            if (blockedConnections.contains(new Link(process.name, address.host()))) {
+                return result;
+            }
             int copyCount = scheduler.drawChance(conditions.duplicationRate()) ? 2 : 1;
             for (int copy = 0; copy < copyCount; copy++) {
                 transmitOrReset(

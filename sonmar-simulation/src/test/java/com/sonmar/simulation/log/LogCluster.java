@@ -53,6 +53,9 @@ public final class LogCluster {
     public final List<LogHost> hosts = new ArrayList<>();
     public final List<SimulatedProcess> clientProcesses = new ArrayList<>();
 
+    /** The position of each shard that the archive covers, which a node reads when it starts. */
+    long archivedEnd;
+
     private final MeterRegistry meters = new SimpleMeterRegistry();
 
     public LogCluster(Scheduler scheduler, int nodeCount, int shardCount) {
@@ -162,7 +165,7 @@ public final class LogCluster {
                         environment,
                         member,
                         new ClusterInfo("simulation", shardCount),
-                        Collections.nCopies(shardCount, 0L),
+                        Collections.nCopies(shardCount, archivedEnd),
                         SETTINGS);
             } catch (IOException e) {
                 throw new UncheckedIOException(e);

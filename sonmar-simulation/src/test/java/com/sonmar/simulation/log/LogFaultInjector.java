@@ -1,10 +1,13 @@
 package com.sonmar.simulation.log;
 
+import com.google.common.collect.Lists;
 import com.sonmar.simulation.environment.Scheduler;
 import com.sonmar.simulation.environment.SimulatedEpochStore;
 import com.sonmar.simulation.environment.SimulatedNetwork;
 import com.sonmar.simulation.log.LogCluster.LogHost;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +24,7 @@ public final class LogFaultInjector {
     private final Scheduler scheduler;
     private final double duplicationRate;
     private final Map<String, Map<String, byte[]>> snapshotsByHost = new HashMap<>();
-    private final List<Consumer<LogHost>> faults = List.of(
+    private final List<Consumer<LogHost>> faults = Lists.newArrayList(
             host -> crashHost(host, host::kill),
             host -> crashHost(host, host::losePower),
             host -> host.disk.setNextForceFault(() -> crashHost(host, host::losePower)),
@@ -50,6 +53,64 @@ public final class LogFaultInjector {
         this.duplicationRate = duplicationRate;
         scheduler = cluster.scheduler;
         cluster.hosts.forEach(host -> snapshotsByHost.put(host.name, host.disk.takeSnapshot()));
+    }
+
+    /** Adds faults that leave a node answering but unable to work, each three times as likely as any other. */
+    void addPartialFaults() {
+        for (int count = 0; count < 3; count++) {
+            faults.addAll(List.of(
+                    this::blockRandomConnections,
+                    host -> cluster.network.cutLink(host.name, SimulatedEpochStore.HOST, MAX_FAULT_DURATION),
+                    this::stopHostBesideFullDisk,
+                    this::corruptUnreplicatedEntries));
+        }
+    }
+
+    private void blockRandomConnections(LogHost host) {
+        boolean isOutbound = scheduler.drawChance(0.5);
+        for (LogHost other : cluster.hosts) {
+            if (other != host && scheduler.drawChance(0.8)) {
+                cluster.network.blockConnections(
+                        isOutbound ? host.name : other.name, isOutbound ? other.name : host.name, MAX_FAULT_DURATION);
+            }
+        }
+    }
+
+    /** The remaining node may then seal as the sole live holder, so its disk is the one to lose next. */
+    private void stopHostBesideFullDisk(LogHost fullHost) {
+        List<LogHost> others = new ArrayList<>(cluster.hosts);
+        others.remove(fullHost);
+        Collections.shuffle(others, scheduler.random);
+        LogHost stoppedHost = others.getFirst();
+        LogHost remainingHost = others.getLast();
+        fullHost.disk.setCapacityBytes(Math.max(fullHost.disk.getUsedBytes(), LogCluster.SEGMENT_BYTES));
+        scheduler.schedule(MAX_FAULT_DURATION, () -> fullHost.disk.setCapacityBytes(Long.MAX_VALUE / 2));
+        if (scheduler.drawChance(0.5)) {
+            slowDisk(stoppedHost);
+        }
+        scheduler.schedule(
+                scheduler.drawDelay(Duration.ofSeconds(3)), () -> crashHost(stoppedHost, stoppedHost::losePower));
+        scheduler.schedule(MAX_FAULT_DURATION, () -> {
+            if (!isStopped && remainingHost.isRunning() && scheduler.drawChance(0.5)) {
+                damageDisk(remainingHost, remainingHost::wipeDisk);
+            }
+        });
+    }
+
+    private void corruptUnreplicatedEntries(LogHost host) {
+        for (LogHost other : cluster.hosts) {
+            if (other != host && scheduler.drawChance(0.8)) {
+                cluster.network.blockConnections(host.name, other.name, Duration.ofSeconds(1));
+                if (scheduler.drawChance(0.5)) {
+                    scheduler.schedule(Duration.ofMillis(500), () -> crashHost(other, other::losePower));
+                }
+            }
+        }
+        scheduler.schedule(Duration.ofMillis(900), () -> {
+            if (!isStopped && host.isRunning()) {
+                corruptRunningDisk(host);
+            }
+        });
     }
 
     public void injectFaults() {

@@ -7,6 +7,7 @@ import com.sonmar.simulation.environment.Scheduler;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /** One seeded run of the log's servers and clients alone, which is cheap enough for many more faults and seeds. */
 public final class LogSimulation {
@@ -17,6 +18,14 @@ public final class LogSimulation {
     private LogSimulation() {}
 
     public static Outcome runSeed(long seed) {
+        return runSeed(seed, _ -> {});
+    }
+
+    public static Outcome runSeedWithPartialFaults(long seed) {
+        return runSeed(seed, LogFaultInjector::addPartialFaults);
+    }
+
+    private static Outcome runSeed(long seed, Consumer<LogFaultInjector> configuration) {
         Scheduler scheduler = new Scheduler(seed);
         int nodeCount = scheduler.drawElement(List.of(3, 3, 3, 4, 5));
         LogCluster cluster = new LogCluster(scheduler, nodeCount, scheduler.random.nextInt(1, 4));
@@ -25,6 +34,7 @@ public final class LogSimulation {
         boolean hasDuplication = scheduler.drawChance(0.5);
         LogFaultInjector injector = new LogFaultInjector(cluster, hasDuplication ? 0.1 : 0);
 
+        configuration.accept(injector);
         workload.start();
         scheduler.schedule(scheduler.drawDelay(Duration.ofSeconds(2)), injector::injectFaults);
         scheduler.runFor(FAULT_PERIOD);
