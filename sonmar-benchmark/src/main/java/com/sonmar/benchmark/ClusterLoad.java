@@ -82,7 +82,7 @@ public final class ClusterLoad implements AutoCloseable {
 
     public ClusterLoad(List<GatewayAddress> gateways, GatewayAccess access, Path stagingDirectory, Console console) {
         cluster = new LoadBalancer(gateways, access, stagingDirectory, console);
-        values = new SharedValues(cluster);
+        values = new SharedValues(cluster::runStatement);
         this.console = console;
     }
 

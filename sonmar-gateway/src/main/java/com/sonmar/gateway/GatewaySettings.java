@@ -23,7 +23,7 @@ public final class GatewaySettings {
             32,
             1,
             1_000_000,
-            "A gateway runs this many slow queries at once, plus one for each query that ended in the last second. Others wait for up to a minute.");
+            "A gateway runs this many slow queries at once, plus one for each query that succeeded in the last second. Others wait for up to a minute.");
 
     public static final Setting<Duration> OVERLOAD_LATENCY = Setting.ofDuration(
             "gateway.overload-latency",

@@ -26,7 +26,7 @@ public final class MetadataSettings {
     public static final Setting<Integer> SHARD_COUNT = Setting.ofInteger(
             "log.shards", 16, 1, 256, "Number of log shards. It is fixed when the cluster is first started.");
     public static final Setting<Duration> CUT_RETENTION =
-            Setting.ofDuration("cut.retention", "1h", "How long a cut stays readable after it was taken.");
+            Setting.ofDuration("cut.retention", "1h", "How long a cut stays readable, at least, after it was taken.");
 
     public static final List<Setting<?>> ALL =
             List.of(SERVERS, SESSION_TIMEOUT, REQUEST_TIMEOUT, SHARD_COUNT, CUT_RETENTION);
