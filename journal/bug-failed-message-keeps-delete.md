@@ -4,7 +4,9 @@
 - **How it showed:** `DELETE ...; INSERT ... SELECT` without `BEGIN` failed with `23502`, and the rows were gone.
 - **Cause:** `COPY`, `EXECUTE` and every write that scanned a table committed the earlier writes first.
 - **Fix:** They join the group. `COPY` needs the earlier tags to be sent, so its group commits like a transaction block, with reported row counts.
-- **Still open:** A write that scans a table which the group has written commits the group first, as a query does. Refusing it would break messages that work, and the buffered
-  rows are provisional: a copy of a counter could be stored although the counter's statement is then evaluated again.
+- **A write that reads the group's tables** still committed the group first. It is now evaluated on the buffered rows, so its error refuses the whole message. Those rows are provisional: a copy of a
+  counter could be stored although the counter's statement is then evaluated again. So the commit runs it again on the stored rows, and an error there is `40003`. Refusing it would break messages that work, and
+  storing the first result would need `40001` on every contended counter. Such messages now cost two evaluations.
+- **Still open:** The group commits first before such a write if it has a key, since a retry would evaluate other rows; before `COPY`, whose input cannot be read twice; and beyond the limits that bound the heap.
 - **Cost:** All writes of such a message count towards one `ingest.max-request-size`.
 - **Test:** `WriteGroupTest.failedWriteDiscardsTheEarlierOnes` and `copyCommitsWithTheEarlierWrites`.

@@ -1,6 +1,9 @@
 package com.sonmar.ingest;
 
+import com.sonmar.common.batch.Batch;
 import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.execution.GivenRows;
+import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.log.entry.RowChanges;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -9,8 +12,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -82,6 +88,27 @@ final class BufferedRows {
         unindexedWrites.tailMap(writeIndex).clear();
         idempotentWrites.tailMap(writeIndex).clear();
         removeVersions(writeIndex);
+    }
+
+    /** Returns a plan for the rows that {@code scan} would read after the commit. The writes to a keyed table must be indexed. */
+    PlanNode overlayScan(PlanNode.Scan scan) {
+        List<RowReference> rows = new ArrayList<>();
+        if (table.isKeyed()) {
+            getKeys().stream().map(this::findRow).filter(Objects::nonNull).forEach(rows::add);
+        } else {
+            unindexedWrites.values().stream()
+                    .flatMap(write -> write.getParts().stream())
+                    .forEach(part -> {
+                        Batch batch = part.getChanges().rows();
+                        IntStream.range(0, batch.rowCount()).forEach(row -> rows.add(new RowReference(batch, row)));
+                    });
+        }
+        return new PlanNode.UnionAll(List.of(
+                table.isKeyed() ? TargetScan.omitKeys(scan, getKeys()) : scan,
+                GivenRows.createLeaf(
+                        TargetScan.gatherScanColumns(scan, rows),
+                        scan.getOutputTypes(),
+                        LongStream.range(0, rows.size()).toArray())));
     }
 
     /** Returns the keys that the transaction has written or deleted. */

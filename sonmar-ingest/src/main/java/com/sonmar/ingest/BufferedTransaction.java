@@ -110,6 +110,23 @@ final class BufferedTransaction implements WriteTransaction {
     }
 
     @Override
+    public long addPreview(WriteCommand command, WriteOptions options) {
+        checkState(usable, "the transaction has failed or ended");
+        usable = false;
+        WriteCommand preview = StatementRows.replaceSourceScans(
+                StatementRows.bindNonce(command, UUID::randomUUID),
+                scan -> hasWrites(scan.table().id())
+                        ? indexBufferedRows(scan.table()).overlayScan(scan)
+                        : scan);
+        CutEvaluator cut = new CutEvaluator(context, command.table(), options.timeZone(), options.userName(), rowLists);
+        try (cut) {
+            long rowCount = addBoundCommand(preview, cut);
+            usable = true;
+            return rowCount;
+        }
+    }
+
+    @Override
     public Cut getLastReadCut() {
         return writes.getLast() instanceof RegisteredWrite retry && retry.findRegisteredCut() instanceof Cut cut
                 ? cut
@@ -119,6 +136,11 @@ final class BufferedTransaction implements WriteTransaction {
     @Override
     public boolean hasWrites(long tableId) {
         return rowsByTableId.get(tableId) instanceof BufferedRows rows && rows.hasWrites();
+    }
+
+    @Override
+    public long getAppendedRowCount(long tableId) {
+        return outcome.getAppendedRowCount(tableId);
     }
 
     @Override
@@ -308,9 +330,13 @@ final class BufferedTransaction implements WriteTransaction {
         if (command instanceof WriteCommand.Load load) {
             return addRows(table, new LoadReader(load, timeZone, permit, memory));
         }
-        WriteCommand bound = StatementRows.bindNonce(command, UUID::randomUUID);
-        KeyedStatement keyed = StatementRows.createKeyedStatement(bound, memory);
         checkReads(command);
+        return addBoundCommand(StatementRows.bindNonce(command, UUID::randomUUID), cut);
+    }
+
+    private long addBoundCommand(WriteCommand bound, CutEvaluator cut) {
+        TableDefinition table = bound.table();
+        KeyedStatement keyed = StatementRows.createKeyedStatement(bound, memory);
         if (keyed == null) {
             return addRows(
                     table, output -> StatementRows.evaluateInsert((WriteCommand.Insert) bound, cut, memory, output));
@@ -395,7 +421,9 @@ final class BufferedTransaction implements WriteTransaction {
             throw SqlState.SERIALIZATION_FAILURE.toException(
                     "relation \"%s\" was altered after this transaction wrote to it", table.name());
         }
-        rows.indexWrites();
+        if (table.isKeyed()) {
+            rows.indexWrites();
+        }
         return rows;
     }
 

@@ -160,6 +160,7 @@ final class PartAppender {
             }
             sendNextPart(append.part().shard());
         }
+        outcome.addAppendedRows(table.id(), committedRowCount);
         return new Result(committedRowCount, conflicts);
     }
 

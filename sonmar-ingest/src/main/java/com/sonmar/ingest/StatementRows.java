@@ -12,12 +12,15 @@ import com.sonmar.execution.plan.Plans;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.ingest.format.InputRows;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Produces the validated rows of each kind of command. */
@@ -64,6 +67,25 @@ final class StatementRows {
             case WriteCommand.Update update -> new WriteCommand.Update(update.table(), source);
             default -> new WriteCommand.Delete(command.table(), source);
         };
+    }
+
+    /** Replaces each scan of {@code command}, except for that of an UPDATE's or DELETE's target. */
+    static WriteCommand replaceSourceScans(WriteCommand command, Function<PlanNode.Scan, PlanNode> replacer) {
+        PlanNode source = replaceScans(getSource(command), !(command instanceof WriteCommand.Insert), replacer);
+        return switch (command) {
+            case WriteCommand.Insert insert -> new WriteCommand.Insert(insert.table(), source, insert.onConflict());
+            case WriteCommand.Update update -> new WriteCommand.Update(update.table(), source);
+            default -> new WriteCommand.Delete(command.table(), source);
+        };
+    }
+
+    private static PlanNode replaceScans(
+            PlanNode node, boolean keepsFirstLeaf, Function<PlanNode.Scan, PlanNode> replacer) {
+        if (node instanceof PlanNode.Scan scan) {
+            return keepsFirstLeaf ? scan : replacer.apply(scan);
+        }
+        Iterator<Boolean> keepsLeaf = Stream.iterate(keepsFirstLeaf, _ -> false).iterator();
+        return Plans.rewriteInputs(node, input -> replaceScans(input, keepsLeaf.next(), replacer));
     }
 
     /** Returns null for an INSERT whose effect does not depend on the existing rows of its keys. */

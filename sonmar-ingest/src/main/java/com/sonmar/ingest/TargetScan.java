@@ -26,6 +26,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -62,10 +63,10 @@ record TargetScan(PlanNode plan, PlanNode.Scan scan) {
      * Returns the plan with {@code rows} in place of the scan. Other scans of the table read them in place of the same keys' older
      * versions, or an assignment could reach its own row through a subquery and lose a concurrent change.
      *
-     * @param replacesInSummaries whether that includes the scans below an aggregate, a window or a limit, whose results other rows share
+     * @param isReplacedInSummary selects those of the scans below an aggregate, a window or a limit, whose results other rows share
      */
-    PlanNode replaceScan(List<RowReference> rows, boolean replacesInSummaries) {
-        return replaceVersions(replaceFirstLeaf(plan, createLeaf(scan, rows)), rows, replacesInSummaries);
+    PlanNode replaceScan(List<RowReference> rows, Predicate<PlanNode.Scan> isReplacedInSummary) {
+        return replaceVersions(replaceFirstLeaf(plan, createLeaf(scan, rows)), rows, isReplacedInSummary, false);
     }
 
     /** Returns the plan with a scan that omits {@code keys}. No expression is evaluated on their rows, so no predicate prunes files. */
@@ -129,30 +130,33 @@ record TargetScan(PlanNode plan, PlanNode.Scan scan) {
         };
     }
 
-    private PlanNode replaceVersions(PlanNode node, List<RowReference> rows, boolean replacesInSummaries) {
+    private PlanNode replaceVersions(
+            PlanNode node, List<RowReference> rows, Predicate<PlanNode.Scan> isReplacedInSummary, boolean isInSummary) {
         TableDefinition table = scan.table();
         if (node instanceof PlanNode.Scan other
                 && other.table().id() == table.id()
-                && other.columns().stream().allMatch(column -> column >= 0)) {
-            List<Integer> columnsAndKey = Stream.concat(
-                            other.columns().stream(),
-                            table.primaryKey().stream()
-                                    .filter(column -> !other.columns().contains(column)))
+                && other.columns().stream().allMatch(column -> column >= 0)
+                && (!isInSummary || isReplacedInSummary.test(other))) {
+            List<RowKey> keys = rows.stream()
+                    .map(row -> RowKey.of(table, row.batch(), row.row()))
                     .toList();
-            PlanNode otherRows = joinKeys(
-                    JoinType.ANTI,
-                    new PlanNode.Scan(table, columnsAndKey),
-                    rows.stream()
-                            .map(row -> RowKey.of(table, row.batch(), row.row()))
-                            .toList());
-            return new PlanNode.UnionAll(
-                    List.of(new PlanNode.Project(otherRows, Plans.getColumns(other)), createLeaf(other, rows)));
+            return new PlanNode.UnionAll(List.of(omitKeys(other, keys), createLeaf(other, rows)));
         }
         boolean isSummary =
                 node instanceof PlanNode.Aggregate || node instanceof PlanNode.Window || node instanceof PlanNode.Limit;
-        return isSummary && !replacesInSummaries
-                ? node
-                : Plans.rewriteInputs(node, input -> replaceVersions(input, rows, replacesInSummaries));
+        return Plans.rewriteInputs(
+                node, input -> replaceVersions(input, rows, isReplacedInSummary, isInSummary || isSummary));
+    }
+
+    /** Returns the output of {@code scan} without the rows of {@code keys}. */
+    static PlanNode omitKeys(PlanNode.Scan scan, Collection<RowKey> keys) {
+        List<Integer> columnsAndKey = Stream.concat(
+                        scan.columns().stream(),
+                        scan.table().primaryKey().stream()
+                                .filter(column -> !scan.columns().contains(column)))
+                .toList();
+        return new PlanNode.Project(
+                joinKeys(JoinType.ANTI, new PlanNode.Scan(scan.table(), columnsAndKey), keys), Plans.getColumns(scan));
     }
 
     /** The rows' keys identify them for {@code random()}. */
@@ -208,7 +212,7 @@ record TargetScan(PlanNode plan, PlanNode.Scan scan) {
         };
     }
 
-    private static Batch gatherScanColumns(PlanNode.Scan scan, List<RowReference> rows) {
+    static Batch gatherScanColumns(PlanNode.Scan scan, List<RowReference> rows) {
         int visibleCount = scan.table().columns().size();
         if (scan.columns().stream().anyMatch(column -> column < 0)
                 && rows.stream().anyMatch(row -> row.batch().columns().size() == visibleCount)) {

@@ -78,7 +78,7 @@ final class UpdateOrDelete implements KeyedStatement {
             Batch result = target.applyRowFunction(rows, cut.getEvaluationContext());
             output.accept(toChanges(deletes ? expandKeys(result) : result));
         } else {
-            runSource(cut, target.replaceScan(rows, changeCount == 1), null, output);
+            runSource(cut, target.replaceScan(rows, this::readsChangesInSummary), null, output);
         }
     }
 
@@ -95,6 +95,16 @@ final class UpdateOrDelete implements KeyedStatement {
     @Override
     public boolean readsHiddenColumns() {
         return target.readsHiddenColumns();
+    }
+
+    /**
+     * The rows of a statement share the result of an aggregate, a window or a limit, so {@code scan} below one stays at the cut. That
+     * does not hold if it is the only way in which a concurrent change reaches the statement, which would otherwise overwrite it.
+     */
+    private boolean readsChangesInSummary(PlanNode.Scan scan) {
+        return changeCount == 1
+                || deletes
+                || scan.columns().stream().anyMatch(UpdateLineage.analyzePlan(source)::isOverwritten);
     }
 
     /** The plan prunes files but also evaluates the hidden rows. Only if it fails on a value does a slower one omit them. */

@@ -5,6 +5,7 @@ import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.execution.plan.Plans;
 import com.sonmar.ingest.format.InputFormat;
 import java.io.InputStream;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,20 @@ public sealed interface WriteCommand {
         }
         List<TableDefinition> tables = Plans.listScannedTables(StatementRows.getSource(this));
         return this instanceof Insert ? tables : tables.subList(1, tables.size());
+    }
+
+    /** Returns scans of the columns whose values the write uses, also those of its target. */
+    default List<PlanNode.Scan> listUsedColumns() {
+        if (this instanceof Load) {
+            return List.of();
+        }
+        List<PlanNode.Scan> scans = new ArrayList<>(Plans.listScans(StatementRows.getSource(this)));
+        if (this instanceof Update(TableDefinition table, PlanNode source)) {
+            scans.set(
+                    0,
+                    new PlanNode.Scan(table, UpdateLineage.analyzePlan(source).listUsedColumns()));
+        }
+        return scans;
     }
 
     /** Returns whether the write depends on the rows that its keys have. */

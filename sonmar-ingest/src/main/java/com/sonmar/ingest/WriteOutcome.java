@@ -2,10 +2,32 @@ package com.sonmar.ingest;
 
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
+import java.util.HashMap;
+import java.util.Map;
 
 /** Tracks whether a transaction may have written anything, which decides the SQLSTATE of its errors. */
-final class WriteOutcome {
+public final class WriteOutcome {
+    private final Map<Long, Long> rowCountsByTableId = new HashMap<>();
     private boolean possiblyWritten;
+
+    /** Returns the error for a failure after a part of the request may have been written. */
+    public static SonmarException toUnknownOutcome(SonmarException error) {
+        return error.getState() == SqlState.STATEMENT_COMPLETION_UNKNOWN
+                ? error
+                : new SonmarException(
+                        SqlState.STATEMENT_COMPLETION_UNKNOWN,
+                        "the write may be applied in whole or in part: " + error.getMessage() + " (SQLSTATE "
+                                + error.getState().getCode() + ")",
+                        error);
+    }
+
+    void addAppendedRows(long tableId, long rowCount) {
+        rowCountsByTableId.merge(tableId, rowCount, Long::sum);
+    }
+
+    long getAppendedRowCount(long tableId) {
+        return rowCountsByTableId.getOrDefault(tableId, 0L);
+    }
 
     void markPossiblyWritten() {
         possiblyWritten = true;
@@ -18,13 +40,6 @@ final class WriteOutcome {
     /** Returns the error for the client. */
     SonmarException translateFailure(Throwable failure) {
         SonmarException error = SonmarException.from(failure);
-        if (!possiblyWritten || error.getState() == SqlState.STATEMENT_COMPLETION_UNKNOWN) {
-            return error;
-        }
-        return new SonmarException(
-                SqlState.STATEMENT_COMPLETION_UNKNOWN,
-                "the write may be applied in whole or in part: " + error.getMessage() + " (SQLSTATE "
-                        + error.getState().getCode() + ")",
-                error);
+        return possiblyWritten ? toUnknownOutcome(error) : error;
     }
 }

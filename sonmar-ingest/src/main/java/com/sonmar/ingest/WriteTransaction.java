@@ -22,6 +22,12 @@ public interface WriteTransaction extends AutoCloseable {
     /** @param transactionCut if not null, returns the cut that replaces a fresh one, and which stays pinned until {@link #close} */
     long add(WriteCommand command, WriteOptions options, @Nullable Supplier<PinnedCut> transactionCut);
 
+    /**
+     * Like {@link #add}, for a write without an idempotency key whose scans, which have no hidden columns, all see the buffered rows.
+     * A conflict could change those rows, so the write must be rolled back before the commit.
+     */
+    long addPreview(WriteCommand command, WriteOptions options);
+
     /** Releases the pins of the statements' cuts, for a transaction that becomes idle. The commit takes them again. */
     void releaseCuts();
 
@@ -29,6 +35,9 @@ public interface WriteTransaction extends AutoCloseable {
     Cut getLastReadCut();
 
     boolean hasWrites(long tableId);
+
+    /** Returns the number of rows that the commit has so far appended to the log for the table. */
+    long getAppendedRowCount(long tableId);
 
     /** Returns a marker of the writes so far, for {@link #rollBackTo}. The marker of no writes is 0. */
     int createSavepoint();

@@ -26,36 +26,26 @@ class OpenSqlBugTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "only DROP TABLE and TRUNCATE conflict with a later write",
-            withExceptions = AssertionError.class)
-    void droppingACopiedColumnLosesNoConcurrentValue() throws SQLException {
-        cluster.execute(
-                "CREATE TABLE items (id int PRIMARY KEY, price int, new_price bigint)",
-                "INSERT INTO items VALUES (1, 10)");
-        try (SqlClient client = new SqlClient(cluster.openConnection())) {
-            client.execute("BEGIN; UPDATE items SET new_price = price");
-            client.execute("ALTER TABLE items DROP price");
-            cluster.execute("INSERT INTO items VALUES (2, 20)");
-            if (catchThrowableOfType(SQLException.class, () -> client.execute("COMMIT")) == null) {
-                assertThat(client.queryValue("SELECT new_price FROM items WHERE id = 2"))
-                        .isEqualTo("20");
-            }
-        }
+    @ExpectedToFail(value = "a statement is planned before its key is looked up", withExceptions = SQLException.class)
+    void retryAfterRenameColumnReportsItsRowCount() throws SQLException {
+        String write = "SET sonmar.idempotency_key = 'order'; INSERT INTO orders (amount) VALUES (1)";
+        cluster.execute("CREATE TABLE orders (amount int)", write, "ALTER TABLE orders RENAME amount TO total", write);
+        assertThat(cluster.queryRows("TABLE orders")).hasSize(1);
     }
 
     @Test
     @ExpectedToFail(
-            value = "a write that reads an earlier one's table commits that first",
+            value = "a write with a key that reads an earlier one's table commits that first",
             withExceptions = AssertionError.class)
-    void failedMessageKeepsNoWriteThatItsLastOneRead() throws SQLException {
+    void failedMessageKeepsNoWriteThatAWriteWithAKeyRead() throws SQLException {
         cluster.execute(
                 "CREATE TABLE stock (id int PRIMARY KEY, n int)",
                 "CREATE TABLE shares (n int)",
                 "INSERT INTO stock VALUES (1, 1)");
         catchThrowableOfType(
                 SQLException.class,
-                () -> cluster.execute("UPDATE stock SET n = 0; INSERT INTO shares SELECT 1 / n FROM stock"));
+                () -> cluster.execute(
+                        "UPDATE stock SET n = 0; SET sonmar.idempotency_key = 'shares'; INSERT INTO shares SELECT 1 / n FROM stock"));
         assertThat(cluster.queryRows("SELECT n FROM stock")).containsExactly(List.of("1"));
     }
 

@@ -64,10 +64,15 @@ public final class Plans {
 
     /** Returns the table of each scan in {@code plan}, with those of a node's first input first. */
     public static List<TableDefinition> listScannedTables(PlanNode plan) {
+        return listScans(plan).stream().map(PlanNode.Scan::table).toList();
+    }
+
+    /** Returns the scans in {@code plan}, with those of a node's first input first. */
+    public static List<PlanNode.Scan> listScans(PlanNode plan) {
         return plan instanceof PlanNode.Scan scan
-                ? List.of(scan.table())
+                ? List.of(scan)
                 : getInputs(plan).stream()
-                        .flatMap(input -> listScannedTables(input).stream())
+                        .flatMap(input -> listScans(input).stream())
                         .toList();
     }
 

@@ -23,13 +23,14 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a commit from dropping or truncating rows that arrived after its transaction had read the table. It locks the table against
- * writes, and then checks that the log has none since that read. The change of the catalog that removes the rows also removes the lock.
+ * Keeps a commit from dropping or truncating rows, or dropping values of a column, that arrived after its transaction had read the table. It locks the table against
+ * writes, and then checks that the log has only the transaction's own since that read. The change of the catalog that removes the rows also removes the lock.
  */
 public record CopiedTableGuard(CatalogStore store, CutResolver cuts, LogClient log, Archive archive) {
     private static final Logger LOGGER = LoggerFactory.getLogger(CopiedTableGuard.class);
@@ -68,36 +69,44 @@ public record CopiedTableGuard(CatalogStore store, CutResolver cuts, LogClient l
         }
     }
 
-    /** Locks the tables, and throws 40001 if one has changed since its cut in {@code readCutsByTableId}. */
-    public HeldLocks lockUnchangedTables(Map<Long, Cut> readCutsByTableId) {
-        HeldLocks held = new HeldLocks();
+    /**
+     * Adds locks on the tables to {@code held}, and throws 40001 if another session has changed one since its cut.
+     *
+     * @param ownRowCounts by table ID, the number of rows that the transaction has appended
+     */
+    public void lockUnchangedTables(Map<Long, Cut> readCutsByTableId, LongUnaryOperator ownRowCounts, HeldLocks held) {
         if (readCutsByTableId.isEmpty()) {
-            return held;
+            return;
         }
         // A commit that is bound to fail need not delay any writer.
-        List<Long> checkedPositions = checkTables(readCutsByTableId, List.of(), held);
+        List<Long> checkedPositions = checkTables(readCutsByTableId, List.of(), ownRowCounts, held);
         Catalog locked = new WriteLocks(store).addLocks(readCutsByTableId.keySet());
         locked.getWriteLocks().stream()
                 .filter(lock -> lock.id() > locked.getVersion() - readCutsByTableId.size())
                 .forEach(held.locks::add);
-        try {
-            cuts.publish(locked.getContentVersion());
-            // The holder of an earlier lock may be about to store its own copy and empty the table.
-            new WriteLockWaiter(store, cuts)
-                    .waitForRemoval(locked.getWriteLocks().stream()
-                            .filter(lock -> readCutsByTableId.containsKey(lock.tableId()) && !held.locks.contains(lock))
-                            .toList());
-            cuts.publish(store.getCached().getContentVersion());
-            checkTables(readCutsByTableId, checkedPositions, held);
-            return held;
-        } catch (RuntimeException e) {
-            held.close();
-            throw e;
+        cuts.publish(locked.getContentVersion());
+        // The holder of an earlier lock may be about to store its own copy and empty the table.
+        new WriteLockWaiter(store, cuts)
+                .waitForRemoval(locked.getWriteLocks().stream()
+                        .filter(lock -> readCutsByTableId.containsKey(lock.tableId()) && !held.locks.contains(lock))
+                        .toList());
+        cuts.publish(store.getCached().getContentVersion());
+        checkTables(readCutsByTableId, checkedPositions, _ -> 0, held);
+    }
+
+    /** Like {@link #lockUnchangedTables}, without a lock. */
+    public void checkUnchangedTables(Map<Long, Cut> readCutsByTableId, LongUnaryOperator ownRowCounts) {
+        if (!readCutsByTableId.isEmpty()) {
+            checkTables(readCutsByTableId, List.of(), ownRowCounts, new HeldLocks());
         }
     }
 
     /** Checks the log from {@code checkedPositions}, or if that is empty from each table's cut, and returns where it ends. */
-    private List<Long> checkTables(Map<Long, Cut> readCutsByTableId, List<Long> checkedPositions, HeldLocks held) {
+    private List<Long> checkTables(
+            Map<Long, Cut> readCutsByTableId,
+            List<Long> checkedPositions,
+            LongUnaryOperator ownRowCounts,
+            HeldLocks held) {
         try (PinnedCut fresh = cuts.resolveFreshCut()) {
             List<Long> endPositions = fresh.getCut().positions();
             readCutsByTableId.forEach((tableId, readCut) -> {
@@ -111,7 +120,7 @@ public record CopiedTableGuard(CatalogStore store, CutResolver cuts, LogClient l
                     if (readTable.definition().truncateVersion()
                                     != table.definition().truncateVersion()
                             || contentId != readContentId(table)
-                            || hasRows(tableId, startPositions, endPositions)) {
+                            || hasOtherRows(tableId, startPositions, endPositions, ownRowCounts.applyAsLong(tableId))) {
                         throw createConflictError(table);
                     }
                     held.contentIdsByTableId.put(tableId, contentId);
@@ -120,7 +129,7 @@ public record CopiedTableGuard(CatalogStore store, CutResolver cuts, LogClient l
                         throw e;
                     }
                     throw SqlState.SERIALIZATION_FAILURE.toException(
-                            "cannot drop or truncate table \"%s\": this transaction read it more than cut.retention ago, so later writes cannot be ruled out",
+                            "cannot drop or truncate table \"%s\", or drop its column: this transaction read it more than cut.retention ago, so later writes cannot be ruled out",
                             table.definition().name());
                 }
             });
@@ -133,29 +142,39 @@ public record CopiedTableGuard(CatalogStore store, CutResolver cuts, LogClient l
         return archive.loadSnapshot(table).getContentVersion().id();
     }
 
-    private boolean hasRows(long tableId, List<Long> startPositions, List<Long> endPositions) {
+    private boolean hasOtherRows(long tableId, List<Long> startPositions, List<Long> endPositions, long ownRowCount) {
         return TaskGroup.mapConcurrently(
-                        IntStream.range(0, endPositions.size()).boxed().toList(),
-                        endPositions.size(),
-                        shard -> hasRows(tableId, shard, startPositions.get(shard), endPositions.get(shard)))
-                .contains(true);
+                                IntStream.range(0, endPositions.size()).boxed().toList(),
+                                endPositions.size(),
+                                shard -> countRows(
+                                        tableId,
+                                        shard,
+                                        startPositions.get(shard),
+                                        endPositions.get(shard),
+                                        ownRowCount))
+                        .stream()
+                        .mapToLong(Long::longValue)
+                        .sum()
+                != ownRowCount;
     }
 
-    private boolean hasRows(long tableId, int shard, long startPosition, long endPosition) {
-        for (long position = startPosition; position < endPosition; ) {
+    /** Stops once the count exceeds {@code limit}. */
+    private long countRows(long tableId, int shard, long startPosition, long endPosition, long limit) {
+        long rowCount = 0;
+        for (long position = startPosition; position < endPosition && rowCount <= limit; ) {
             ReadResult result = Futures.getResult(
                     log.read(new ReadRequest(shard, position, tableId, LogClient.MAX_PAYLOAD_BYTES, READ_WAIT)));
-            if (result.entries().stream().anyMatch(entry -> entry.rowCount() > 0)) {
-                return true;
-            }
+            rowCount += result.entries().stream()
+                    .mapToLong(entry -> entry.rowCount())
+                    .sum();
             position = result.nextPosition();
         }
-        return false;
+        return rowCount;
     }
 
     private static SonmarException createConflictError(TableEntry table) {
         return SqlState.SERIALIZATION_FAILURE.toException(
-                "cannot drop or truncate table \"%s\": another session has changed its rows since this transaction read it",
+                "cannot drop or truncate table \"%s\", or drop its column: another session has changed its rows since this transaction read it",
                 table.definition().name());
     }
 }

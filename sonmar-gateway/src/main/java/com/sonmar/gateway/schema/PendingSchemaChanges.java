@@ -1,6 +1,10 @@
 package com.sonmar.gateway.schema;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.ImmutableSetMultimap;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.CatalogObject;
@@ -61,20 +65,22 @@ public final class PendingSchemaChanges {
      * @param changedTables the committed definitions of the tables that the command changed when it first ran
      * @param newLayoutTableIds the tables that the command drops or truncates, or whose columns it changes
      * @param emptiedTableIds those of them that it drops or truncates
+     * @param droppedColumnIds by table ID, the columns that it drops from the others
      */
     private record Step(
             SchemaCommand command,
             @Nullable String stagingName,
             List<TableDefinition> changedTables,
             Set<Long> newLayoutTableIds,
-            Set<Long> emptiedTableIds) {
+            Set<Long> emptiedTableIds,
+            SetMultimap<Long, Integer> droppedColumnIds) {
         /** Returns this step after the transaction's earlier steps have resulted in {@code catalog}. */
         Step withCommittedTables(Catalog catalog) {
             List<TableDefinition> tables = changedTables.stream()
                     .flatMap(table -> catalog.findTable(table.id()).stream())
                     .map(TableEntry::definition)
                     .toList();
-            return new Step(command, stagingName, tables, newLayoutTableIds, emptiedTableIds);
+            return new Step(command, stagingName, tables, newLayoutTableIds, emptiedTableIds, droppedColumnIds);
         }
     }
 
@@ -113,6 +119,12 @@ public final class PendingSchemaChanges {
     public boolean emptiesTable(int stepCount, long tableId) {
         return steps.subList(0, stepCount).stream()
                 .anyMatch(step -> step.emptiedTableIds().contains(tableId));
+    }
+
+    /** Returns whether one of the first {@code stepCount} steps drops one of the table's {@code columnIds}. */
+    public boolean dropsColumn(int stepCount, long tableId, Set<Integer> columnIds) {
+        return steps.subList(0, stepCount).stream()
+                .anyMatch(step -> !Collections.disjoint(step.droppedColumnIds().get(tableId), columnIds));
     }
 
     /** Returns whether this session has committed the last TRUNCATE of {@code table}. */
@@ -170,8 +182,20 @@ public final class PendingSchemaChanges {
                 .filter(id -> command instanceof SchemaCommand.Truncate
                         || draft.getCatalog().findTable(id).isEmpty())
                 .collect(Collectors.toSet());
+        SetMultimap<Long, Integer> droppedColumnIds = HashMultimap.create();
+        for (long tableId : Sets.difference(newLayoutTableIds, emptiedTableIds)) {
+            previous.getTable(tableId)
+                    .definition()
+                    .columns()
+                    .forEach(column -> droppedColumnIds.put(tableId, column.id()));
+            draft.getCatalog()
+                    .getTable(tableId)
+                    .definition()
+                    .columns()
+                    .forEach(column -> droppedColumnIds.remove(tableId, column.id()));
+        }
         if (!draft.getEdits().isEmpty()) {
-            steps.add(new Step(command, null, changedTables, newLayoutTableIds, emptiedTableIds));
+            steps.add(new Step(command, null, changedTables, newLayoutTableIds, emptiedTableIds, droppedColumnIds));
         }
     }
 
@@ -190,7 +214,8 @@ public final class PendingSchemaChanges {
                 stagingName,
                 List.of(),
                 Set.of(),
-                Set.of()));
+                Set.of(),
+                ImmutableSetMultimap.of()));
         Catalog catalog = store.createTable(
                 table.withIdentity(0, stagingName), cut.getCut().positions());
         cuts.publish(catalog.getContentVersion());

@@ -38,7 +38,9 @@ record CommandStatement(GatewaySession session, Command command, String sql) imp
 
     @Override
     public boolean canJoinWriteGroup() {
-        return command instanceof Command.Begin || command instanceof Command.Rollback || isSetting();
+        return (command instanceof Command.Begin && !session.getTransaction().hasDeferredWrites())
+                || command instanceof Command.Rollback
+                || isSetting();
     }
 
     @Override

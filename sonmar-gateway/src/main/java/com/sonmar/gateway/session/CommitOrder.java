@@ -1,7 +1,10 @@
 package com.sonmar.gateway.session;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.gateway.schema.CopiedTableGuard;
 import com.sonmar.gateway.schema.PendingSchemaChanges;
 import com.sonmar.ingest.WriteCommand;
@@ -14,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 
 /**
  * Commits a transaction that has DDL. A step of DDL that drops, truncates or changes the columns of a table
@@ -26,11 +30,14 @@ final class CommitOrder {
     private final List<Segment> segments = new ArrayList<>();
     private final Set<Long> readTableIds = new HashSet<>();
 
-    /** By table ID, the first cut at which a write read it as a source. */
+    /** By table ID, the first cut at which a write scanned it. */
     private final Map<Long, Cut> copyCuts = new HashMap<>();
 
     /** By table ID, the last cut at which a query read it. The client may have copied those rows. */
     private final Map<Long, Cut> queryCuts = new HashMap<>();
+
+    /** By table ID, the columns whose values a query or a write has used. */
+    private final SetMultimap<Long, Integer> usedColumnIds = HashMultimap.create();
 
     /** The writes from {@code writeMarker} on that follow {@code stepCount} steps of DDL. */
     private record Segment(int stepCount, int writeMarker, Set<Long> writtenTableIds) {}
@@ -40,14 +47,14 @@ final class CommitOrder {
         this.schemaChanges = schemaChanges;
     }
 
-    void recordQuery(long tableId, Cut cut) {
-        readTableIds.add(tableId);
-        queryCuts.put(tableId, cut);
+    void recordQuery(PlanNode.Scan scan, Cut cut) {
+        recordScan(scan);
+        queryCuts.put(scan.table().id(), cut);
     }
 
-    void recordCopy(long tableId, Cut cut) {
-        readTableIds.add(tableId);
-        copyCuts.putIfAbsent(tableId, cut);
+    void recordCopy(PlanNode.Scan scan, Cut cut) {
+        recordScan(scan);
+        copyCuts.putIfAbsent(scan.table().id(), cut);
     }
 
     /** Call it before {@code command} is added to {@code writes}. */
@@ -72,11 +79,15 @@ final class CommitOrder {
         readTableIds.clear();
         copyCuts.clear();
         queryCuts.clear();
+        usedColumnIds.clear();
     }
 
     void commitSchemaChanges() {
-        try (CopiedTableGuard.HeldLocks locks = lockCopiedTables(schemaChanges.getStepCount())) {
-            schemaChanges.commitSteps(schemaChanges.getStepCount(), false, locks);
+        int stepCount = schemaChanges.getStepCount();
+        try (CopiedTableGuard.HeldLocks locks = guard.new HeldLocks()) {
+            guard.lockUnchangedTables(takeEmptiedTableCuts(stepCount), _ -> 0, locks);
+            guard.lockUnchangedTables(findDroppedColumnCuts(stepCount), _ -> 0, locks);
+            schemaChanges.commitSteps(stepCount, false, locks);
         }
     }
 
@@ -85,6 +96,8 @@ final class CommitOrder {
         int endMarker = writes.createSavepoint();
         boolean hasVisibleChange = false;
         schemaChanges.checkChanges();
+        // A table's own writes precede its lock, so a conflict that is only found then leaves them committed.
+        guard.checkUnchangedTables(findDroppedColumnCuts(totalStepCount), _ -> 0);
         try {
             for (int start = 0; schemaChanges.getStepCount() > 0; ) {
                 int committedStepCount = totalStepCount - schemaChanges.getStepCount();
@@ -103,9 +116,11 @@ final class CommitOrder {
                     visibleStart++;
                 }
                 writes.commitUpTo(getWriteMarker(visibleStart, endMarker));
-                try (CopiedTableGuard.HeldLocks locks = lockCopiedTables(stepCount)) {
+                try (CopiedTableGuard.HeldLocks locks = guard.new HeldLocks()) {
+                    guard.lockUnchangedTables(takeEmptiedTableCuts(stepCount), writes::getAppendedRowCount, locks);
                     writes.commitUpTo(getWriteMarker(end, endMarker));
                     hasVisibleChange |= visibleStart < end;
+                    guard.lockUnchangedTables(findDroppedColumnCuts(stepCount), writes::getAppendedRowCount, locks);
                     schemaChanges.commitSteps(stepCount, true, locks);
                 }
                 hasVisibleChange = true;
@@ -128,14 +143,32 @@ final class CommitOrder {
         return segmentIndex < segments.size() ? segments.get(segmentIndex).writeMarker() : endMarker;
     }
 
-    /** Locks the tables that were read, and that the next {@code stepCount} steps drop or truncate. */
-    private CopiedTableGuard.HeldLocks lockCopiedTables(int stepCount) {
-        Map<Long, Cut> readCuts = new TreeMap<>(queryCuts);
-        readCuts.putAll(copyCuts);
-        readCuts.keySet().removeIf(tableId -> !schemaChanges.emptiesTable(stepCount, tableId));
+    private void recordScan(PlanNode.Scan scan) {
+        readTableIds.add(scan.table().id());
+        scan.columns().stream()
+                .filter(column -> column >= 0)
+                .forEach(column -> usedColumnIds.put(
+                        scan.table().id(), scan.table().columns().get(column).id()));
+    }
+
+    /** Removes and returns the cuts of the tables that were read, and that the next {@code stepCount} steps drop or truncate. */
+    private Map<Long, Cut> takeEmptiedTableCuts(int stepCount) {
+        Map<Long, Cut> readCuts = findReadCuts(tableId -> schemaChanges.emptiesTable(stepCount, tableId));
         queryCuts.keySet().removeAll(readCuts.keySet());
         copyCuts.keySet().removeAll(readCuts.keySet());
-        return guard.lockUnchangedTables(readCuts);
+        return readCuts;
+    }
+
+    /** Returns the cuts of the tables from which the next {@code stepCount} steps drop a column that was used. */
+    private Map<Long, Cut> findDroppedColumnCuts(int stepCount) {
+        return findReadCuts(tableId -> schemaChanges.dropsColumn(stepCount, tableId, usedColumnIds.get(tableId)));
+    }
+
+    private Map<Long, Cut> findReadCuts(LongPredicate isSelected) {
+        Map<Long, Cut> readCuts = new TreeMap<>(queryCuts);
+        readCuts.putAll(copyCuts);
+        readCuts.keySet().removeIf(tableId -> !isSelected.test(tableId));
+        return readCuts;
     }
 
     /** Returns the number of segments that precede an uncommitted step which changes the layout of a table that was read. */

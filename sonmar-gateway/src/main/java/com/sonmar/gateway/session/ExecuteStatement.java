@@ -29,7 +29,7 @@ record ExecuteStatement(GatewaySession session, Command.Execute command) impleme
                 && write.canJoinWriteGroup()
                 && (types.isEmpty()
                         || types.size() != command.arguments().size()
-                        || !createArgumentQuery(types).readsBufferedWrites());
+                        || createArgumentQuery(types).listBufferedScans().isEmpty());
     }
 
     @Override

@@ -4,7 +4,6 @@ import com.google.common.collect.Streams;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BatchStream;
 import com.sonmar.common.error.SqlState;
-import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Value;
 import com.sonmar.coordinator.PinnedCut;
@@ -14,7 +13,6 @@ import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.execution.plan.Plans;
 import com.sonmar.gateway.schema.CatalogLookup;
 import com.sonmar.gateway.session.SessionCuts.Lease;
-import com.sonmar.ingest.WriteCommand;
 import com.sonmar.metadata.Catalog;
 import com.sonmar.pgwire.PositionedException;
 import com.sonmar.pgwire.ResultColumn;
@@ -32,6 +30,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A statement that resolves its cut first, and is then planned against that cut's catalog, on every execution. */
@@ -75,12 +74,12 @@ final class PlannedStatement implements SessionStatement {
         }
     }
 
-    /** A write may join unless it must read the group's rows other than as the target of its UPDATE or DELETE. */
+    /** The input of COPY can be read only once, so it cannot be {@linkplain DeferredWrites deferred}. */
     @Override
     public boolean canJoinWriteGroup() {
         return switch (statement.kind()) {
-            case COPY_FROM -> true;
-            case INSERT, UPDATE, DELETE -> !readsBufferedWrites() && !needsStoredTarget();
+            case COPY_FROM -> !session.getTransaction().hasDeferredWrites();
+            case INSERT, UPDATE, DELETE -> canJoinAsWrite();
             default -> false;
         };
     }
@@ -90,34 +89,45 @@ final class PlannedStatement implements SessionStatement {
         return statement.kind() == Kind.COPY_FROM;
     }
 
-    /** With an idempotency key, an UPDATE, DELETE or ON CONFLICT cannot read the buffered rows of its target. */
-    private boolean needsStoredTarget() {
+    /** Only stored rows have hidden columns, and only they are the same in each attempt with an idempotency key. */
+    private boolean canJoinAsWrite() {
         Transaction transaction = session.getTransaction();
-        return session.getVariables().getValueIfSet(SessionVariable.IDEMPOTENCY_KEY) != null
-                && switch (planStatement(session.getCuts().getSharedCut())) {
-                    case BoundStatement.Insert insert ->
-                        insert.onConflict() != null
-                                && transaction.hasWrites(insert.table().id());
-                    case BoundStatement.Update update ->
-                        transaction.hasWrites(update.table().id());
-                    case BoundStatement.Delete delete ->
-                        transaction.hasWrites(delete.table().id());
-                    default -> false;
-                };
+        List<PlanNode.Scan> scans = listBufferedScans();
+        if (session.getVariables().getValueIfSet(SessionVariable.IDEMPOTENCY_KEY) != null) {
+            return scans.isEmpty() && !readsBufferedTarget() && transaction.canExtendWriteGroup(false);
+        }
+        return scans.stream().flatMap(scan -> scan.columns().stream()).allMatch(column -> column >= 0)
+                && transaction.canExtendWriteGroup(!scans.isEmpty());
     }
 
-    /** Returns whether the statement scans a table with buffered writes, apart from its target. */
-    boolean readsBufferedWrites() {
-        List<TableDefinition> tables = switch (planStatement(session.getCuts().getSharedCut())) {
-            case BoundStatement.Query query -> Plans.listScannedTables(query.plan());
-            case BoundStatement.Insert insert -> Plans.listScannedTables(insert.source());
+    private boolean readsBufferedTarget() {
+        Transaction transaction = session.getTransaction();
+        return switch (planStatement(session.getCuts().getSharedCut())) {
+            case BoundStatement.Insert insert ->
+                insert.onConflict() != null
+                        && transaction.hasWrites(insert.table().id());
             case BoundStatement.Update update ->
-                new WriteCommand.Update(update.table(), update.source()).listSourceTables();
+                transaction.hasWrites(update.table().id());
             case BoundStatement.Delete delete ->
-                new WriteCommand.Delete(delete.table(), delete.source()).listSourceTables();
-            default -> List.of();
+                transaction.hasWrites(delete.table().id());
+            default -> false;
         };
-        return tables.stream().anyMatch(table -> session.getTransaction().hasWrites(table.id()));
+    }
+
+    /** Returns the statement's scans of tables with buffered writes, apart from that of its target. */
+    List<PlanNode.Scan> listBufferedScans() {
+        Stream<PlanNode.Scan> scans = switch (planStatement(session.getCuts().getSharedCut())) {
+            case BoundStatement.Query query -> Plans.listScans(query.plan()).stream();
+            case BoundStatement.Insert insert -> Plans.listScans(insert.source()).stream();
+            case BoundStatement.Update update ->
+                Plans.listScans(update.source()).stream().skip(1);
+            case BoundStatement.Delete delete ->
+                Plans.listScans(delete.source()).stream().skip(1);
+            default -> Stream.empty();
+        };
+        return scans.filter(
+                        scan -> session.getTransaction().hasWrites(scan.table().id()))
+                .toList();
     }
 
     @Override

@@ -34,6 +34,9 @@ import org.jspecify.annotations.Nullable;
  * before it sends their tags; BEGIN adopts that group and ROLLBACK discards it, as in PostgreSQL.
  */
 final class Transaction {
+    private static final int MAX_DEFERRED_WRITE_COUNT = 10_000;
+    private static final int MAX_PREVIEWED_ROW_COUNT = 100_000;
+
     private final SessionServices services;
     private final SessionVariables variables;
     private final SessionCuts cuts;
@@ -42,6 +45,7 @@ final class Transaction {
 
     private final PendingSchemaChanges schemaChanges;
     private final CommitOrder commitOrder;
+    private final DeferredWrites deferredWrites = new DeferredWrites();
     private final Cursors cursors = new Cursors();
     private final List<Savepoint> savepoints = new ArrayList<>();
 
@@ -95,6 +99,16 @@ final class Transaction {
 
     boolean hasWriteGroup() {
         return !isInBlock() && !tagPrefixes.isEmpty();
+    }
+
+    boolean hasDeferredWrites() {
+        return deferredWrites.getCount() > 0;
+    }
+
+    /** Returns whether the write group can take another write. Its deferred plans, and the rows that they read, stay on the heap. */
+    boolean canExtendWriteGroup(boolean readsBufferedRows) {
+        return deferredWrites.getCount() < MAX_DEFERRED_WRITE_COUNT
+                && (!readsBufferedRows || provisionalRowCount <= MAX_PREVIEWED_ROW_COUNT);
     }
 
     boolean hasWrites(long tableId) {
@@ -166,14 +180,15 @@ final class Transaction {
     /** Records a query, after checking that {@code plan} reads no table with buffered writes. {@code cut} is null if the client chose it. */
     void startQuery(PlanNode plan, @Nullable Cut cut) {
         hasRunQuery = true;
-        for (TableDefinition table : Plans.listScannedTables(plan)) {
+        for (PlanNode.Scan scan : Plans.listScans(plan)) {
+            TableDefinition table = scan.table();
             if (hasWrites(table.id())) {
                 throw SqlState.FEATURE_NOT_SUPPORTED.toException(
                         "cannot read table \"%s\" while this transaction has buffered writes to it; COMMIT first",
                         table.name());
             }
             if (cut != null && isInBlock()) {
-                commitOrder.recordQuery(table.id(), cut);
+                commitOrder.recordQuery(scan, cut);
             }
         }
     }
@@ -196,9 +211,13 @@ final class Transaction {
             writes = services.writeService().beginTransaction();
         }
         commitOrder.recordWrite(writes, command);
-        long rowCount = writes.add(command, options, isRepeatableRead() ? cuts::getTransactionCutForWrite : null);
-        for (TableDefinition source : command.listSourceTables()) {
-            commitOrder.recordCopy(source.id(), writes.getLastReadCut());
+        long rowCount = isInBlock()
+                ? writes.add(command, options, isRepeatableRead() ? cuts::getTransactionCutForWrite : null)
+                : deferredWrites.addWrite(writes, command, options);
+        if (!hasDeferredWrites()) {
+            for (PlanNode.Scan scan : command.listUsedColumns()) {
+                commitOrder.recordCopy(scan, writes.getLastReadCut());
+            }
         }
         if (options.idempotencyKey() != null) {
             deleteDigestsByTableId.remove(command.table().id());
@@ -225,9 +244,8 @@ final class Transaction {
     /** Appends the write group and returns the final tag of each write that is not reported yet. */
     List<String> commitWriteGroup() {
         long startNanos = System.nanoTime();
-        List<Long> rowCounts = reportedTagCount == 0
-                ? requireNonNull(writes).commit()
-                : requireNonNull(writes).commitReportedCounts();
+        List<Long> rowCounts =
+                deferredWrites.commitGroup(requireNonNull(writes), services.writeService(), reportedTagCount);
         services.metrics()
                 .recordWrite(
                         startNanos,
@@ -327,6 +345,7 @@ final class Transaction {
         tagPrefixes.clear();
         reportedTagCount = 0;
         commitOrder.clear();
+        deferredWrites.clear();
         provisionalRowCount = 0;
         if (writes != null) {
             writes.close();

@@ -61,7 +61,12 @@ class WriteGroupTest {
             strings = {
                 "INSERT INTO prices SELECT * FROM new_prices",
                 "UPDATE prices SET price = n.price FROM new_prices n WHERE n.id = prices.id",
-                "EXECUTE add(NULL)"
+                "EXECUTE add(NULL)",
+                "INSERT INTO prices SELECT 5, nullif(count(*), 1) FROM prices",
+                "INSERT INTO prices SELECT 5, sum(price) FROM prices; INSERT INTO prices SELECT 6, nullif(sum(price), 20) FROM prices",
+                "INSERT INTO prices SELECT 5, 0 FROM prices; SET TimeZone = 'UTC'; INSERT INTO prices VALUES (6, NULL)",
+                "INSERT INTO prices VALUES (5, 0); UPDATE prices SET price = (SELECT nullif(max(id), 5) FROM prices)",
+                "INSERT INTO new_prices VALUES (2, 7); INSERT INTO prices SELECT 5, nullif(sum(id), 3) FROM new_prices"
             })
     void failedWriteDiscardsTheEarlierOnes(String write) throws Exception {
         client.sendBytes(createMessage('Q', DELETE + ";" + write));
@@ -72,6 +77,20 @@ class WriteGroupTest {
     void writeThatReadsTheGroupsRowsSeesThem() throws Exception {
         client.sendBytes(createMessage('Q', DELETE + "; INSERT INTO prices SELECT 2 + count(*), 0 FROM prices"));
         assertOutcome(true);
+    }
+
+    @Test
+    void writesThatReadEachOtherAreAppliedOnceWithTheirRowCounts() throws Exception {
+        client.sendBytes(createMessage('Q', """
+                UPDATE prices SET price = price + 1;
+                INSERT INTO prices SELECT id + 2, price FROM prices;
+                UPDATE prices SET price = price + (SELECT count(*) FROM prices);
+                DELETE FROM prices WHERE id IN (SELECT id FROM prices WHERE price > 20)"""));
+        for (String expectedTag : List.of("UPDATE 2", "INSERT 0 2", "UPDATE 4", "DELETE 2")) {
+            assertThat(readText('C')).startsWith(expectedTag);
+        }
+        assertOutcome(true);
+        assertThat(cluster.queryRows("SELECT DISTINCT price FROM prices")).containsExactly(List.of("15"));
     }
 
     @ParameterizedTest

@@ -38,6 +38,34 @@ class SchemaCommitTest extends TwoSessionFixture {
         assertRows("target", "1:10 2:20");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "UPDATE source SET new_n = n",
+                "UPDATE source SET new_n = 1 WHERE n > 0",
+                "INSERT INTO target SELECT id, n FROM source",
+                "SELECT n FROM source"
+            })
+    void dropsACopiedColumnOnlyWithoutAConcurrentWrite(String copy) throws SQLException {
+        first.execute("ALTER TABLE source ADD new_n bigint; INSERT INTO source VALUES (1, 10)");
+        String transaction = "BEGIN; " + copy + "; ALTER TABLE source DROP n";
+        first.execute(transaction);
+        second.execute("INSERT INTO source VALUES (2, 20)");
+        first.assertFails("40001", "COMMIT");
+        assertRows("source", "1:10:null 2:20:null");
+        first.execute(transaction + "; COMMIT");
+        second.assertFails("42703", "SELECT n FROM source");
+    }
+
+    @Test
+    void dropsAnUnusedColumnBesideAConcurrentWrite() throws SQLException {
+        first.execute("ALTER TABLE source ADD unused bigint; INSERT INTO source VALUES (1, 10)");
+        first.execute("BEGIN; SELECT sum(n) FROM source; UPDATE source SET n = n + 1; ALTER TABLE source DROP unused");
+        second.execute("INSERT INTO source VALUES (2, 20)");
+        first.execute("COMMIT");
+        assertRows("source", "1:11 2:20");
+    }
+
     @Test
     void alternatesWritesAndTheChangesOfTheirColumns() throws SQLException {
         first.execute("INSERT INTO source VALUES (1, 10); INSERT INTO target VALUES (2, 20)");

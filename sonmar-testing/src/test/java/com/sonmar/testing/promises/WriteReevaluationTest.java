@@ -44,6 +44,9 @@ class WriteReevaluationTest extends TwoSessionFixture {
                 "(SELECT count(*) FROM target) + n WHERE id = 1 | 1:102 2:20",
                 "(SELECT sum(n) FROM target other WHERE other.id >= target.id) WHERE id = 1 | 1:120 2:20",
                 "(SELECT n FROM target other WHERE other.id = target.id) + 1 | 1:101 2:21",
+                "(SELECT max(n) FROM target other WHERE other.id = target.id) + 1 WHERE n > 0 | 1:101 2:21",
+                "(SELECT n FROM target other WHERE other.id = target.id LIMIT 1) + 1 | 1:101 2:21",
+                "(SELECT max(n) FROM target) + 1 | 1:101 2:21",
                 "other.n + 1 FROM target other WHERE other.id = target.id | 1:101 2:21"
             })
     void losesNoChangeOfARowThatItReadsThroughAnotherScan(String assignment, String expectedRows) throws SQLException {
@@ -52,6 +55,25 @@ class WriteReevaluationTest extends TwoSessionFixture {
         second.execute("UPDATE target SET n = 100 WHERE id = 1");
         first.execute("COMMIT");
         assertRows("target", expectedRows);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"UPDATE target SET n = 1", "DELETE FROM target"})
+    void changesNoRowThatHasLeftALimitedSubquery(String write) throws SQLException {
+        first.execute("INSERT INTO target VALUES (1, 0), (2, 0)");
+        first.execute("BEGIN; " + write + " WHERE id IN (SELECT id FROM target WHERE n = 0 ORDER BY id LIMIT 2)");
+        second.execute("UPDATE target SET n = 2 WHERE id = 1");
+        first.assertFails("40001", "COMMIT");
+        assertRows("target", "1:2 2:0");
+    }
+
+    @Test
+    void givesAllRowsOneAggregateOfAnotherColumn() throws SQLException {
+        first.execute("ALTER TABLE target ADD total bigint; INSERT INTO target VALUES (1, 10), (2, 20)");
+        first.execute("BEGIN; UPDATE target SET total = (SELECT sum(n) FROM target)");
+        second.execute("UPDATE target SET n = 100 WHERE id = 1");
+        first.execute("COMMIT");
+        assertRows("target", "1:100:30 2:20:30");
     }
 
     @Test
