@@ -134,7 +134,9 @@ public final class ArchiveCommitter {
             case SnapshotChange.Import imported -> {
                 checkNoConflict(
                         head,
-                        !isKeyed || !archive.loadCoverage(head).hasRows(),
+                        !isKeyed
+                                || !imported.changesRows()
+                                || !archive.loadCoverage(head).hasRows(),
                         "a keyed table takes imports only before its first logged write");
                 Set<String> digests = imported.sources().stream()
                         .map(ImportLedger.Source::digest)

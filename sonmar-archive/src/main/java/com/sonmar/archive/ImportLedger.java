@@ -6,13 +6,29 @@ import com.google.common.collect.RangeSet;
 import com.sonmar.common.schema.HiddenColumn;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The source files that have been imported into a table. */
-public record ImportLedger(List<Source> sources) {
+/**
+ * The source files that have been imported into a table.
+ *
+ * @param copies the digest of the source that an import last skipped at each path, unless a file was imported from it since
+ */
+public record ImportLedger(List<Source> sources, Map<String, String> copies) {
     public static final ImportLedger EMPTY = new ImportLedger(List.of());
+
+    public ImportLedger {
+        copies = Objects.requireNonNullElse(copies, Map.of());
+    }
+
+    public ImportLedger(List<Source> sources) {
+        this(sources, Map.of());
+    }
 
     /**
      * An imported file.
@@ -29,6 +45,10 @@ public record ImportLedger(List<Source> sources) {
             @Nullable Origin origin) {
         public Source(String digest, String path, long firstImportRow, long rowCount) {
             this(digest, path, firstImportRow, rowCount, null);
+        }
+
+        public String toGivenPath() {
+            return origin == null ? path : origin.givenPath();
         }
     }
 
@@ -63,14 +83,25 @@ public record ImportLedger(List<Source> sources) {
                 .orElse(0);
     }
 
-    public ImportLedger withSources(List<Source> addedSources) {
-        return new ImportLedger(
-                Stream.concat(sources.stream(), addedSources.stream()).toList());
+    ImportLedger withImport(SnapshotChange.Import change) {
+        List<Source> newSources = Stream.concat(
+                        withoutSources(change.replacedSources()).sources.stream(), change.sources().stream())
+                .toList();
+        Map<String, String> newCopies = new TreeMap<>(copies);
+        for (Source source : change.sources()) {
+            newCopies.remove(source.path());
+            newCopies.remove(source.toGivenPath());
+        }
+        newCopies.putAll(change.copies());
+        newCopies.values().retainAll(newSources.stream().map(Source::digest).collect(Collectors.toSet()));
+        return new ImportLedger(newSources, newCopies);
     }
 
     ImportLedger withoutSources(Set<Source> removedSources) {
-        return new ImportLedger(sources.stream()
-                .filter(source -> !removedSources.contains(source))
-                .toList());
+        return new ImportLedger(
+                sources.stream()
+                        .filter(source -> !removedSources.contains(source))
+                        .toList(),
+                copies);
     }
 }

@@ -56,15 +56,32 @@ public sealed interface SnapshotChange {
     /** Replaces files with others that lack the expired rows. */
     record Retention(List<ArchiveFile> removedFiles, List<WrittenFile> addedFiles) implements SnapshotChange {}
 
-    /** Adds the rows of {@code sources}, and replaces {@code removedFiles} with files that lack the rows of {@code replacedSources}. */
+    /**
+     * Adds the rows of {@code sources}, and replaces {@code removedFiles} with files that lack the rows of {@code replacedSources}.
+     *
+     * @param copies new entries of {@link ImportLedger#copies}
+     */
     record Import(
             List<ImportLedger.Source> sources,
             List<WrittenFile> addedFiles,
             Set<ImportLedger.Source> replacedSources,
-            List<ArchiveFile> removedFiles)
+            List<ArchiveFile> removedFiles,
+            Map<String, String> copies)
             implements SnapshotChange {
+        public Import(
+                List<ImportLedger.Source> sources,
+                List<WrittenFile> addedFiles,
+                Set<ImportLedger.Source> replacedSources,
+                List<ArchiveFile> removedFiles) {
+            this(sources, addedFiles, replacedSources, removedFiles, Map.of());
+        }
+
         public Import(List<ImportLedger.Source> sources, List<WrittenFile> addedFiles) {
             this(sources, addedFiles, Set.of(), List.of());
+        }
+
+        public boolean changesRows() {
+            return !sources.isEmpty() || !addedFiles.isEmpty() || !replacedSources.isEmpty();
         }
     }
 }

@@ -133,7 +133,7 @@ final class SnapshotWriter {
         String location = locations.createLocation(".ledger.json");
         ImportLedger ledger = archive.loadLedger(parent);
         if (change instanceof SnapshotChange.Import imported) {
-            ledger = ledger.withoutSources(imported.replacedSources()).withSources(imported.sources());
+            ledger = ledger.withImport(imported);
         }
         JsonFiles.write(archive.getStore(), location, ledger);
         return Optional.of(location);

@@ -31,7 +31,14 @@ final class ImportPlanner {
     private final TableDefinition table;
     private final ImportLedger ledger;
     private final Consumer<String> progress;
-    private final ImportPlan plan = new ImportPlan(new ArrayList<>(), new HashSet<>(), new ArrayList<>());
+    private final Map<String, ImportLedger.Source> sourcesByDigest;
+    private final ListMultimap<Path, ImportLedger.Source> sourcesByPath;
+
+    /** A link in a given path may point to another directory by now. */
+    private final ListMultimap<Path, ImportLedger.Source> sourcesByGivenPath;
+
+    private final ImportPlan plan =
+            new ImportPlan(new ArrayList<>(), new HashSet<>(), new ArrayList<>(), new HashMap<>());
 
     /** The files whose content is in the ledger. */
     private final Map<ImportLedger.Source, SourceFile> knownFiles = new LinkedHashMap<>();
@@ -48,6 +55,10 @@ final class ImportPlanner {
         this.table = table;
         this.ledger = ledger;
         this.progress = progress;
+        sourcesByDigest = Maps.uniqueIndex(ledger.sources(), ImportLedger.Source::digest);
+        sourcesByPath =
+                Multimaps.index(ledger.sources(), source -> SourcePaths.toCanonicalPath(Path.of(source.path())));
+        sourcesByGivenPath = Multimaps.index(ledger.sources(), source -> Path.of(source.toGivenPath()));
         planNewFiles(files);
         if (policy != ChangedFilePolicy.APPEND) {
             planChangedFiles(files, policy);
@@ -98,8 +109,6 @@ final class ImportPlanner {
     }
 
     private void planNewFiles(List<SourceFile> files) {
-        Map<String, ImportLedger.Source> sourcesByDigest =
-                Maps.uniqueIndex(ledger.sources(), ImportLedger.Source::digest);
         ListMultimap<String, ImportLedger.Source> sourcesByBytes = Multimaps.index(
                 ledger.sources(),
                 source -> source.origin() == null
@@ -119,14 +128,41 @@ final class ImportPlanner {
                     source.isPresent() ? source.get().path() : pathsByDigest.putIfAbsent(file.getDigest(), path);
             if (earlierPath == null) {
                 plan.files().add(file);
-            } else if (!earlierPath.equals(path) && file.getRowCount() > 0) {
-                progress.accept("Skipping %s, which has the same content as %s".formatted(path, earlierPath));
+            } else if (file.getRowCount() > 0) {
+                planCopy(file, source.map(ImportLedger.Source::digest).orElse(file.getDigest()));
+                if (!earlierPath.equals(path)) {
+                    progress.accept("Skipping %s, which has the same content as %s".formatted(path, earlierPath));
+                }
             }
             source.ifPresent(known -> {
                 knownFiles.putIfAbsent(known, file);
                 sourcesByFile.put(file, known);
             });
         }
+    }
+
+    /** Records where a skipped file is, so that a later change at that path is recognized. */
+    private void planCopy(SourceFile file, String digest) {
+        for (Path path : List.of(file.getCanonicalPath(), file.getGivenPath())) {
+            List<ImportLedger.Source> versions = listVersions(path, path);
+            if (versions.isEmpty() || !versions.getLast().digest().equals(digest)) {
+                plan.copies().put(path.toString(), digest);
+            }
+        }
+    }
+
+    /** Returns the sources that imports have found at either path. The last one is the newest. */
+    private List<ImportLedger.Source> listVersions(Path canonicalPath, Path givenPath) {
+        return Stream.concat(
+                        Stream.concat(
+                                        sourcesByPath.get(canonicalPath).stream(),
+                                        sourcesByGivenPath.get(givenPath).stream())
+                                .sorted(Comparator.comparingLong(ImportLedger.Source::firstImportRow)),
+                        Stream.of(canonicalPath, givenPath)
+                                .flatMap(path ->
+                                        Stream.ofNullable(ledger.copies().get(path.toString())))
+                                .map(digest -> requireNonNull(sourcesByDigest.get(digest))))
+                .toList();
     }
 
     /** Narrows the candidates among the ledger entries that have no digest of their bytes alone. */
@@ -136,21 +172,8 @@ final class ImportPlanner {
 
     /** A source whose content this import has under another path was renamed, and not changed. */
     private void planChangedFiles(List<SourceFile> files, ChangedFilePolicy policy) {
-        ListMultimap<Path, ImportLedger.Source> sourcesByPath =
-                Multimaps.index(ledger.sources(), source -> SourcePaths.toCanonicalPath(Path.of(source.path())));
-        // A link in a given path may point to another directory by now.
-        ListMultimap<Path, ImportLedger.Source> sourcesByGivenPath = Multimaps.index(
-                ledger.sources(),
-                source -> Path.of(
-                        source.origin() == null
-                                ? source.path()
-                                : source.origin().givenPath()));
         for (SourceFile file : files) {
-            List<ImportLedger.Source> versions = Stream.concat(
-                            sourcesByPath.get(file.getCanonicalPath()).stream(),
-                            sourcesByGivenPath.get(file.getGivenPath()).stream())
-                    .sorted(Comparator.comparingLong(ImportLedger.Source::firstImportRow))
-                    .toList();
+            List<ImportLedger.Source> versions = listVersions(file.getCanonicalPath(), file.getGivenPath());
             if (versions.isEmpty()
                     || knownFiles.containsKey(versions.getLast())
                     || versions.contains(sourcesByFile.get(file))) {

@@ -29,6 +29,7 @@ import com.sonmar.tiering.WriterPool;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -115,7 +116,7 @@ final class ImportWriter {
                     if (plan.replacedSources().isEmpty()
                             && !written.unit().completedSources().isEmpty()
                             && System.nanoTime() - lastCommitNanos >= COMMIT_INTERVAL.toNanos()) {
-                        commitPendingSources(Set.of(), pool);
+                        commitPendingSources(Set.of(), Map.of(), pool);
                     }
                     if (System.nanoTime() - lastProgressNanos >= PROGRESS_INTERVAL.toNanos()) {
                         lastProgressNanos = System.nanoTime();
@@ -123,8 +124,10 @@ final class ImportWriter {
                                 .formatted(writtenRowCount, totalRowCount, committedSourceCount, files.size()));
                     }
                 });
-        if (!pendingSources.isEmpty() || !plan.replacedSources().isEmpty()) {
-            commitPendingSources(plan.replacedSources(), pool);
+        if (!pendingSources.isEmpty()
+                || !plan.replacedSources().isEmpty()
+                || !plan.copies().isEmpty()) {
+            commitPendingSources(plan.replacedSources(), plan.copies(), pool);
         }
         return totalRowCount;
     }
@@ -135,8 +138,9 @@ final class ImportWriter {
         writtenRowCount += written.unit().getRowCount();
     }
 
-    private void commitPendingSources(Set<ImportLedger.Source> replacedSources, WriterPool pool) {
-        Catalog catalog = commitChange(replacedSources, pool);
+    private void commitPendingSources(
+            Set<ImportLedger.Source> replacedSources, Map<String, String> copies, WriterPool pool) {
+        Catalog catalog = commitChange(replacedSources, copies, pool);
         Futures.getResult(log.writeBarrier(catalog.getContentVersion()));
         committedSourceCount += pendingSources.size();
         pendingSources.clear();
@@ -145,7 +149,8 @@ final class ImportWriter {
     }
 
     /** Compaction or retention may rewrite a file with replaced rows first. The change is then derived from the new head. */
-    private Catalog commitChange(Set<ImportLedger.Source> replacedSources, WriterPool pool) {
+    private Catalog commitChange(
+            Set<ImportLedger.Source> replacedSources, Map<String, String> copies, WriterPool pool) {
         for (int attempt = 1; ; attempt++) {
             try (Pin pin = LatestPins.pinLatestVersion(metadata)) {
                 TableEntry head =
@@ -158,9 +163,11 @@ final class ImportWriter {
                 List<ArchiveFile> removedFiles = rows.findFiles(replacedSources);
                 List<WrittenFile> addedFiles = new ArrayList<>(pendingFiles);
                 addedFiles.addAll(rows.rewriteFiles(removedFiles, replacedSources, locations));
-                SnapshotChange change = new SnapshotChange.Import(
-                        List.copyOf(pendingSources), addedFiles, replacedSources, removedFiles);
-                return table.isKeyed() ? commitWithoutLoggedWrite(head, change) : committer.commitChange(head, change);
+                SnapshotChange.Import change = new SnapshotChange.Import(
+                        List.copyOf(pendingSources), addedFiles, replacedSources, removedFiles, copies);
+                return table.isKeyed() && change.changesRows()
+                        ? commitWithoutLoggedWrite(head, change)
+                        : committer.commitChange(head, change);
             } catch (SonmarException e) {
                 if (e.getState() != SqlState.SERIALIZATION_FAILURE
                         || replacedSources.isEmpty()

@@ -31,7 +31,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An import stores exactly the values of one version of each file, once, or fails. */
 class ImportIntegrityTest {
@@ -195,9 +194,6 @@ class ImportIntegrityTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the ledger does not record the new path of a skipped file",
-            withExceptions = AssertionError.class)
     void refusesAFileThatWasRenamedAndThenChanged() throws IOException {
         TableDefinition table = fixture.createTable(List.of(ID), List.of(), null);
         Path file = writeIds("a.parquet", 1);
@@ -206,6 +202,37 @@ class ImportIntegrityTest {
         importDirectory(table);
         writeIds("b.parquet", 2);
         assertThatThrownBy(() -> importDirectory(table)).hasMessageContaining("has changed since");
+    }
+
+    @Test
+    void replacesTheRowsThatAPathLastHadAfterTwoFilesSwapNames() throws IOException {
+        TableDefinition table = fixture.createTable(List.of(ID), List.of(0), null);
+        writeIds("a.parquet", 1);
+        writeIds("b.parquet", 2);
+        importDirectory(table);
+        writeIds("a.parquet", 2);
+        writeIds("b.parquet", 1);
+        assertThat(importDirectory(table)).isEqualTo(new ImportResult(0, 0, 2));
+        TableEntry head = fixture.readHead(table);
+        importDirectory(table);
+        assertThat(fixture.readHead(table)).isEqualTo(head);
+
+        for (long correctedId : List.of(3L, 4L)) {
+            writeIds("b.parquet", correctedId);
+            createImporter(_ -> {}).importFiles(table.name(), List.of(directory), ChangedFilePolicy.REPLACE);
+            assertThat(readRows(table, 0)).containsExactlyInAnyOrder(List.of(2L), List.of(correctedId));
+        }
+    }
+
+    @Test
+    void loadsAChangedCopyBesideItsUnchangedOriginal() throws IOException {
+        TableDefinition table = fixture.createTable(List.of(ID), List.of(), null);
+        writeIds("a.parquet", 1);
+        writeIds("b.parquet", 1);
+        importDirectory(table);
+        writeIds("b.parquet", 2);
+        importDirectory(table);
+        assertThat(readRows(table, 0)).containsExactlyInAnyOrder(List.of(1L), List.of(2L));
     }
 
     @Test
