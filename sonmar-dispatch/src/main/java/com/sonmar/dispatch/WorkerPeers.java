@@ -1,5 +1,6 @@
 package com.sonmar.dispatch;
 
+import com.sonmar.common.concurrent.Futures;
 import com.sonmar.dispatch.WorkerClient.Attempt;
 import com.sonmar.execution.memory.MemoryBudget;
 import com.sonmar.execution.memory.MemoryPool;
@@ -8,6 +9,7 @@ import com.sonmar.incremental.request.CachePeers;
 import com.sonmar.incremental.request.CacheRequest;
 import com.sonmar.incremental.request.CacheResult;
 import com.sonmar.metadata.Member;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -15,6 +17,9 @@ import java.util.stream.Collectors;
 
 /** Connects a worker's cache to those of the other serving workers. Thread-safe. */
 public final class WorkerPeers implements CachePeers {
+    private static final int MAX_DELTA_ATTEMPTS = 40;
+    private static final Duration DELTA_RETRY_DELAY = Duration.ofMillis(200);
+
     private final WorkerClient workers;
     private final WorkerDirectory directory;
     private final Member self;
@@ -30,9 +35,20 @@ public final class WorkerPeers implements CachePeers {
         directory = workers.getDirectory();
     }
 
-    /** A substitute has to load a lost worker's rows, so only a request that waits for rows goes to one. */
+    /** A request that waits for rows misses them only while shards change owners, and is then divided again. */
     @Override
     public CacheResult computeDelta(CacheRequest.Delta request) {
+        for (int attempt = 1; ; attempt++) {
+            CacheResult result = callShardOwners(request);
+            if (result.getOutcome() != CacheOutcome.COLD || !request.waitsForRows() || attempt == MAX_DELTA_ATTEMPTS) {
+                return result;
+            }
+            Futures.sleep(DELTA_RETRY_DELAY);
+        }
+    }
+
+    /** A substitute has to load a lost worker's rows, so only a request that waits for rows goes to one. */
+    private CacheResult callShardOwners(CacheRequest.Delta request) {
         ServingGroup group = directory.getAssignment().findGroup(self);
         if (group.getMembers().size() == 1 && isSelf(group.getShardOwner(0))) {
             return localCache.apply(request);

@@ -23,6 +23,7 @@ import com.sonmar.incremental.view.Views;
 import com.sonmar.log.LogReader;
 import com.sonmar.union.tail.TailStore;
 import java.time.Duration;
+import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
@@ -98,6 +99,16 @@ public final class FragmentCache implements AutoCloseable {
                 case CacheRequest.CubeRead read -> cubes.readCube(read, memory);
             });
         }
+    }
+
+    /** See {@link SegmentStores#setOwnedShards}. */
+    public void setOwnedShards(Set<Integer> shards) {
+        stores.setOwnedShards(shards);
+    }
+
+    /** See {@link SegmentStores#findRequiredTailStart}. */
+    public long findRequiredTailStart(long tableId, int shard) {
+        return stores.findRequiredTailStart(tableId, shard);
     }
 
     /** Returns the size of the views and the cubes. */

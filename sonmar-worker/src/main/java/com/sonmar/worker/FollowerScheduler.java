@@ -19,12 +19,13 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
+import java.util.function.ToLongBiFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Runs a {@link TailFollower} for each table and owned shard that has entries beyond the archive, or whose tail a query has
- * used recently. Other tables cost no calls to the log.
+ * used recently, and for each other shard that a segment store reads. Other tables cost no calls to the log.
  */
 final class FollowerScheduler implements Runnable {
     private static final Logger LOGGER = LoggerFactory.getLogger(FollowerScheduler.class);
@@ -36,6 +37,7 @@ final class FollowerScheduler implements Runnable {
     private final Archive archive;
     private final TailStore tails;
     private final Supplier<Set<Integer>> ownedShards;
+    private final ToLongBiFunction<Long, Integer> requiredTailStart;
     private final Map<TableShard, Thread> followers = new LinkedHashMap<>();
     private final SingleFlight activityReads = new SingleFlight();
     private volatile TableActivity activity;
@@ -43,7 +45,13 @@ final class FollowerScheduler implements Runnable {
     private record TableShard(long tableId, int shard) {}
 
     FollowerScheduler(
-            NodeContext context, LogClient log, Archive archive, TailStore tails, Supplier<Set<Integer>> ownedShards) {
+            NodeContext context,
+            LogClient log,
+            Archive archive,
+            TailStore tails,
+            Supplier<Set<Integer>> ownedShards,
+            ToLongBiFunction<Long, Integer> requiredTailStart) {
+        this.requiredTailStart = requiredTailStart;
         this.log = log;
         this.archive = archive;
         this.tails = tails;
@@ -62,6 +70,8 @@ final class FollowerScheduler implements Runnable {
                 updateFollowers(findActiveShards());
             } catch (SonmarException e) {
                 LOGGER.debug("Cannot update the tails that this worker follows: {}", e.getMessage());
+            } catch (RuntimeException e) {
+                LOGGER.error("Cannot update the tails that this worker follows", e);
             }
             LockSupport.parkNanos(INTERVAL.toNanos());
         }
@@ -91,11 +101,12 @@ final class FollowerScheduler implements Runnable {
             long tableId = table.definition().id();
             boolean isQueried = tails.isQueried(tableId);
             int usedShardCount = BucketRouter.getUsedShardCount(table.definition(), log.getShardCount());
-            for (int shard : shards) {
-                if (shard < usedShardCount
-                        && (isQueried
+            for (int shard = 0; shard < usedShardCount; shard++) {
+                if (shards.contains(shard)
+                        ? isQueried
                                 || activity.mayHaveEntries(
-                                        tableId, shard, table.startPositions().get(shard)))) {
+                                        tableId, shard, table.startPositions().get(shard))
+                        : isQueried && requiredTailStart.applyAsLong(tableId, shard) != Long.MAX_VALUE) {
                     activeShards.add(new TableShard(tableId, shard));
                 }
             }
@@ -114,7 +125,13 @@ final class FollowerScheduler implements Runnable {
             followers.computeIfAbsent(
                     active,
                     _ -> Thread.startVirtualThread(new TailFollower(
-                            active.tableId(), active.shard(), catalogStore, archive, tails, tailRetention)));
+                            active.tableId(),
+                            active.shard(),
+                            catalogStore,
+                            archive,
+                            tails,
+                            tailRetention,
+                            () -> requiredTailStart.applyAsLong(active.tableId(), active.shard()))));
         }
     }
 }

@@ -10,6 +10,7 @@ import com.sonmar.union.tail.TailStore;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,6 +33,9 @@ final class TailFollower implements Runnable {
     private final TailStore tails;
     private final Duration trimDelay;
 
+    /** A segment store that still uses an older snapshot would rebuild a trimmed tail, while every refresh waits. */
+    private final LongSupplier requiredStart;
+
     /** A snapshot's coverage of the shard, and when this worker first saw it. */
     private record Coverage(long position, long seenNanos) {}
 
@@ -39,7 +43,14 @@ final class TailFollower implements Runnable {
     private long lastCatchUpNanos = System.nanoTime();
 
     TailFollower(
-            long tableId, int shard, CatalogStore catalogStore, Archive archive, TailStore tails, Duration trimDelay) {
+            long tableId,
+            int shard,
+            CatalogStore catalogStore,
+            Archive archive,
+            TailStore tails,
+            Duration trimDelay,
+            LongSupplier requiredStart) {
+        this.requiredStart = requiredStart;
         this.tableId = tableId;
         this.shard = shard;
         this.catalogStore = catalogStore;
@@ -71,7 +82,9 @@ final class TailFollower implements Runnable {
             coverages.addLast(new Coverage(coveredPosition, now));
         }
         ShardTail tail = tails.getTail(table, shard, coveredPosition);
-        while (!coverages.isEmpty() && now - coverages.getFirst().seenNanos() > trimDelay.toNanos()) {
+        while (!coverages.isEmpty()
+                && now - coverages.getFirst().seenNanos() > trimDelay.toNanos()
+                && coverages.getFirst().position() <= requiredStart.getAsLong()) {
             tail.trim(coverages.removeFirst().position());
         }
         long earlierEnd = tail.getView().getEndPosition();

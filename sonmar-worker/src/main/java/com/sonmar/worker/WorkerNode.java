@@ -113,7 +113,6 @@ public final class WorkerNode implements RoleService {
         tails = new TailStore(sharedLog, archive, memory);
         ArchiveReader archiveReader =
                 new ArchiveReader(store, CHUNK_CACHE_RATIO * settings.get(ArchiveSettings.HEAP_CACHE_FRACTION));
-        followers = new FollowerScheduler(context, log, archive, tails, this::findOwnedShards);
         columnCache = new ColumnCache(archiveReader, settings, context.dataDirectory());
         KeyLocator locator = new KeyLocator(archiveReader, memory);
         SplitReader reader = new SplitReader(tails, archiveReader, columnCache, locator);
@@ -145,6 +144,8 @@ public final class WorkerNode implements RoleService {
                 new WorkerPeers(workers, context.self(), resources.memory(), this::callCache),
                 this::scanHistory,
                 settings);
+        followers = new FollowerScheduler(
+                context, log, archive, tails, this::findOwnedShards, cache::findRequiredTailStart);
         MeterRegistry meters = context.meterRegistry();
         meters.gauge("sonmar.query.memory.bytes", resources.memory(), MemoryPool::getReservedBytes);
         meters.gauge("sonmar.query.spilled.bytes", resources.memory(), MemoryPool::getSpilledBytes);
@@ -276,11 +277,15 @@ public final class WorkerNode implements RoleService {
                 scans.cancelAbandonedScans();
                 tails.evictIdleTails(IDLE_TAIL_TIMEOUT);
                 if (context.self().role() == Role.WORKER) {
-                    sharedLog.setOwnedShards(findOwnedShards());
+                    Set<Integer> ownedShards = findOwnedShards();
+                    sharedLog.setOwnedShards(ownedShards);
+                    cache.setOwnedShards(ownedShards);
                 }
                 isReady = true;
             } catch (SonmarException e) {
                 LOGGER.warn("Cannot update the shards that this worker follows: {}", e.getMessage());
+            } catch (RuntimeException e) {
+                LOGGER.error("The worker's maintenance failed", e);
             }
             LockSupport.parkNanos(MAINTENANCE_INTERVAL.toNanos());
         }

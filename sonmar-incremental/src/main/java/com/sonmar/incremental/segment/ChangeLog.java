@@ -27,6 +27,9 @@ final class ChangeLog {
 
     private static final Duration RETENTION = Duration.ofMinutes(15);
 
+    /** A load that outlasts the retained changes is wasted, and so would be its repetition. */
+    private static final int REQUIRED_BYTES_FACTOR = 5;
+
     private final StoreSource source;
     private final SingleFlight appends = new SingleFlight();
     private final SingleFlight repairs = new SingleFlight();
@@ -142,18 +145,24 @@ final class ChangeLog {
         }
     }
 
-    /** Frees the oldest changes beyond {@code maxBytes}. Late rows have a quarter of it to themselves. */
-    void trimSets(long maxBytes) {
+    /**
+     * Frees the oldest changes beyond {@code maxBytes}. Late rows have a quarter of it to themselves. The changes after
+     * {@code requiredStart} may take {@link #REQUIRED_BYTES_FACTOR} times as much.
+     */
+    void trimSets(long maxBytes, Positions requiredStart) {
         long nowNanos = System.nanoTime();
         updateSets(chain -> {
             long byteCount = 0;
             for (int index = chain.size() - 2; index >= 0; index--) {
-                if (byteCount > maxBytes * 3 / 4
+                long limitBytes = chain.get(index).window().end().isAtOrBefore(requiredStart)
+                        ? maxBytes
+                        : REQUIRED_BYTES_FACTOR * maxBytes;
+                if (byteCount > limitBytes * 3 / 4
                         && chain.get(index).discardedTimes().isEmpty()) {
                     chain.set(index, chain.get(index).discardLargeSegments());
                 }
                 byteCount += Segment.countBytes(chain.get(index).segments());
-                if (byteCount > maxBytes || nowNanos - chain.get(index).createdNanos() > RETENTION.toNanos()) {
+                if (byteCount > limitBytes || nowNanos - chain.get(index).createdNanos() > RETENTION.toNanos()) {
                     chain.subList(0, index + 1).clear();
                     break;
                 }

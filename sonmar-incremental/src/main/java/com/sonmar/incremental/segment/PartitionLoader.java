@@ -7,6 +7,7 @@ import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.incremental.request.Medium;
+import com.sonmar.incremental.request.Positions;
 import com.sonmar.incremental.request.TableCut;
 import com.sonmar.incremental.time.ArchivedTimes;
 import com.sonmar.incremental.time.TimeColumn;
@@ -48,6 +49,9 @@ final class PartitionLoader implements AutoCloseable {
     private final SingleFlight planning = new SingleFlight();
     private final List<Load> loads = new CopyOnWriteArrayList<>();
 
+    /** The positions at which the running loads read their rows. */
+    private final List<Positions> loadPositions = new CopyOnWriteArrayList<>();
+
     private record Load(TimeRanges times, Medium medium, long estimatedBytes, CompletableFuture<Boolean> completion) {}
 
     PartitionLoader(StoreSource source, PartitionMap partitions, Supplier<TableCut> currentCut, SegmentBudget budget) {
@@ -62,6 +66,18 @@ final class PartitionLoader implements AutoCloseable {
                 .filter(load -> load.medium == medium)
                 .mapToLong(Load::estimatedBytes)
                 .sum();
+    }
+
+    boolean hasLoads() {
+        return !loads.isEmpty();
+    }
+
+    List<Positions> listLoadPositions() {
+        return List.copyOf(loadPositions);
+    }
+
+    boolean isClosed() {
+        return threads.isShutdown();
     }
 
     /** Starts to load {@code rows} without waiting, unless they are resident or do not fit. */
@@ -174,11 +190,13 @@ final class PartitionLoader implements AutoCloseable {
     private void runLoad(Load load, Semaphore permits) {
         try {
             permits.acquire();
+            TableCut cut = currentCut.get();
+            loadPositions.add(cut.positions());
             try {
                 partitions.putPartitions(
-                        new RangeReader(source, currentCut.get(), load.times, source.getColumns(), load.medium)
-                                .readPartitions());
+                        new RangeReader(source, cut, load.times, source.getColumns(), load.medium).readPartitions());
             } finally {
+                loadPositions.remove(cut.positions());
                 permits.release();
             }
             loads.remove(load);

@@ -1,6 +1,7 @@
 package com.sonmar.incremental.segment;
 
 import com.sonmar.incremental.request.Medium;
+import java.util.Collection;
 import java.util.concurrent.Semaphore;
 import java.util.function.ToLongFunction;
 
@@ -8,6 +9,9 @@ import java.util.function.ToLongFunction;
 final class SegmentBudget {
     /** A load of history must leave this part of the budget to other requests. */
     private static final double MAX_HISTORY_FRACTION = 0.3;
+
+    private static final double MAX_TABLE_CHANGES_FRACTION = 0.12;
+    private static final double MAX_TOTAL_CHANGES_FRACTION = 0.4;
 
     private static final int MAX_LOAD_COUNT = Math.clamp(Runtime.getRuntime().maxMemory() >> 31, 1, 8);
 
@@ -26,6 +30,17 @@ final class SegmentBudget {
 
     long getLimitBytes(Medium medium) {
         return medium == Medium.DISK ? diskLimitBytes : limitBytes;
+    }
+
+    /** Returns the limit of one table's changes: its max-min fair share, given the size of each other table's. */
+    long computeChangeLimitBytes(Collection<Long> otherTableBytes) {
+        long remainingBytes = (long) (MAX_TOTAL_CHANGES_FRACTION * limitBytes);
+        int tableCount = otherTableBytes.size() + 1;
+        for (long byteCount : otherTableBytes.stream().sorted().toList()) {
+            remainingBytes -= Math.min(byteCount, remainingBytes / tableCount);
+            tableCount--;
+        }
+        return Math.min(remainingBytes, (long) (MAX_TABLE_CHANGES_FRACTION * limitBytes));
     }
 
     /** Recent rows may displace any others, and history only those that are idle. */

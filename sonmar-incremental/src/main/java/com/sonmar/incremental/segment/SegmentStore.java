@@ -5,6 +5,7 @@ import com.sonmar.incremental.request.CacheOutcome;
 import com.sonmar.incremental.request.ChangeWindow;
 import com.sonmar.incremental.request.Positions;
 import com.sonmar.incremental.time.TimeRanges;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -60,8 +61,24 @@ final class SegmentStore implements AutoCloseable {
         return loader;
     }
 
-    long getLastUseNanos() {
-        return lastUseNanos;
+    boolean isClosed() {
+        return loader.isClosed();
+    }
+
+    /** Returns the time since the last request, or since the last call that found a load unfinished. */
+    long measureIdleNanos() {
+        if (loader.hasLoads()) {
+            lastUseNanos = System.nanoTime();
+        }
+        return System.nanoTime() - lastUseNanos;
+    }
+
+    /** Frees the oldest changes beyond {@code maxBytes}, apart from those that loads and partitions have yet to take in. */
+    void trimChanges(long maxBytes) {
+        // A load adds its partitions before it ends, so the loads are read first.
+        List<Positions> required = new ArrayList<>(loader.listLoadPositions());
+        partitions.getPartitions().forEach(partition -> required.add(partition.positions()));
+        changes.trimSets(maxBytes, required.stream().reduce(changes.getEnd(), Positions::min));
     }
 
     /** Makes the store hold the columns of {@code fragment}, and counts its filters. */

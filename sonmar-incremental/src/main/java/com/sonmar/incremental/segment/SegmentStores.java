@@ -1,5 +1,8 @@
 package com.sonmar.incremental.segment;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ImmutableMultiset;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.concurrent.TaskGroup;
 import com.sonmar.common.error.SonmarException;
@@ -13,29 +16,35 @@ import com.sonmar.incremental.request.Positions;
 import com.sonmar.incremental.request.TableCut;
 import com.sonmar.incremental.request.TableKey;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The segment stores of one worker: it creates them on demand, maintains them, and keeps them within one budget. Thread-safe. */
+/**
+ * The segment stores of one worker: it creates them on demand, maintains them, and keeps them within one budget. The stores
+ * of one table key have disjoint shards, so a request may read several. Thread-safe.
+ */
 public final class SegmentStores implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(SegmentStores.class);
 
     /** Of the off-heap budget. The rest is for tails, key indexes and segments that await collection. */
     private static final double MEMORY_FRACTION = 0.62;
-
-    /** Of the segments' budget, for each table's changes. */
-    private static final double CHANGES_FRACTION = 0.12;
 
     private static final Duration MERGE_INTERVAL = Duration.ofMillis(200);
     private static final Duration FOLD_INTERVAL = Duration.ofSeconds(2);
@@ -43,11 +52,19 @@ public final class SegmentStores implements AutoCloseable {
     private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(12);
     private static final Duration STATISTICS_PERIOD = Duration.ofMinutes(5);
 
+    /** The idle timeout of a store that has another worker's shards. */
+    private static final Duration SUBSTITUTE_IDLE_TIMEOUT = Duration.ofSeconds(70);
+
+    /** For this long after a change of the owned shards, a request for others is assumed to precede that change. */
+    private static final Duration OWNERSHIP_PROPAGATION_DELAY = Duration.ofSeconds(3);
+
     private final StoreContext context;
     private final Supplier<Positions> committedPositions;
     private final SegmentBudget budget;
     private final ConcurrentMap<Key, SegmentStore> stores = new ConcurrentHashMap<>();
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+    private volatile Set<Integer> ownedShards = Set.of();
+    private long ownershipChangeNanos = System.nanoTime() - OWNERSHIP_PROPAGATION_DELAY.toNanos();
 
     private record Key(TableKey table, List<Integer> shards) {}
 
@@ -60,13 +77,53 @@ public final class SegmentStores implements AutoCloseable {
                 this::countActiveBytes);
     }
 
-    /** Returns the delta of the request's shards. */
+    /**
+     * Returns the delta of the request's shards. If the sender disagrees about their owners, the outcome may be
+     * {@link CacheOutcome#COLD} although the request waits for rows.
+     */
     public CacheResult computeDelta(CacheRequest.Delta request, MemoryBudget memory) {
         Key key = new Key(request.cut().createKey(), request.shards());
-        return Optional.ofNullable(stores.get(key))
-                .or(() -> context.snapshots().findNewest(request.cut()).map(cut -> getOrCreateStore(cut, key.shards)))
-                .map(store -> new DeltaEvaluator(store, request, memory).computeDelta())
-                .orElseGet(() -> CacheResult.of(CacheOutcome.CHANGES_UNAVAILABLE));
+        List<SegmentStore> found = findStores(key);
+        if (found.isEmpty()) {
+            if (!(context.snapshots().findNewest(request.cut()).orElse(null) instanceof TableCut cut)) {
+                return CacheResult.of(CacheOutcome.CHANGES_UNAVAILABLE);
+            }
+            stores.values().stream()
+                    .filter(store -> store.getSource().getCut().isPredecessorOf(cut))
+                    .sorted(Comparator.comparingLong(
+                            store -> -store.getSource().getCut().catalogVersion()))
+                    .forEachOrdered(predecessor -> createSuccessor(predecessor, cut));
+            found = getOrCreateStores(cut, key);
+        }
+        return found.isEmpty()
+                ? CacheResult.of(CacheOutcome.COLD)
+                : CacheResult.addDeltas(
+                        TaskGroup.mapConcurrently(found, found.size(), store -> evaluateDelta(store, request, memory)));
+    }
+
+    /**
+     * Closes the stores that have other shards than {@code shards}, which cancels their loads. A worker without shards
+     * keeps its stores, since it has probably only lost its registration for a moment.
+     */
+    public synchronized void setOwnedShards(Set<Integer> shards) {
+        if (!shards.isEmpty() && !shards.equals(ownedShards)) {
+            ownedShards = shards;
+            ownershipChangeNanos = System.nanoTime();
+            stores.values().stream().filter(store -> !isOwned(store)).forEach(this::closeStore);
+        }
+    }
+
+    /** Returns the position from which the stores read a table's tail in {@code shard}; {@link Long#MAX_VALUE} if none does. */
+    public long findRequiredTailStart(long tableId, int shard) {
+        return stores.values().stream()
+                .map(SegmentStore::getSource)
+                .filter(source ->
+                        source.getTable().id() == tableId && source.getShards().contains(shard))
+                .mapToLong(source -> context.snapshots()
+                        .loadCoverage(source.getCut().entry())
+                        .values()[shard])
+                .min()
+                .orElse(Long.MAX_VALUE);
     }
 
     public long getSizeInBytes(Medium medium) {
@@ -116,22 +173,102 @@ public final class SegmentStores implements AutoCloseable {
                                 && excessBytes.getAndAdd(-partition.getSizeInBytes()) > 0));
     }
 
-    private SegmentStore getOrCreateStore(TableCut cut, List<Integer> shards) {
-        Optional<SegmentStore> predecessor = stores.values().stream()
-                .filter(store -> store.getSource().getShards().equals(shards)
-                        && store.getSource().getCut().isPredecessorOf(cut))
-                .max(Comparator.comparingLong(
-                        store -> store.getSource().getCut().catalogVersion()));
-        predecessor.ifPresent(store -> store.getChanges().readUpTo(cut.positions()));
-        return stores.computeIfAbsent(new Key(cut.createKey(), shards), key -> {
-            SegmentStore store = new SegmentStore(new StoreSource(context, cut, shards), budget);
-            predecessor.ifPresent(store::inheritRows);
-            threads.execute(() -> maintainStore(key, store));
-            return store;
-        });
+    private static CacheResult evaluateDelta(SegmentStore store, CacheRequest.Delta request, MemoryBudget memory) {
+        try {
+            return new DeltaEvaluator(store, request, memory).computeDelta();
+        } catch (SonmarException e) {
+            if (store.isClosed() && e.getState() == SqlState.SYSTEM_ERROR) {
+                return CacheResult.of(CacheOutcome.COLD);
+            }
+            throw e;
+        }
     }
 
-    /** Runs until the store falls idle, its table's key changes, or a step keeps failing. */
+    /** Returns stores that have each shard of {@code key} exactly once and no other shard, or none. */
+    private List<SegmentStore> findStores(Key key) {
+        if (stores.get(key) instanceof SegmentStore store) {
+            return List.of(store);
+        }
+        List<SegmentStore> overlapping = listOverlappingStores(key);
+        return ImmutableMultiset.copyOf(listShards(overlapping)).equals(ImmutableMultiset.copyOf(key.shards))
+                ? overlapping
+                : List.of();
+    }
+
+    /**
+     * Like {@link #findStores}, but replaces the stores that also have other shards, and adds one for the missing shards.
+     * Returns none if {@code key} contradicts this worker's owned shards.
+     */
+    private synchronized List<SegmentStore> getOrCreateStores(TableCut cut, Key key) {
+        Map<Boolean, List<SegmentStore>> storesByUsability = listOverlappingStores(key).stream()
+                .collect(Collectors.partitioningBy(
+                        store -> key.shards.containsAll(store.getSource().getShards())));
+        List<SegmentStore> usable = new ArrayList<>(requireNonNull(storesByUsability.get(true)));
+        List<SegmentStore> conflicting = requireNonNull(storesByUsability.get(false));
+        List<Integer> missingShards = new ArrayList<>(key.shards);
+        missingShards.removeAll(listShards(usable));
+        if (missingShards.isEmpty()) {
+            return usable;
+        }
+        if (conflicting.stream().anyMatch(this::isOwned)
+                || (!ownedShards.containsAll(missingShards)
+                        && System.nanoTime() - ownershipChangeNanos < OWNERSHIP_PROPAGATION_DELAY.toNanos())) {
+            return List.of();
+        }
+        conflicting.forEach(this::closeStore);
+        SegmentStore created = new SegmentStore(new StoreSource(context, cut, List.copyOf(missingShards)), budget);
+        startStore(created);
+        usable.add(created);
+        return usable;
+    }
+
+    /** Creates a store at {@code cut} with the shards and the valid rows of {@code predecessor}, unless another has one of those shards. */
+    private void createSuccessor(SegmentStore predecessor, TableCut cut) {
+        Key key = new Key(cut.createKey(), predecessor.getSource().getShards());
+        if (!listOverlappingStores(key).isEmpty()) {
+            return;
+        }
+        predecessor.getChanges().readUpTo(cut.positions());
+        synchronized (this) {
+            if (!predecessor.isClosed() && listOverlappingStores(key).isEmpty()) {
+                SegmentStore successor = new SegmentStore(new StoreSource(context, cut, key.shards), budget);
+                successor.inheritRows(predecessor);
+                startStore(successor);
+            }
+        }
+    }
+
+    private void startStore(SegmentStore store) {
+        Key key = new Key(
+                store.getSource().getCut().createKey(), store.getSource().getShards());
+        stores.put(key, store);
+        threads.execute(() -> maintainStore(key, store));
+    }
+
+    private void closeStore(SegmentStore store) {
+        stores.values().remove(store);
+        store.close();
+    }
+
+    private boolean isOwned(SegmentStore store) {
+        return ownedShards.containsAll(store.getSource().getShards());
+    }
+
+    private List<SegmentStore> listOverlappingStores(Key key) {
+        return stores.entrySet().stream()
+                .filter(entry -> entry.getKey().table.equals(key.table)
+                        && !Collections.disjoint(entry.getKey().shards, key.shards))
+                .map(Map.Entry::getValue)
+                .toList();
+    }
+
+    private static List<Integer> listShards(List<SegmentStore> listed) {
+        return listed.stream()
+                .flatMap(store -> store.getSource().getShards().stream())
+                .toList();
+    }
+
+    /** Runs until the store is closed or falls idle, its table's key changes, or a step keeps failing. */
     private void maintainStore(Key key, SegmentStore store) {
         StoreMaintenance maintenance = new StoreMaintenance(store);
         try (store;
@@ -139,17 +276,17 @@ public final class SegmentStores implements AutoCloseable {
             loops.submit(() -> repeatStep(MERGE_INTERVAL, store.getChanges()::mergeSets));
             loops.submit(() -> repeatStep(STATISTICS_PERIOD, store.getSource().getFilters()::startPeriod));
             loops.submit(() -> repeatStep(FOLD_INTERVAL, () -> {
-                store.getChanges().trimSets((long) (CHANGES_FRACTION * budget.getLimitBytes(Medium.MEMORY)));
+                store.trimChanges(computeChangeLimitBytes(key));
                 maintenance.foldChanges(committedPositions.get());
             }));
             loops.submit(() -> repeatStep(FOLD_INTERVAL, () -> {
                 Optional<TableCut> newest = context.snapshots()
                         .findNewestContent(store.getSource().getCut())
-                        .filter(_ -> System.nanoTime() - store.getLastUseNanos() <= IDLE_TIMEOUT.toNanos());
+                        .filter(_ -> !store.isClosed() && !isIdle(store));
                 if (newest.isPresent() && newest.get().createKey().equals(key.table)) {
                     maintenance.offerSnapshot(newest.get());
                 } else {
-                    newest.ifPresent(cut -> getOrCreateStore(cut, key.shards));
+                    newest.ifPresent(cut -> createSuccessor(store, cut));
                     loops.close();
                 }
             }));
@@ -164,6 +301,31 @@ public final class SegmentStores implements AutoCloseable {
         } finally {
             stores.remove(key, store);
         }
+    }
+
+    private boolean isIdle(SegmentStore store) {
+        Duration timeout = isOwned(store) ? IDLE_TIMEOUT : SUBSTITUTE_IDLE_TIMEOUT;
+        return store.measureIdleNanos() > timeout.toNanos();
+    }
+
+    /** A table's limit is divided among its stores by their shards. */
+    private long computeChangeLimitBytes(Key key) {
+        Map<Long, Long> changeBytesByTable = new HashMap<>();
+        long tableId = key.table.tableId();
+        int shardCount = 0;
+        for (Map.Entry<Key, SegmentStore> entry : stores.entrySet()) {
+            changeBytesByTable.merge(
+                    entry.getKey().table.tableId(),
+                    entry.getValue().getChanges().getSizeInBytes(),
+                    Long::sum);
+            shardCount += entry.getKey().table.equals(key.table)
+                    ? entry.getKey().shards.size()
+                    : 0;
+        }
+        changeBytesByTable.remove(tableId);
+        return budget.computeChangeLimitBytes(changeBytesByTable.values())
+                * key.shards.size()
+                / Math.max(shardCount, key.shards.size());
     }
 
     private static void repeatStep(Duration interval, Runnable step) {

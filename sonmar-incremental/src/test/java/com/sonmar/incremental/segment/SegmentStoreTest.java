@@ -27,21 +27,25 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs each step of a store's maintenance, and then compares its rows with scans at every cut so far. */
 class SegmentStoreTest {
@@ -171,7 +175,7 @@ class SegmentStoreTest {
         foldAllChanges();
         long untrimmedBytes = store.getChanges().getSizeInBytes();
 
-        store.getChanges().trimSets(0);
+        store.getChanges().trimSets(0, tables.getPositions());
 
         assertThat(store.getChanges().getSizeInBytes()).isLessThan(untrimmedBytes);
         checkAllCuts(TOTALS);
@@ -190,7 +194,7 @@ class SegmentStoreTest {
             store.getChanges().readUpTo(tables.getPositions());
         }
 
-        store.getChanges().trimSets(store.getChanges().getSizeInBytes() * 2 / 5);
+        store.getChanges().trimSets(store.getChanges().getSizeInBytes() * 2 / 5, tables.getPositions());
 
         assertThat(planChangeReads(TimeRanges.ALL)).isEmpty();
         assertThat(planChangeReads(TimeRanges.of(0, NOW - 24 * HOUR)).orElseThrow())
@@ -331,7 +335,6 @@ class SegmentStoreTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a store is keyed by its list of shards", withExceptions = AssertionError.class)
     void holdsAShardsRowsOnceAfterTheWorkersShardsChange() {
         upsertRecentRows(0, 20_000);
         TableCut cut = tables.getCut("orders");
@@ -342,6 +345,78 @@ class SegmentStoreTest {
             stores.computeDelta(delta.withShards(List.of(0, 1)), new MemoryBudget(1 << 26));
             assertThat(stores.getSizeInBytes(Medium.MEMORY)).isLessThan(allShardsBytes * 5 / 4);
         }
+    }
+
+    @Test
+    void answersExactlyForAnyDivisionOfTheShards() {
+        try (SegmentStores stores = new SegmentStores(tables.getContext(), tables::getPositions)) {
+            for (int round = 0; round < 30; round++) {
+                upsertRecentRows(50 * round, 200);
+                Collection<List<Integer>> parts = Stream.of(0, 1, 2)
+                        .collect(Collectors.groupingBy(_ -> random.nextInt(2)))
+                        .values();
+                checkQuery(
+                        TOTALS,
+                        tables.getPositions(),
+                        delta -> CacheResult.addDeltas(parts.stream()
+                                .map(shards -> stores.computeDelta(delta.withShards(shards), new MemoryBudget(1 << 26)))
+                                .toList()));
+            }
+        }
+    }
+
+    @Test
+    void keepsItsOwnRowsWhileItHasAnotherWorkersShards() {
+        upsertRecentRows(0, 20_000);
+        CacheRequest.Delta delta = createDelta(tables.getCut("orders"), tables.planView(TOTALS, NOW));
+        try (SegmentStores stores = new SegmentStores(tables.getContext(), tables::getPositions)) {
+            Function<CacheRequest.Delta, CacheResult> evaluator =
+                    request -> stores.computeDelta(request, new MemoryBudget(1 << 26));
+            stores.setOwnedShards(Set.of(0, 1));
+            evaluator.apply(delta.withShards(List.of(0, 1)));
+            long ownBytes = stores.getSizeInBytes(Medium.MEMORY);
+            assertThat(evaluator.apply(delta.withShards(List.of(1, 2))).getOutcome())
+                    .isEqualTo(CacheOutcome.COLD);
+
+            stores.setOwnedShards(Set.of(0, 1, 2));
+            checkQuery(TOTALS, tables.getPositions(), evaluator);
+            assertThat(stores.getSizeInBytes(Medium.MEMORY)).isBetween(ownBytes * 5 / 4, ownBytes * 2);
+            assertThat(stores.findRequiredTailStart(delta.cut().getDefinition().id(), 2))
+                    .isZero();
+
+            stores.setOwnedShards(Set.of(0, 1));
+            stores.setOwnedShards(Set.of());
+            assertThat(stores.getSizeInBytes(Medium.MEMORY)).isBetween(ownBytes * 3 / 4, ownBytes * 5 / 4);
+            assertThat(stores.findRequiredTailStart(delta.cut().getDefinition().id(), 2))
+                    .isEqualTo(Long.MAX_VALUE);
+        }
+    }
+
+    /** A partition is as far behind as its load was long. */
+    @Test
+    void retainsTheChangesThatAPartitionLacks() {
+        upsertRecentRows(0, 10);
+        checkAllCuts(TOTALS);
+        for (int round = 1; round <= 6; round++) {
+            upsertRecentRows(1000 * round, 1000);
+            store.getChanges().readUpTo(tables.getPositions());
+        }
+        long untrimmedBytes = store.getChanges().getSizeInBytes();
+
+        store.trimChanges(untrimmedBytes / 3);
+        assertThat(store.getChanges().getSizeInBytes()).isEqualTo(untrimmedBytes);
+
+        foldAllChanges();
+        store.trimChanges(untrimmedBytes / 3);
+        assertThat(store.getChanges().getSizeInBytes()).isLessThan(untrimmedBytes);
+    }
+
+    @Test
+    void changesOfManyTablesShareAPartOfTheBudget() {
+        SegmentBudget budget = new SegmentBudget(1000, 0, _ -> 0);
+
+        assertThat(budget.computeChangeLimitBytes(Collections.nCopies(9, 120L))).isEqualTo(40);
+        assertThat(budget.computeChangeLimitBytes(Collections.nCopies(9, 1L))).isEqualTo(120);
     }
 
     private void createStore() {
