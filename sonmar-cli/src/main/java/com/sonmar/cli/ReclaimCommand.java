@@ -6,6 +6,8 @@ import com.sonmar.metadata.zookeeper.ZooKeeperMetadataClient;
 import com.sonmar.rpc.NettyTransport;
 import com.sonmar.tiering.AncestorReclaim;
 import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.Set;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -23,6 +25,12 @@ final class ReclaimCommand implements Runnable {
             description = "A tiering node's configuration file.")
     Path configFile = Path.of("");
 
+    @Option(
+            names = "--lost-log-id",
+            paramLabel = "ID",
+            description = "An earlier log whose cluster is permanently lost. Required if the restore lacked its disks.")
+    Set<String> lostLogIds = new HashSet<>();
+
     @Spec
     CommandSpec command = CommandSpec.create();
 
@@ -33,7 +41,7 @@ final class ReclaimCommand implements Runnable {
                 ZooKeeperMetadataClient metadata = ZooKeeperMetadataClient.connectTool("reclaim", settings, transport);
                 ObjectStore store = new ObjectStore(settings)) {
             new AncestorReclaim(store, metadata, settings)
-                    .reclaimObjects(command.commandLine().getOut()::println);
+                    .reclaimObjects(lostLogIds, command.commandLine().getOut()::println);
         }
     }
 }

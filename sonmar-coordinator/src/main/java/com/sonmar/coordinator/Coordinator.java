@@ -70,7 +70,7 @@ public final class Coordinator implements AutoCloseable {
         this.archive = archive;
         catalogStore = metadata.getCatalogStore();
         cuts = new LogCutResolver(
-                metadata.getClusterInfo().clusterId(),
+                metadata.getClusterInfo(),
                 catalogStore,
                 metadata.getPinRegistry(),
                 log,

@@ -23,16 +23,15 @@ public interface CutResolver {
         return cut.toToken();
     }
 
+    /** Pins the cut of a token. */
+    default PinnedCut resolveToken(String token) {
+        return resolveCut(Cut.parseToken(token));
+    }
+
     /** Pins the cut of a token, or the saved cut of that name. An unknown name or another cluster's token is SQLSTATE 22023. */
     default PinnedCut resolveReference(String tokenOrName) {
         if (Cut.hasTokenPrefix(tokenOrName)) {
-            Cut cut = Cut.parseToken(tokenOrName);
-            String suffix = Cut.getClusterSuffix(tokenOrName);
-            if (!suffix.isEmpty() && !suffix.equals(Cut.getClusterSuffix(formatToken(cut)))) {
-                throw SqlState.INVALID_PARAMETER_VALUE.toException(
-                        "cut token \"%.64s\" was issued by another cluster", tokenOrName);
-            }
-            return resolveCut(cut);
+            return resolveToken(tokenOrName);
         }
         try (PinnedCut fresh = resolveFreshCut()) {
             SavedCut saved = fresh.getCatalog()

@@ -10,6 +10,7 @@ import com.sonmar.log.LogClient;
 import com.sonmar.log.TableVersions;
 import com.sonmar.metadata.Catalog;
 import com.sonmar.metadata.CatalogStore;
+import com.sonmar.metadata.ClusterInfo;
 import com.sonmar.metadata.LatestPins;
 import com.sonmar.metadata.Pin;
 import com.sonmar.metadata.PinRegistry;
@@ -18,6 +19,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -37,6 +39,7 @@ final class LogCutResolver implements CutResolver, AutoCloseable {
     private static final long MAX_CLOCK_STEP_MICROS = TimeUnit.MINUTES.toMicros(1);
 
     private final String clusterSuffix;
+    private final List<String> ancestorSuffixes;
     private final CatalogStore catalogStore;
     private final PinRegistry pins;
     private final LogClient log;
@@ -51,14 +54,17 @@ final class LogCutResolver implements CutResolver, AutoCloseable {
     private volatile @Nullable CutRound lastRound;
 
     LogCutResolver(
-            String clusterId,
+            ClusterInfo cluster,
             CatalogStore catalogStore,
             PinRegistry pins,
             LogClient log,
             InstantSource clock,
             Duration retention,
             Duration maxQueryDelay) {
-        clusterSuffix = Cut.createClusterSuffix(clusterId);
+        clusterSuffix = Cut.createClusterSuffix(cluster.logId());
+        ancestorSuffixes = cluster.ancestors().stream()
+                .map(ancestor -> Cut.createClusterSuffix(ancestor.logId()))
+                .toList();
         this.catalogStore = catalogStore;
         this.pins = pins;
         this.log = log;
@@ -130,6 +136,22 @@ final class LogCutResolver implements CutResolver, AutoCloseable {
     @Override
     public String formatToken(Cut cut) {
         return cut.toToken() + clusterSuffix;
+    }
+
+    /** Logs that share an ancestor reuse catalog versions and positions, so only a saved cut outlives its log. */
+    @Override
+    public PinnedCut resolveToken(String token) {
+        Cut cut = Cut.parseToken(token);
+        String suffix = Cut.getClusterSuffix(token);
+        if (suffix.isEmpty() || suffix.equals(clusterSuffix)) {
+            return resolveCut(cut);
+        }
+        return openSavedCut(cut)
+                .orElseThrow(() -> ancestorSuffixes.contains(suffix)
+                        ? SqlState.SNAPSHOT_TOO_OLD.toException(
+                                "cut token \"%.64s\" has expired: it was issued before a restore", token)
+                        : SqlState.INVALID_PARAMETER_VALUE.toException(
+                                "cut token \"%.64s\" was issued by another cluster", token));
     }
 
     @Override

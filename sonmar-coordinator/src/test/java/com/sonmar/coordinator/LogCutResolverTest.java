@@ -9,6 +9,7 @@ import com.sonmar.log.CutRound;
 import com.sonmar.log.InMemoryLogClient;
 import com.sonmar.metadata.Catalog;
 import com.sonmar.metadata.CatalogStore;
+import com.sonmar.metadata.ClusterInfo;
 import com.sonmar.metadata.Pin;
 import com.sonmar.metadata.PinRegistry;
 import com.sonmar.union.Cut;
@@ -33,7 +34,13 @@ class LogCutResolverTest {
     private final Set<Pin> openPins = new HashSet<>();
     private Instant now = Instant.parse("2027-01-01T00:00:00Z");
     private final LogCutResolver resolver = new LogCutResolver(
-            "cluster", createCatalogStore(), createPinRegistry(), log, () -> now, RETENTION, Duration.ZERO);
+            new ClusterInfo("cluster", 2),
+            createCatalogStore(),
+            createPinRegistry(),
+            log,
+            () -> now,
+            RETENTION,
+            Duration.ZERO);
 
     @AfterEach
     void checkThatNoPinLeaks() {
@@ -107,12 +114,44 @@ class LogCutResolverTest {
         resolver.resolveReference(cut.toToken()).close();
         resolver.resolveReference(resolver.formatToken(cut)).close();
         try (LogCutResolver other = new LogCutResolver(
-                "other", createCatalogStore(), createPinRegistry(), log, () -> now, RETENTION, Duration.ZERO)) {
+                new ClusterInfo("other", 2),
+                createCatalogStore(),
+                createPinRegistry(),
+                log,
+                () -> now,
+                RETENTION,
+                Duration.ZERO)) {
             assertThatThrownBy(() ->
                             other.resolveReference(resolver.formatToken(cut)).close())
                     .hasFieldOrPropertyWithValue("state", SqlState.INVALID_PARAMETER_VALUE)
                     .hasMessageContaining("another cluster");
         }
+    }
+
+    @Test
+    void restoredLogRefusesTheTokensOfItsSiblingAndItsAncestor() {
+        Cut cut = takeFreshCut();
+        try (LogCutResolver first = createRestoredResolver("first");
+                LogCutResolver second = createRestoredResolver("second")) {
+            first.resolveReference(first.formatToken(cut)).close();
+            assertThatThrownBy(() ->
+                            second.resolveReference(first.formatToken(cut)).close())
+                    .hasFieldOrPropertyWithValue("state", SqlState.INVALID_PARAMETER_VALUE);
+            assertThatThrownBy(() ->
+                            second.resolveReference(resolver.formatToken(cut)).close())
+                    .hasFieldOrPropertyWithValue("state", SqlState.SNAPSHOT_TOO_OLD);
+        }
+    }
+
+    private LogCutResolver createRestoredResolver(String logId) {
+        ClusterInfo cluster = new ClusterInfo(
+                "cluster",
+                2,
+                logId,
+                List.of(0L, 0L),
+                List.of(new ClusterInfo.Ancestor("cluster", "cluster", "", false)));
+        return new LogCutResolver(
+                cluster, createCatalogStore(), createPinRegistry(), log, () -> now, RETENTION, Duration.ZERO);
     }
 
     @Test

@@ -18,8 +18,13 @@ public record ClusterInfo(
      * A log whose archive files the catalog may refer to.
      *
      * @param activityToken its value at the restore; another value shows that the log has run since
+     * @param isSuperseded whether the restore took over enough of its disks that it cannot run again
      */
-    public record Ancestor(String logId, String objectPrefix, String activityToken) {}
+    public record Ancestor(String logId, String objectPrefix, String activityToken, boolean isSuperseded) {
+        public Ancestor markSuperseded() {
+            return new Ancestor(logId, objectPrefix, activityToken, true);
+        }
+    }
 
     public ClusterInfo {
         ancestors = Objects.requireNonNullElse(ancestors, List.of());

@@ -1,5 +1,6 @@
 package com.sonmar.node;
 
+import com.google.common.base.Throwables;
 import com.google.common.io.Closer;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SonmarException;
@@ -8,6 +9,7 @@ import com.sonmar.common.security.SecuritySettings;
 import com.sonmar.common.settings.Setting;
 import com.sonmar.common.settings.Settings;
 import com.sonmar.metadata.Member;
+import com.sonmar.metadata.MetadataSessionException;
 import com.sonmar.metadata.MetadataSettings;
 import com.sonmar.metadata.Role;
 import com.sonmar.metadata.zookeeper.MetadataServer;
@@ -83,12 +85,12 @@ public final class Node implements AutoCloseable {
                 http.getAddress(),
                 settings.get(NodeSettings.SERVING_GROUP));
 
-        BooleanSupplier isPeerServing = () -> true;
+        BooleanSupplier isAvailable = () -> true;
         if (self.role() == Role.METADATA) {
             MetadataServer server = new MetadataServer(rpcAddress, dataDirectory, settings, transport, transport);
             resources.register(server::close);
             server.startPeer();
-            isPeerServing = server::isServing;
+            isAvailable = server::isServing;
         }
         LOG.info("{} is connecting to the metadata servers {}", self, settings.get(MetadataSettings.SERVERS));
         ZooKeeperMetadataClient metadata = ZooKeeperMetadataClient.connect(self, settings, transport);
@@ -111,7 +113,14 @@ public final class Node implements AutoCloseable {
         DrainHandler drainHandler = new DrainHandler(context, service, metadata::unregisterMember);
         drainHandler.registerMethods();
         fatalError = metadata.getLogMismatch().applyToEither(service.getFatalError(), error -> error);
-        health = createHealthCheck(isPeerServing, drainHandler, service);
+        ReachabilityProbe.registerMethods(context);
+        if (self.role() == Role.TIERING) {
+            AvailabilityMonitor monitor = new AvailabilityMonitor(context, service, metadata::setMemberSuspended);
+            resources.register(monitor::close);
+            monitor.startChecks();
+            isAvailable = monitor::isAvailable;
+        }
+        health = createHealthCheck(isAvailable, drainHandler, service);
         http.finishStart(health);
         Gauge.builder("sonmar.node.ready", () -> isReady() ? 1 : 0).register(http.getMeterRegistry());
         new DiskSpaceMetrics(dataDirectory.toFile()).bindTo(http.getMeterRegistry());
@@ -121,6 +130,24 @@ public final class Node implements AutoCloseable {
 
     /** Starts a node, or throws after releasing what it had started. It waits for a metadata quorum without a timeout. */
     public static Node start(Settings settings, Function<NodeContext, ? extends RoleService> startRole) {
+        Role role = settings.get(NodeSettings.ROLE);
+        while (true) {
+            try {
+                return startOnce(settings, startRole);
+            } catch (RuntimeException e) {
+                // The failed start of a log or metadata role may have left its files open.
+                if (!role.hasLogState()
+                        || role == Role.LOG
+                        || Throwables.getCausalChain(e).stream()
+                                .noneMatch(MetadataSessionException.class::isInstance)) {
+                    throw e;
+                }
+                LOG.warn("Repeating the start of {}: {}", settings.get(NodeSettings.NAME), e.getMessage());
+            }
+        }
+    }
+
+    private static Node startOnce(Settings settings, Function<NodeContext, ? extends RoleService> startRole) {
         Closer resources = Closer.create();
         try {
             return new Node(settings, startRole, resources);
@@ -165,12 +192,9 @@ public final class Node implements AutoCloseable {
     }
 
     private Supplier<Health> createHealthCheck(
-            BooleanSupplier isPeerServing, DrainHandler drainHandler, RoleService service) {
+            BooleanSupplier isAvailable, DrainHandler drainHandler, RoleService service) {
         return () -> {
-            if (fatalError.isDone()
-                    || !isPeerServing.getAsBoolean()
-                    || drainHandler.isDraining()
-                    || !service.isReady()) {
+            if (fatalError.isDone() || !isAvailable.getAsBoolean() || drainHandler.isDraining() || !service.isReady()) {
                 return Health.NOT_READY;
             }
             return service.isReadOnly() ? Health.READ_ONLY : Health.READY;

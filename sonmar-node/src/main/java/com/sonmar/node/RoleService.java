@@ -21,6 +21,9 @@ public interface RoleService extends AutoCloseable {
         return new CompletableFuture<>();
     }
 
+    /** Throws unless the role reaches the nodes that its work needs. It may block. Only a tiering node is checked. */
+    default void checkDependencies() {}
+
     /** Starts handing over the role's data and work, without blocking. The node has left the membership. */
     default void startDrain() {}
 

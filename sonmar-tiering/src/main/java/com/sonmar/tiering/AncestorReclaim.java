@@ -33,19 +33,24 @@ public final class AncestorReclaim {
         heartbeatInterval = TieringNode.getExpiryInterval(settings);
     }
 
-    /** Throws SQLSTATE 55000, and changes nothing, if another log may still use the objects. It passes lines of text to {@code report}. */
-    public void reclaimObjects(Consumer<String> report) {
+    /**
+     * Throws SQLSTATE 55000, and changes nothing, if another log may still use the objects. It passes lines of text to {@code report}.
+     *
+     * @param lostLogIds the logs that the operator declares permanently lost
+     */
+    public void reclaimObjects(Set<String> lostLogIds, Consumer<String> report) {
         if (cluster.ancestors().isEmpty()) {
             report.accept("Log " + cluster.logId() + " has inherited no objects.");
             return;
         }
         checkOtherLogsUnused();
+        LogMarkers markers = new LogMarkers(store, cluster.clusterId());
+        checkAncestorsEnded(markers, lostLogIds);
         report.accept("Waiting %d s for a heartbeat of the former logs.".formatted(2 * heartbeatInterval.toSeconds()));
         Futures.sleep(heartbeatInterval.multipliedBy(2));
         checkOtherLogsUnused();
 
         BackupStore backups = new BackupStore(store);
-        LogMarkers markers = new LogMarkers(store, cluster.clusterId());
         for (ClusterInfo.Ancestor ancestor : cluster.ancestors()) {
             backups.listBackups(cluster.clusterId(), ancestor.logId())
                     .forEach(name -> store.delete(name.getLocation(store)));
@@ -59,6 +64,20 @@ public final class AncestorReclaim {
         report.accept("Log %s has reclaimed the objects of %s.".formatted(cluster.logId(), getAncestorLogIds()));
     }
 
+    /** A missing heartbeat proves nothing: a log takes writes while its tiering nodes are down, and a stopped one starts again. */
+    private void checkAncestorsEnded(LogMarkers markers, Set<String> lostLogIds) {
+        for (ClusterInfo.Ancestor ancestor : cluster.ancestors()) {
+            if (!ancestor.isSuperseded()
+                    && !lostLogIds.contains(ancestor.logId())
+                    && markers.readSuccessor(ancestor.logId()).isEmpty()) {
+                throw SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.toException(
+                        "cannot reclaim the objects of log %s: the restore did not take over its disks, so its cluster may"
+                                + " still exist, as in a rehearsal. If that cluster is permanently lost, pass --lost-log-id %1$s",
+                        ancestor.logId());
+            }
+        }
+    }
+
     private void checkOtherLogsUnused() {
         BackupSelector backups = new BackupSelector(store, cluster.clusterId());
         // Fails on a store that lacks this log.
@@ -66,7 +85,8 @@ public final class AncestorReclaim {
         for (ClusterInfo.Ancestor ancestor : cluster.ancestors()) {
             if (backups.getLogIds().contains(ancestor.logId())
                     && !backups.readAncestor(backups.getBackup(ancestor.logId()))
-                            .equals(ancestor)) {
+                            .activityToken()
+                            .equals(ancestor.activityToken())) {
                 throw SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.toException(
                         "cannot reclaim the objects of log %s: it has run since log %s was restored from it",
                         ancestor.logId(), cluster.logId());

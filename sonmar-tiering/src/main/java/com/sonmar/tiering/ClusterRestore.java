@@ -85,7 +85,7 @@ public final class ClusterRestore {
                     stored.cluster().shardCount(), MetadataSettings.SHARD_COUNT.key());
         }
         source = backups.readAncestor(stored);
-        laterLogIds = backups.listStartedDescendants(source.logId());
+        laterLogIds = backups.listStartedDescendants(stored);
         disks = LogDisks.scanDisks(rpc, nodes, stored);
         backup = stored.withCommits(disks.listCommits());
         maxUsedVersion = Math.max(backup.getVersion(), backups.getMaxVersion());
@@ -120,12 +120,15 @@ public final class ClusterRestore {
      */
     public void restoreCluster(Predicate<RegisterCopy> isIdle, Consumer<String> report) {
         List<Replica> nodes = disks.listNodes();
+        boolean isSuperseded = !nodes.isEmpty() && log.describeLoss().isEmpty();
         ClusterInfo cluster = new ClusterInfo(
                 backup.cluster().clusterId(),
                 backup.cluster().shardCount(),
                 UUID.randomUUID().toString(),
                 log.getEndPositions(),
-                Stream.concat(backup.cluster().ancestors().stream(), Stream.of(source))
+                Stream.concat(
+                                backup.cluster().ancestors().stream(),
+                                Stream.of(isSuperseded ? source.markSuperseded() : source))
                         .toList());
         CatalogBackup restored = new CatalogBackup(cluster, backup.versions());
         restored = restored.withEdit(maxUsedVersion + VERSION_GAP, CatalogEdit.NONE);

@@ -32,7 +32,7 @@ record PeriodicJob(String name, Duration interval, Runnable action) implements R
             dueNanos = System.nanoTime() + intervalNanos;
             try {
                 action.run();
-            } catch (RuntimeException e) {
+            } catch (RuntimeException | Error e) {
                 if (!Thread.currentThread().isInterrupted()) {
                     LOGGER.warn("{} failed and will be retried", name, e);
                 }

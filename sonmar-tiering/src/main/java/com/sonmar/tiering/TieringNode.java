@@ -8,6 +8,7 @@ import com.sonmar.archive.ObjectStore;
 import com.sonmar.archive.maintenance.MaintenanceRequest;
 import com.sonmar.archive.maintenance.TaskNames;
 import com.sonmar.common.batch.VectorHashes;
+import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.memory.SpillableMemory;
 import com.sonmar.common.schema.TableDefinition;
@@ -42,6 +43,7 @@ import java.util.concurrent.Semaphore;
  */
 public final class TieringNode implements RoleService {
     private static final Duration ASSIGNMENT_INTERVAL = Duration.ofMillis(250);
+    private static final Duration MARKER_RETRY_INTERVAL = Duration.ofSeconds(2);
     private static final Duration MIN_EXPIRY_INTERVAL = Duration.ofSeconds(1);
     /** No table has this ID; the node that it is assigned to trims the log and deletes dropped tables. */
     private static final long SHARED_EXPIRY_ID = 0;
@@ -85,7 +87,7 @@ public final class TieringNode implements RoleService {
                 new OffloadingLogClient(log, offloadStore),
                 offloadStore,
                 backups,
-                new StoreVerifier(store, node.metadata(), log, settings),
+                new StoreVerifier(self.name(), store, node.metadata(), log, settings),
                 archive,
                 reader,
                 memory,
@@ -127,13 +129,20 @@ public final class TieringNode implements RoleService {
     @Override
     public boolean isReady() {
         return !executor.isShutdown()
-                && (context.storeVerifier().isVerified()
+                && !context.storeVerifier().isMarkerMissing()
+                && (context.storeVerifier().hasReachedStore()
                         || System.nanoTime() - startNanos > MAX_VERIFICATION_WAIT.toNanos());
     }
 
     @Override
     public CompletableFuture<SonmarException> getFatalError() {
         return context.storeVerifier().getMismatch();
+    }
+
+    @Override
+    public void checkDependencies() {
+        context.storeVerifier().verifyStore();
+        Futures.getResult(walClient.runCutRound());
     }
 
     @Override
@@ -170,6 +179,11 @@ public final class TieringNode implements RoleService {
                                 "Heartbeat",
                                 getExpiryInterval(context.settings()),
                                 context.storeVerifier()::writeHeartbeat)::runWithoutDelay);
+        executor.execute(new PeriodicJob("Marker check", MARKER_RETRY_INTERVAL, () -> {
+            if (context.storeVerifier().isMarkerMissing()) {
+                context.storeVerifier().verifyStore();
+            }
+        }));
         executor.execute(new PeriodicJob("Task assignment", ASSIGNMENT_INTERVAL, this::updateTasks));
         executor.execute(new PeriodicJob("Log retention", getExpiryInterval(context.settings()), () -> {
             if (isAssignedHere(SHARED_EXPIRY_ID)) {
@@ -224,9 +238,13 @@ public final class TieringNode implements RoleService {
                 task.removeOtherLag(catalog.getTable(tableId).definition().name());
             }
         });
+        if (catalog.getVersion() == 0 || context.storeVerifier().isMarkerMissing()) {
+            return;
+        }
+        context.storeVerifier().requireVerified();
         for (TableEntry entry : catalog.getTables()) {
             TableDefinition table = entry.definition();
-            if (context.storeVerifier().isVerified() && !tasks.containsKey(table.id()) && isAssignedHere(table.id())) {
+            if (!tasks.containsKey(table.id()) && isAssignedHere(table.id())) {
                 context.metadata()
                         .getTaskLeases()
                         .tryAcquire(TaskNames.getTieringTask(table.id()))

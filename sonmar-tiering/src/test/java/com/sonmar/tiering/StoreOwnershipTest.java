@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.reflect.Reflection;
 import com.sonmar.archive.ObjectStore;
 import com.sonmar.archive.maintenance.MaintenanceClient;
 import com.sonmar.common.error.SqlState;
@@ -32,6 +33,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -158,6 +160,63 @@ class StoreOwnershipTest {
     }
 
     @Test
+    void nodeIsUnhealthyOnlyWhileAMarkerIsMissing() {
+        Node node = startTieringNode(Map.of());
+        maintenance.backUpCluster();
+        String marker = store.list(store.toLocation(metadata.getClusterInfo().getObjectPrefix() + "/markers/"))
+                .getFirst();
+
+        store.delete(marker);
+        assertThatThrownBy(maintenance::backUpCluster).hasMessageContaining("marker object");
+        assertThat(role.getFatalError()).isNotDone();
+        await().atMost(TIMEOUT).untilAsserted(() -> {
+            assertThatThrownBy(role::checkDependencies).hasMessageContaining("marker object");
+            assertThat(node.isReady()).isFalse();
+        });
+
+        store.write(marker, new byte[0]);
+        await().atMost(TIMEOUT).until(node::isReady);
+        maintenance.backUpCluster();
+    }
+
+    @Test
+    void rehearsalDoesNotReclaimTheObjectsOfAClusterWithoutHeartbeats() {
+        CatalogBackup source = writeSourceBackup();
+        ClusterInfo rehearsal = writeRestoredBackup(source);
+        MetadataClient rehearsalMetadata = Reflection.newProxy(
+                MetadataClient.class,
+                (_, method, arguments) ->
+                        method.getName().equals("getClusterInfo") ? rehearsal : method.invoke(metadata, arguments));
+        AncestorReclaim reclaim =
+                new AncestorReclaim(store, rehearsalMetadata, new Settings(Map.of("cut.retention", "1s")));
+
+        assertThatThrownBy(() -> reclaim.reclaimObjects(Set.of(), _ -> {})).hasMessageContaining("--lost-log-id");
+        assertThat(new BackupStore(store).listBackups(source.cluster())).isNotEmpty();
+
+        reclaim.reclaimObjects(Set.of(source.cluster().logId()), _ -> {});
+        assertThat(new BackupStore(store).listBackups(source.cluster())).isEmpty();
+    }
+
+    @Test
+    void corruptBackupFailsOnlyTheRestoreOfItsOwnLog() {
+        CatalogBackup source = writeSourceBackup();
+        ClusterInfo restored = writeRestoredBackup(source);
+        String location =
+                new BackupStore(store).listBackups(source.cluster()).getFirst().getLocation(store);
+        store.write(location, new byte[100]);
+
+        BackupSelector selector = new BackupSelector(store, null);
+
+        assertThat(selector.selectForDisks(Map.of("log-1", List.of(restored.logId())))
+                        .cluster())
+                .isEqualTo(restored);
+        assertThatThrownBy(() -> selector.selectForDisks(
+                        Map.of("log-1", List.of(source.cluster().logId(), restored.logId()))))
+                .hasFieldOrPropertyWithValue("state", SqlState.DATA_CORRUPTED);
+        assertThatThrownBy(selector::selectWithoutDisks).hasMessageContaining("--log-id");
+    }
+
+    @Test
     void directoryMarkersAreIgnored() {
         String clusterId = metadata.getClusterInfo().clusterId();
         for (String key : List.of("backups/", "backups/" + clusterId + "/", clusterId + "/registers/")) {
@@ -191,6 +250,24 @@ class StoreOwnershipTest {
         }
 
         assertThat(positions).containsExactly(10L, 30L, 40L);
+    }
+
+    private CatalogBackup writeSourceBackup() {
+        CatalogBackup source = metadata.getCatalogStore().createBackup(metadata.getClusterInfo());
+        new BackupStore(store).writeBackup(source);
+        return source;
+    }
+
+    /** Writes what a restore of {@code source} without its log disks writes. */
+    private ClusterInfo writeRestoredBackup(CatalogBackup source) {
+        ClusterInfo restored = new ClusterInfo(
+                source.cluster().clusterId(),
+                1,
+                "restored",
+                List.of(0L),
+                List.of(new BackupSelector(store, null).readAncestor(source)));
+        new BackupStore(store).writeBackup(new CatalogBackup(restored, source.versions()));
+        return restored;
     }
 
     private List<Map<String, String>> listWrongSettings() {

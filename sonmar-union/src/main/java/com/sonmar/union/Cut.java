@@ -33,11 +33,11 @@ public record Cut(long catalogVersion, List<Long> positions, long timestampMicro
         return text.startsWith(TOKEN_PREFIX);
     }
 
-    /** Returns what follows {@link #toToken} in the tokens that the cluster with {@code clusterId} issues. */
-    public static String createClusterSuffix(String clusterId) {
+    /** Returns what follows {@link #toToken} in the tokens that the cluster whose log has {@code logId} issues. */
+    public static String createClusterSuffix(String logId) {
         return "."
                 + Hashing.sha256()
-                        .hashString(clusterId, StandardCharsets.UTF_8)
+                        .hashString(logId, StandardCharsets.UTF_8)
                         .toString()
                         .substring(0, 8);
     }

@@ -1,5 +1,6 @@
 package com.sonmar.archive.maintenance;
 
+import com.google.common.collect.Comparators;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
@@ -27,6 +28,9 @@ import java.util.function.Supplier;
 public final class MaintenanceClient {
     private static final Duration PROCEDURE_TIMEOUT = Duration.ofHours(1);
     private static final Duration FAILOVER_TIMEOUT = Duration.ofMinutes(1);
+    /** A longer attempt has run the procedure until its node failed, which does not use up the failover timeout. */
+    private static final Duration MAX_COUNTED_ATTEMPT_TIME = Duration.ofSeconds(20);
+
     private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(50);
     private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(1);
     private static final long HOLDER_CHECK_SECONDS = 2;
@@ -87,7 +91,9 @@ public final class MaintenanceClient {
     /** @param describeTask is called after each failed attempt, and throws if the task no longer exists */
     private static void repeatUntilRun(BooleanSupplier attempt, Supplier<String> describeTask) {
         Duration waitedTime = Duration.ZERO;
-        while (!attempt.getAsBoolean()) {
+        for (long startNanos = System.nanoTime(); !attempt.getAsBoolean(); startNanos = System.nanoTime()) {
+            waitedTime = waitedTime.plus(
+                    Comparators.min(Duration.ofNanos(System.nanoTime() - startNanos), MAX_COUNTED_ATTEMPT_TIME));
             String task = describeTask.get();
             if (waitedTime.compareTo(FAILOVER_TIMEOUT) > 0) {
                 throw SqlState.SYSTEM_ERROR.toException(

@@ -54,7 +54,7 @@ final class BackgroundTask implements Watcher, Subscription {
                 signals.drainPermits();
                 try {
                     action.accept(this);
-                } catch (RuntimeException e) {
+                } catch (RuntimeException | Error e) {
                     if (closed) {
                         return;
                     }

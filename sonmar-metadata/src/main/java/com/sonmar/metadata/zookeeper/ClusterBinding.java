@@ -2,9 +2,9 @@ package com.sonmar.metadata.zookeeper;
 
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SonmarException;
-import com.sonmar.common.error.SqlState;
 import com.sonmar.metadata.ClusterInfo;
 import com.sonmar.metadata.Member;
+import com.sonmar.metadata.MetadataSessionException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.apache.zookeeper.KeeperException;
@@ -63,7 +63,7 @@ final class ClusterBinding {
         }
         checkLogId(stored);
         if (hasJoined && !hasLog && !RestoreLock.tryJoin(zooKeeper, self, root.getVersion())) {
-            throw SqlState.SYSTEM_ERROR.toException("a restore is replacing the metadata of %s", self.name());
+            throw new MetadataSessionException("a restore is replacing the metadata of " + self.name(), null);
         }
     }
 
@@ -89,9 +89,10 @@ final class ClusterBinding {
 
     private void checkLogId(ClusterInfo stored) {
         if (!stored.logId().equals(clusterInfo.logId())) {
-            SonmarException error = SqlState.SYSTEM_ERROR.toException(
-                    "the metadata was replaced: its log ID is %s, expected %s; restart %s",
-                    stored.logId(), clusterInfo.logId(), self.name());
+            SonmarException error = new MetadataSessionException(
+                    "the metadata was replaced: its log ID is %s, expected %s; restart %s"
+                            .formatted(stored.logId(), clusterInfo.logId(), self.name()),
+                    null);
             mismatch.complete(error);
             throw error;
         }

@@ -17,12 +17,17 @@ import java.util.concurrent.TimeUnit;
 /**
  * The median of the metadata servers' wall clocks, so that one wrong clock, here or on a server, changes neither
  * {@code now()} nor retention. Between polls, and without a majority of replies, it advances with the monotonic clock.
- * The local clock has no vote against a server, because it may be wrong together with the server in its zone.
+ * The local clock has no vote against a server, because it may be wrong together with the server in its zone. Each server
+ * keeps this clock too, for a process that starts while it cannot reach all three.
  */
 final class ClusterClock implements InstantSource {
     /** Returns a server's wall clock in milliseconds since 1970. */
     static final RpcMethod<TimeRequest, Long> GET_TIME =
             new RpcMethod<>("metadata.getTime", TimeRequest.class, Long.class);
+
+    /** Returns a server's {@link #getConfirmedTime} in milliseconds since 1970. */
+    static final RpcMethod<TimeRequest, Long> GET_CLUSTER_TIME =
+            new RpcMethod<>("metadata.getClusterTime", TimeRequest.class, Long.class);
 
     /** A local clock within this distance of the median is used as it is, being more precise. */
     private static final long TOLERANCE_MILLIS = 250;
@@ -36,9 +41,6 @@ final class ClusterClock implements InstantSource {
 
     /** Each of these attempts doubles the permitted round trip. */
     private static final int MAX_UNCONFIRMED_ATTEMPT_COUNT = 4;
-
-    /** Two servers whose clocks are this close confirm the time without the third. It bounds the error if one is wrong. */
-    private static final long MAX_DISAGREEMENT_MILLIS = 30_000;
 
     private final List<NodeAddress> servers;
     private final RpcClient rpcClient;
@@ -62,12 +64,14 @@ final class ClusterClock implements InstantSource {
     /** Polls the servers now, blocking, and then periodically until {@code session} is closed. */
     ClusterClock startPolling(ZooKeeperSession session) {
         pollServers();
-        session.startTask("cluster-clock", task -> {
-            Futures.sleep(isConfirmed ? POLL_INTERVAL : UNCONFIRMED_POLL_INTERVAL);
-            pollServers();
-            task.signal();
-        });
+        session.startTask("cluster-clock", this::runPeriodicPoll);
         return this;
+    }
+
+    void runPeriodicPoll(BackgroundTask task) {
+        Futures.sleep(isConfirmed ? POLL_INTERVAL : UNCONFIRMED_POLL_INTERVAL);
+        pollServers();
+        task.signal();
     }
 
     /** Returns {@link #instant}, or throws SQLSTATE 58000 while that is only the local clock's time. */
@@ -75,7 +79,7 @@ final class ClusterClock implements InstantSource {
         if (!isConfirmed) {
             throw SqlState.SYSTEM_ERROR.toException(
                     "the time is unknown: a metadata node of %s does not reply, and no two clocks of the others agree within %d ms",
-                    servers, MAX_DISAGREEMENT_MILLIS);
+                    servers, TOLERANCE_MILLIS);
         }
         return instant();
     }
@@ -93,10 +97,7 @@ final class ClusterClock implements InstantSource {
     void pollServers() {
         for (int attempt = 0; attempt < (isConfirmed ? MAX_ATTEMPT_COUNT : MAX_UNCONFIRMED_ATTEMPT_COUNT); attempt++) {
             Duration maxRoundTrip = MAX_ROUND_TRIP.multipliedBy(isConfirmed ? 1 : 1 << attempt);
-            List<OptionalLong> offsets =
-                    servers.stream().map(server -> measureOffset(server, maxRoundTrip)).toList().stream()
-                            .map(Futures::getResult)
-                            .toList();
+            List<OptionalLong> offsets = measureOffsets(GET_TIME, maxRoundTrip);
             if (isDecisive(offsets.stream().flatMapToLong(OptionalLong::stream).summaryStatistics())) {
                 offsetMillis = offsets.stream()
                         .mapToLong(offset -> offset.orElse(offsetMillis))
@@ -105,19 +106,40 @@ final class ClusterClock implements InstantSource {
                 isConfirmed = true;
                 return;
             }
+            if (!isConfirmed && tryAdoptServerEstimate(maxRoundTrip)) {
+                return;
+            }
         }
+    }
+
+    private boolean tryAdoptServerEstimate(Duration maxRoundTrip) {
+        OptionalLong estimate = measureOffsets(GET_CLUSTER_TIME, maxRoundTrip).stream()
+                .flatMapToLong(OptionalLong::stream)
+                .findFirst();
+        estimate.ifPresent(offset -> {
+            offsetMillis = offset;
+            isConfirmed = true;
+        });
+        return estimate.isPresent();
+    }
+
+    private List<OptionalLong> measureOffsets(RpcMethod<TimeRequest, Long> method, Duration maxRoundTrip) {
+        return servers.stream().map(server -> measureOffset(server, method, maxRoundTrip)).toList().stream()
+                .map(Futures::getResult)
+                .toList();
     }
 
     /** Between two servers that disagree, only an estimate that the servers have confirmed may decide. */
     private boolean isDecisive(LongSummaryStatistics replies) {
         return replies.getCount() == servers.size()
                 || (replies.getCount() > servers.size() / 2
-                        && (isConfirmed || replies.getMax() - replies.getMin() <= MAX_DISAGREEMENT_MILLIS));
+                        && (isConfirmed || replies.getMax() - replies.getMin() <= TOLERANCE_MILLIS));
     }
 
-    private CompletableFuture<OptionalLong> measureOffset(NodeAddress server, Duration maxRoundTrip) {
+    private CompletableFuture<OptionalLong> measureOffset(
+            NodeAddress server, RpcMethod<TimeRequest, Long> method, Duration maxRoundTrip) {
         long startMillis = getMonotonicMillis();
-        return rpcClient.call(server, GET_TIME, new TimeRequest(), maxRoundTrip).handle((serverMillis, failure) -> {
+        return rpcClient.call(server, method, new TimeRequest(), maxRoundTrip).handle((serverMillis, failure) -> {
             // A pause of this process can delay the reply past its timeout.
             long roundTripMillis = getMonotonicMillis() - startMillis;
             return failure == null && roundTripMillis <= maxRoundTrip.toMillis()

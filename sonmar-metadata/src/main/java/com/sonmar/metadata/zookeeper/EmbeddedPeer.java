@@ -1,5 +1,6 @@
 package com.sonmar.metadata.zookeeper;
 
+import com.google.common.base.Ticker;
 import com.sonmar.common.security.SecuritySettings;
 import com.sonmar.common.settings.Settings;
 import java.io.File;
@@ -65,7 +66,7 @@ final class EmbeddedPeer implements AutoCloseable {
         storage = new FailStopStorage(files);
         storage.removeOldFiles();
         peer.setTxnFactory(storage);
-        database = new VerifiedDatabase(storage, this::stopAfterDivergence);
+        database = new VerifiedDatabase(storage, Ticker.systemTicker(), this::stopAfterDivergence);
         peer.setZKDatabase(database);
         ServiceUtils.setSystemExitProcedure(this::handleFatalError);
         peer.setMaxSessionTimeout(MAX_SESSION_MILLIS);
@@ -117,6 +118,12 @@ final class EmbeddedPeer implements AutoCloseable {
     private void stopAfterDivergence(String description) {
         divergence = description;
         throw new UncheckedIOException(storage.recordFailure(new IOException(description)));
+    }
+
+    /** Returns the last transaction that this peer has applied, or -1 if there is none. */
+    long getAppliedZxid() {
+        long zxid = database.getDataTreeLastProcessedZxid();
+        return zxid == 0 ? -1 : zxid;
     }
 
     long getEnsembleId() {

@@ -15,6 +15,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.apache.zookeeper.KeeperException;
@@ -31,6 +33,7 @@ public final class MetadataServer implements AutoCloseable {
             new RpcMethod<>("metadata.getStatus", StatusRequest.class, PeerStatus.class);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
     private static final Duration DISK_CHECK_INTERVAL = Duration.ofMillis(500);
+    private static final Duration WRITE_FAILURE_BACKOFF = Duration.ofSeconds(2);
     private static final int POLLS_PER_WARNING = 200;
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
 
@@ -42,8 +45,12 @@ public final class MetadataServer implements AutoCloseable {
     private final PeerDisk disk;
     private final EpochService epochService;
     private final LeaderMonitor leaderMonitor;
+    private final BackgroundTask clockTask;
     private volatile PeerStatus diskStatus;
     private volatile @Nullable EmbeddedPeer peer;
+
+    /** The state that an intact disk reports while there is no peer. */
+    private volatile State startState = State.WAITING;
 
     /** Whether the peer started with a database, which may be a newly initialized one. */
     private volatile boolean hasDatabase;
@@ -72,6 +79,13 @@ public final class MetadataServer implements AutoCloseable {
         this.diskStatus = disk.recoverStatus();
         rpcServer.register(GET_STATUS, _ -> CompletableFuture.completedFuture(getStatus()));
         rpcServer.register(ClusterClock.GET_TIME, _ -> CompletableFuture.completedFuture(System.currentTimeMillis()));
+        ClusterClock clock = new ClusterClock(ensemble.servers(), rpcClient, InstantSource.system());
+        rpcServer.register(
+                ClusterClock.GET_CLUSTER_TIME,
+                _ -> CompletableFuture.supplyAsync(
+                        () -> clock.getConfirmedTime().toEpochMilli(), Runnable::run));
+        clockTask = new BackgroundTask("cluster-clock", clock::runPeriodicPoll);
+        clockTask.signal();
         epochService =
                 new EpochService(new Ensemble(List.of(self)).getConnectString(), settings, this::isServing, rpcServer);
         leaderMonitor = new LeaderMonitor(ensemble.withoutServer(selfIndex).servers(), rpcClient, this::leaveIfLeader);
@@ -104,7 +118,7 @@ public final class MetadataServer implements AutoCloseable {
                 }
             } catch (InterruptedException e) {
                 return;
-            } catch (IOException | RuntimeException e) {
+            } catch (IOException | RuntimeException | Error e) {
                 if (!Thread.currentThread().isInterrupted()) {
                     LOG.error("Cannot restart the ZooKeeper peer yet", e);
                 }
@@ -130,24 +144,48 @@ public final class MetadataServer implements AutoCloseable {
             LOG.error("Stopping the ZooKeeper peer until {} is writable: {}", directory, failure.toString());
             current.close();
             diskStatus = disk.recoverStatus();
+            startState = State.UNWRITABLE;
             peer = null;
+            // The probe may succeed where the peer's larger writes fail, so the other two get their turn first.
+            Thread.sleep(WRITE_FAILURE_BACKOFF);
         }
     }
 
-    private void launchPeer() throws IOException {
+    private void waitUntilWritable() {
         IOException failure = disk.probeWrite();
         if (failure != null) {
             LOG.warn("Waiting until {} is writable: {}", directory, failure.toString());
         }
         for (; failure != null; failure = disk.probeWrite()) {
+            startState = State.UNWRITABLE;
             Futures.sleep(DISK_CHECK_INTERVAL);
         }
+        startState = State.WAITING;
+    }
+
+    /**
+     * Announces the start, and returns whether it is still allowed. Another server's disk may have become writable since
+     * the decision; that server now either counts this one as a voter, or has changed the decision.
+     */
+    private boolean confirmStart(Decision decision) {
+        waitUntilWritable();
+        if (decision == Decision.JOIN_AFTER_WRITE) {
+            return true;
+        }
+        startState = State.ELECTING;
+        List<PeerStatus> statuses = new ArrayList<>(collectStatuses());
+        statuses.set(selfIndex, diskStatus);
+        return RestartGuard.decide(statuses, selfIndex) == decision;
+    }
+
+    private void launchPeer() throws IOException {
+        waitUntilWritable();
         for (int pollCount = 1; ; pollCount++) {
             String obstacle;
             try {
                 List<PeerStatus> statuses = collectStatuses();
                 Decision decision = RestartGuard.decide(statuses, selfIndex);
-                if (decision != Decision.WAIT) {
+                if (decision != Decision.WAIT && confirmStart(decision)) {
                     prepareStart(decision, statuses);
                     hasDatabase = decision == Decision.INITIALIZE || diskStatus.zxid() >= 0;
                     LOG.info("Starting the ZooKeeper peer: {} on statuses {}", decision, statuses);
@@ -161,6 +199,7 @@ public final class MetadataServer implements AutoCloseable {
             } catch (InterruptedException e) {
                 throw Futures.toCancellation(e);
             }
+            startState = State.WAITING;
             if (pollCount % POLLS_PER_WARNING == 0) {
                 LOG.warn("A restarted metadata server needs both other servers, and is waiting: {}", obstacle);
             }
@@ -178,6 +217,7 @@ public final class MetadataServer implements AutoCloseable {
     @Override
     public void close() throws IOException {
         leaderMonitor.close();
+        clockTask.close();
         try (epochService) {
             supervisor.interrupt();
             supervisor.join();
@@ -200,7 +240,8 @@ public final class MetadataServer implements AutoCloseable {
     private PeerStatus getStatus() {
         EmbeddedPeer current = peer;
         if (current == null) {
-            return diskStatus;
+            PeerStatus status = diskStatus;
+            return status.state() == State.WAITING ? status.withState(startState) : status;
         }
         if (current.getDivergence() != null) {
             return PeerStatus.DAMAGED_DISK;
@@ -209,7 +250,10 @@ public final class MetadataServer implements AutoCloseable {
             long epoch = current.getEpoch();
             State state = epoch == 0 && !hasDatabase ? State.NON_VOTING : State.ELECTING;
             return new PeerStatus(
-                    current.isServing() ? State.SERVING : state, epoch, diskStatus.zxid(), current.getEnsembleId());
+                    current.isServing() ? State.SERVING : state,
+                    epoch,
+                    Math.max(diskStatus.zxid(), current.getAppliedZxid()),
+                    current.getEnsembleId());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -2,24 +2,25 @@ package com.sonmar.metadata.zookeeper;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import java.io.BufferedInputStream;
+import java.io.DataInputStream;
 import java.io.File;
+import java.io.FileInputStream;
 import java.io.IOException;
-import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
-import java.nio.ByteBuffer;
+import java.io.InputStream;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import java.util.zip.Adler32;
+import java.util.zip.CheckedInputStream;
 import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.persistence.FileTxnLog;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
@@ -40,6 +41,7 @@ record PeerDisk(Path directory) {
     private static final int LOG_HEADER_BYTES = 16;
     private static final int FRAME_HEADER_BYTES = Long.BYTES + Integer.BYTES;
     private static final byte FRAME_END = 'B';
+    private static final int READ_BLOCK_BYTES = 16 << 10;
     private static final int PROBE_BYTES = 1 << 20;
     private static final String DIVERGENCE_FILE_NAME = "diverged";
 
@@ -117,16 +119,8 @@ record PeerDisk(Path directory) {
     private void verifyLogs() throws IOException {
         List<File> files = listFiles(FileTxnLog.LOG_FILE_PREFIX);
         for (File file : files) {
-            long validLength;
-            boolean isIntact;
-            try (FileChannel channel = FileChannel.open(file.toPath());
-                    Arena arena = Arena.ofConfined()) {
-                MemorySegment log = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
-                validLength = findValidLength(log);
-                isIntact = validLength > 0
-                        && LongStream.range(validLength, log.byteSize())
-                                .allMatch(offset -> log.get(ValueLayout.JAVA_BYTE, offset) == 0);
-            }
+            long validLength = findValidLength(file);
+            boolean isIntact = validLength > 0 && hasOnlyZeros(file, validLength);
             if (!file.equals(files.getLast())) {
                 if (!isIntact) {
                     throw new IOException("%s is corrupt after byte %d".formatted(file, validLength));
@@ -142,30 +136,44 @@ record PeerDisk(Path directory) {
         }
     }
 
-    /** A frame is an Adler-32 checksum, a length, the transaction and {@link #FRAME_END}. */
-    private static long findValidLength(MemorySegment log) {
-        if (log.byteSize() < LOG_HEADER_BYTES
-                || log.asSlice(0, LOG_HEADER_BYTES).asByteBuffer().getInt() != FileTxnLog.TXNLOG_MAGIC) {
-            return 0;
-        }
-        long frameStart = LOG_HEADER_BYTES;
-        while (log.byteSize() - frameStart > FRAME_HEADER_BYTES) {
-            ByteBuffer header = log.asSlice(frameStart, FRAME_HEADER_BYTES).asByteBuffer();
-            long start = frameStart + FRAME_HEADER_BYTES;
-            int length = header.getInt(Long.BYTES);
-            if (length <= 0
-                    || length >= log.byteSize() - start
-                    || log.get(ValueLayout.JAVA_BYTE, start + length) != FRAME_END) {
-                break;
+    /** A frame is an Adler-32 checksum, a length, the transaction and {@link #FRAME_END}. A mapped read can fail on a full disk. */
+    private static long findValidLength(File file) throws IOException {
+        long fileLength = file.length();
+        try (DataInputStream log = new DataInputStream(new BufferedInputStream(new FileInputStream(file)))) {
+            if (fileLength < LOG_HEADER_BYTES || log.readInt() != FileTxnLog.TXNLOG_MAGIC) {
+                return 0;
             }
-            Adler32 checksum = new Adler32();
-            checksum.update(log.asSlice(start, length).asByteBuffer());
-            if (checksum.getValue() != header.getLong(0)) {
-                break;
+            log.skipNBytes(LOG_HEADER_BYTES - Integer.BYTES);
+            long frameStart = LOG_HEADER_BYTES;
+            while (fileLength - frameStart > FRAME_HEADER_BYTES) {
+                long expectedChecksum = log.readLong();
+                int length = log.readInt();
+                long start = frameStart + FRAME_HEADER_BYTES;
+                if (length <= 0 || length >= fileLength - start) {
+                    break;
+                }
+                Adler32 checksum = new Adler32();
+                new CheckedInputStream(log, checksum).skipNBytes(length);
+                if (checksum.getValue() != expectedChecksum || log.readByte() != FRAME_END) {
+                    break;
+                }
+                frameStart = start + length + 1;
             }
-            frameStart = start + length + 1;
+            return frameStart;
         }
-        return frameStart;
+    }
+
+    private static boolean hasOnlyZeros(File file, long offset) throws IOException {
+        try (InputStream log = new FileInputStream(file)) {
+            log.skipNBytes(offset);
+            byte[] block = new byte[READ_BLOCK_BYTES];
+            byte[] zeros = new byte[READ_BLOCK_BYTES];
+            int length;
+            do {
+                length = log.read(block);
+            } while (length > 0 && Arrays.equals(block, 0, length, zeros, 0, length));
+            return length < 0;
+        }
     }
 
     /** Returns the last zxid, or -1 if the disk is empty. */

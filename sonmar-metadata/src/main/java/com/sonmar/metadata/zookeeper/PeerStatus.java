@@ -7,7 +7,7 @@ import org.apache.zookeeper.server.DataTree;
  * What a metadata server tells the others, for {@link RestartGuard}.
  *
  * @param epoch the last ZooKeeper epoch that the server joined; 0 if none
- * @param zxid the last transaction on its disk when the process started; -1 if the disk was empty
+ * @param zxid the last transaction known to be on its disk; -1 if the disk is empty
  * @param ensembleId the creation time of {@link Znodes#ROOT} in its database, which differs between the ensembles before
  *     and after a restore, whose epochs and zxids are unrelated; {@link #NO_ENSEMBLE} if the database has no such node
  */
@@ -24,6 +24,10 @@ record PeerStatus(State state, long epoch, long zxid, long ensembleId) {
         return root == null ? NO_ENSEMBLE : root.stat.getCtime();
     }
 
+    PeerStatus withState(State newState) {
+        return new PeerStatus(newState, epoch, zxid, ensembleId);
+    }
+
     boolean isVoter() {
         return state == State.ELECTING || state == State.SERVING;
     }
@@ -33,9 +37,11 @@ record PeerStatus(State state, long epoch, long zxid, long ensembleId) {
         WAITING,
         /** The peer has not started, and its database is corrupt or has diverged. It joins only a quorum of the other two. */
         DAMAGED,
+        /** The peer cannot start until its disk is writable. Its database is intact. */
+        UNWRITABLE,
         /** The peer runs with an empty disk, and does not vote until it has copied a leader's database. */
         NON_VOTING,
-        /** The peer runs and is not part of a quorum. */
+        /** The peer runs or is about to, and is not part of a quorum. */
         ELECTING,
         /** The peer is part of a quorum and has caught up. */
         SERVING

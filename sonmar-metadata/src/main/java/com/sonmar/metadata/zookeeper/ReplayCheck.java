@@ -28,7 +28,10 @@ final class ReplayCheck {
             gap = "the transactions between zxids 0x%x and 0x%x are missing".formatted(previousZxid, zxid);
         }
         lastZxid = zxid;
-        lastDigest = digest;
+        // A failed request is logged without a digest, and leaves the tree as it was.
+        if (digest != null) {
+            lastDigest = digest;
+        }
     }
 
     /** Only the last digest counts, because a snapshot may already hold some of the transactions after its zxid. */

@@ -56,15 +56,21 @@ final class RestartGuard {
         Comparator<Integer> newestFirst = Comparator.<Integer>comparingLong(
                         index -> statuses.get(index).epoch())
                 .thenComparingLong(index -> statuses.get(index).zxid())
-                .reversed()
-                .thenComparing(Comparator.naturalOrder());
+                .reversed();
         boolean isChosen = IntStream.range(0, statuses.size())
                 .filter(index -> statuses.get(index).state() == State.WAITING)
                 .boxed()
                 .sorted(newestFirst)
                 .limit(2 - voterStates.size())
                 .anyMatch(index -> index == selfIndex);
-        if (!isChosen) {
+        // The sort is stable, so a server that can vote precedes an unwritable one with the same transactions.
+        boolean isNewestUnwritable = IntStream.range(0, statuses.size())
+                .boxed()
+                .sorted(Comparator.comparing(index -> statuses.get(index).state() == State.UNWRITABLE))
+                .sorted(newestFirst)
+                .limit(1)
+                .anyMatch(index -> statuses.get(index).state() == State.UNWRITABLE);
+        if (!isChosen || isNewestUnwritable) {
             return Decision.WAIT;
         }
         boolean isNew = statuses.stream().allMatch(status -> status.epoch() == 0 && status.state() != State.DAMAGED);

@@ -1,7 +1,9 @@
 package com.sonmar.metadata.zookeeper;
 
+import com.google.common.base.Ticker;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.apache.jute.InputArchive;
 import org.apache.jute.Record;
@@ -16,18 +18,25 @@ import org.jspecify.annotations.Nullable;
 final class VerifiedDatabase extends ZKDatabase {
     /**
      * A leader's snapshot may hold some of the transactions that follow it, so the digests differ until all of those are
-     * applied. The peer has received them by the end of its synchronization, which has a shorter limit than this.
+     * applied. The peer has received them by the end of its synchronization, which has a shorter limit than this. It must
+     * pass both on the local clock and in the transactions' times: a paused peer applies old transactions late, and the
+     * leader's clock may jump.
      */
     private static final Duration CONVERGENCE_TIMEOUT = Duration.ofSeconds(15);
 
     private final Consumer<String> listener;
+    private final Ticker ticker;
 
     /** When the leader's snapshot arrived; null if there was none, or a digest has matched since. */
     private volatile @Nullable Long snapshotNanos;
 
+    /** The leader's time of the first transaction after the snapshot; null until it is applied. */
+    private volatile @Nullable Long firstTransactionMillis;
+
     /** {@code listener} gets a description of each mismatch, before the next transaction is applied. */
-    VerifiedDatabase(FileTxnSnapLog storage, Consumer<String> listener) {
+    VerifiedDatabase(FileTxnSnapLog storage, Ticker ticker, Consumer<String> listener) {
         super(storage);
+        this.ticker = ticker;
         this.listener = listener;
     }
 
@@ -39,7 +48,8 @@ final class VerifiedDatabase extends ZKDatabase {
     @Override
     public void deserializeSnapshot(InputArchive archive) throws IOException {
         super.deserializeSnapshot(archive);
-        snapshotNanos = System.nanoTime();
+        firstTransactionMillis = null;
+        snapshotNanos = ticker.read();
     }
 
     @Override
@@ -50,10 +60,17 @@ final class VerifiedDatabase extends ZKDatabase {
         }
         if (digest.getTreeDigest() == getDataTree().getTreeDigest()) {
             snapshotNanos = null;
-        } else if (!(snapshotNanos instanceof Long startNanos)
-                || System.nanoTime() - startNanos > CONVERGENCE_TIMEOUT.toNanos()) {
+        } else if (!isConverging(header.getTime())) {
             listener.accept(describeMismatch(header.getZxid(), getDataTree(), digest));
         }
         return result;
+    }
+
+    private boolean isConverging(long transactionMillis) {
+        long startMillis = Objects.requireNonNullElse(firstTransactionMillis, transactionMillis);
+        firstTransactionMillis = startMillis;
+        return snapshotNanos instanceof Long startNanos
+                && (ticker.read() - startNanos <= CONVERGENCE_TIMEOUT.toNanos()
+                        || Math.abs(transactionMillis - startMillis) <= CONVERGENCE_TIMEOUT.toMillis());
     }
 }

@@ -1,5 +1,7 @@
 package com.sonmar.metadata.zookeeper;
 
+import static java.util.Objects.requireNonNull;
+
 import com.sonmar.metadata.Member;
 import com.sonmar.metadata.Membership;
 import com.sonmar.metadata.Role;
@@ -30,6 +32,8 @@ final class ZooKeeperMembership implements Membership {
 
     private final ReentrantLock registrationLock = new ReentrantLock();
     private volatile boolean isUnregistered;
+    private volatile boolean isSuspended;
+    private volatile @Nullable BackgroundTask registrationTask;
 
     ZooKeeperMembership(ZooKeeperSession session) {
         this.session = session;
@@ -42,7 +46,7 @@ final class ZooKeeperMembership implements Membership {
     /** Registers {@code self} in place of earlier incarnations of its name, now and in every later session. */
     void register(Member self) {
         storeRegistration(self);
-        session.startTask("registration", _ -> storeRegistration(self));
+        registrationTask = session.startTask("registration", _ -> storeRegistration(self));
     }
 
     /** Removes {@code self} for good. If it throws, the node stays a member. */
@@ -56,6 +60,12 @@ final class ZooKeeperMembership implements Membership {
         }
     }
 
+    /** Removes the registered member or adds it again, in the background. */
+    void setSuspended(boolean suspended) {
+        isSuspended = suspended;
+        requireNonNull(registrationTask).signal();
+    }
+
     private void storeRegistration(Member self) {
         String parent = getRolePath(self.role());
         String prefix = self.name() + "@";
@@ -63,7 +73,7 @@ final class ZooKeeperMembership implements Membership {
         session.runUpdate("update the registration of " + self.name(), zooKeeper -> {
             registrationLock.lockInterruptibly();
             try {
-                if (isUnregistered) {
+                if (isUnregistered || isSuspended) {
                     if (zooKeeper.exists(path, false) != null) {
                         zooKeeper.delete(path, Znodes.ANY_VERSION);
                     }

@@ -116,6 +116,11 @@ public final class ZooKeeperMetadataClient implements MetadataClient, AutoClosea
                 zooKeeper -> CatalogRestore.writeCatalog(zooKeeper, backup, registers, shardRecords));
     }
 
+    /** Takes this registered node out of the membership or returns it, without blocking. It does not undo {@link #unregisterMember}. */
+    public void setMemberSuspended(boolean isSuspended) {
+        membership.setSuspended(isSuspended);
+    }
+
     public void unregisterMember() {
         membership.unregister(self);
     }

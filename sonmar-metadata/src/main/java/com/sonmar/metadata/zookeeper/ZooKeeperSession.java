@@ -4,6 +4,7 @@ import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.settings.Settings;
+import com.sonmar.metadata.MetadataSessionException;
 import com.sonmar.metadata.MetadataSettings;
 import java.time.Duration;
 import java.util.Collection;
@@ -136,7 +137,7 @@ final class ZooKeeperSession implements AutoCloseable {
                 // The loser of a race to create a node may have been slow only to load its classes.
                 boolean isFirstConflict = isFirstAttempt && e.code() == KeeperException.Code.NODEEXISTS;
                 if (closed || (!isFirstConflict && System.nanoTime() - startNanos > requestTimeout.toNanos())) {
-                    throw toFailure(description, e);
+                    throw new MetadataSessionException(describeFailure(description, e), e);
                 }
                 switch (e.code()) {
                     case BADVERSION, NODEEXISTS, NONODE -> Thread.yield();
@@ -225,9 +226,10 @@ final class ZooKeeperSession implements AutoCloseable {
     }
 
     private static SonmarException toFailure(String description, Exception cause) {
-        return new SonmarException(
-                SqlState.SYSTEM_ERROR,
-                "cannot " + description + " because the metadata service is unavailable: " + cause.getMessage(),
-                cause);
+        return new SonmarException(SqlState.SYSTEM_ERROR, describeFailure(description, cause), cause);
+    }
+
+    private static String describeFailure(String description, Exception cause) {
+        return "cannot " + description + " because the metadata service is unavailable: " + cause.getMessage();
     }
 }

@@ -24,13 +24,16 @@ class ClockConfirmationTest {
             List.of(new NodeAddress("a", 1), new NodeAddress("b", 1), new NodeAddress("c", 1));
 
     private final Map<String, InstantSource> clocksByHost = new HashMap<>();
+    private final Map<String, InstantSource> estimatesByHost = new HashMap<>();
     private final ClusterClock clock = new ClusterClock(
             SERVERS,
             new RpcClient() {
                 @Override
                 public <Q, R> CompletableFuture<R> call(
                         NodeAddress address, RpcMethod<Q, R> method, Q request, Duration timeout) {
-                    return clocksByHost.get(address.host()) instanceof InstantSource source
+                    Map<String, InstantSource> clocks =
+                            method.equals(ClusterClock.GET_TIME) ? clocksByHost : estimatesByHost;
+                    return clocks.get(address.host()) instanceof InstantSource source
                             ? CompletableFuture.completedFuture(
                                     method.replyType().cast(source.millis()))
                             : CompletableFuture.failedFuture(new IOException("the server is down"));
@@ -65,6 +68,25 @@ class ClockConfirmationTest {
             return Instant.now();
         }));
         assertTimeIsCorrectAfterPoll();
+    }
+
+    @Test
+    void onlyReachableServerSuppliesItsEstimate() {
+        clocksByHost.put("a", WRONG_CLOCK);
+        estimatesByHost.put("a", InstantSource.system());
+        assertTimeIsCorrectAfterPoll();
+        assertTimeIsCorrectAfterPoll();
+    }
+
+    @Test
+    void slightlyWrongServerDoesNotDecide() {
+        InstantSource wrongClock = InstantSource.offset(InstantSource.system(), Duration.ofSeconds(25));
+        clocksByHost.putAll(Map.of("a", wrongClock, "b", InstantSource.system()));
+        estimatesByHost.put("b", InstantSource.system());
+        for (int poll = 0; poll < 2; poll++) {
+            clock.pollServers();
+            assertThat(clock.getConfirmedTime()).isBefore(Instant.now().plusSeconds(10));
+        }
     }
 
     private void assertTimeIsCorrectAfterPoll() {

@@ -29,7 +29,7 @@ class ClusterClockTest {
             public <Q, R> CompletableFuture<R> call(
                     NodeAddress address, RpcMethod<Q, R> method, Q request, Duration timeout) {
                 Integer hours = skews.get(SERVERS.indexOf(address));
-                return hours == null
+                return hours == null || !method.equals(ClusterClock.GET_TIME)
                         ? CompletableFuture.failedFuture(new IOException("the server is down"))
                         : CompletableFuture.completedFuture(
                                 method.replyType().cast(createClock(hours).millis()));

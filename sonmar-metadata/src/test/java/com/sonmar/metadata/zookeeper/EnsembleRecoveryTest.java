@@ -74,6 +74,34 @@ class EnsembleRecoveryTest {
     }
 
     @Test
+    void twoServersRestartWhileTheThirdDiskIsUnwritable() throws Exception {
+        try (TestEnsemble ensemble = new TestEnsemble(directory, 3)) {
+            ensemble.startAllServers();
+            try (ZooKeeperMetadataClient writer = ensemble.connect("writer")) {
+                ensemble.stopServer(2);
+                writer.getCatalogStore().addContentVersion();
+            }
+            ensemble.stopServer(0);
+            ensemble.stopServer(1);
+            ensemble.wipeServer(0);
+            copyDirectory(ensemble.getDataDirectory(1), ensemble.getDataDirectory(0));
+            // A directory with content fails the write probe, as a full disk does.
+            Path obstacle = Files.createDirectories(ensemble.getDataDirectory(0).resolve("write-probe/content"));
+
+            for (int index = 0; index < 3; index++) {
+                ensemble.startServer(index);
+            }
+
+            await().atMost(Duration.ofMinutes(1)).until(() -> ensemble.isServing(1) && ensemble.isServing(2));
+            assertThat(ensemble.isServing(0)).isFalse();
+            assertThat(ensemble.connect("reader").getCatalogStore().readLatest().getVersion())
+                    .isPositive();
+            Files.delete(obstacle);
+            ensemble.startAllServers();
+        }
+    }
+
+    @Test
     void serversAreWipedOneAfterAnotherWithoutLoss() throws Exception {
         try (TestEnsemble ensemble = new TestEnsemble(directory, 3)) {
             ensemble.startAllServers();

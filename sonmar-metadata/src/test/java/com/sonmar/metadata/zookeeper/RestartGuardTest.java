@@ -63,6 +63,22 @@ class RestartGuardTest {
                 .containsOnly(WAIT);
     }
 
+    @Test
+    void serverDoesNotOverwriteTwoThatHaveDivergedFromIt() {
+        PeerStatus diverged = PeerStatus.DAMAGED_DISK;
+        assertThat(RestartGuard.decide(List.of(diverged, diverged, SERVING), 0)).isEqualTo(WAIT);
+    }
+
+    @Test
+    void twoServersStartWithoutAnUnwritableOneUnlessItIsTheNewest() {
+        PeerStatus unwritable = NEW.withState(State.UNWRITABLE);
+        assertThat(decideForWaiting(unwritable, NEW, NEW)).containsExactly(START, START);
+        assertThat(decideForWaiting(unwritable, OLD, NEW)).containsExactly(START, START);
+        assertThat(decideForWaiting(unwritable, OLD, NEW.withState(State.ELECTING)))
+                .containsExactly(START);
+        assertThat(decideForWaiting(unwritable, OLD, OLD)).containsExactly(WAIT, WAIT);
+    }
+
     private static List<Decision> decideForWaiting(PeerStatus... statuses) {
         return IntStream.range(0, statuses.length)
                 .filter(index -> statuses[index].state() == State.WAITING)
