@@ -4,5 +4,5 @@
 - **How it showed:** After a rename and an added column, the key `amount` had another column's value.
 - **Cause:** Inside a view a table has the names and columns of the time of its definition, and the whole row was built from them.
 - **Fix:** The whole row takes the table's current names, and the added columns as hidden fields that no name reaches.
-- **Cost:** Such a view now depends on the added columns too, so dropping one needs `CASCADE`.
+- **Cost:** None, since [a later fix](bug-whole-row-view-after-schema-change.md); at first, dropping an added column needed `CASCADE`.
 - **Test:** `StoredDefinitionTest.wholeRowInAViewFollowsAlterTable`.

@@ -44,10 +44,10 @@ public final class Views {
         return new View(0, name, sql, columns, lookup.getSources(), timeZone);
     }
 
-    /** Returns the plan of all columns of a view in {@code tables}. */
+    /** Returns a plan that scans the columns on which a view depends. As in PostgreSQL, a whole row depends on none. */
     public static PlanNode planView(View view, TableLookup tables) {
-        return planQuery("TABLE public.\"" + view.name().replace("\"", "\"\"") + "\"", tables)
-                .plan();
+        return StatementBinder.planWithoutWholeRows(
+                SqlParser.parseViewQuery("TABLE public.\"" + view.name().replace("\"", "\"\"") + "\""), tables);
     }
 
     private static BoundStatement.Query planQuery(String sql, TableLookup tables) {

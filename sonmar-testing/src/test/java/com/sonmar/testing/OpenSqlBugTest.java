@@ -50,41 +50,6 @@ class OpenSqlBugTest {
     }
 
     @Test
-    @ExpectedToFail(value = "operands are compared by their tokens", withExceptions = AssertionError.class)
-    void cutHintDoesNotCoverAnEquivalentUnionOperand() throws SQLException {
-        cluster.execute("CREATE TABLE visits (id int)", "CALL sonmar.save_cut('earlier', sonmar.current_cut())");
-        try (SqlClient client = new SqlClient(cluster.openConnection())) {
-            client.assertFails(
-                    "0A000",
-                    "SELECT /*+ cut('earlier') */ count(*) FROM visits UNION ALL SELECT count(*) FROM (SELECT * FROM visits) v");
-        }
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "the whole row has the columns of the outer view's creation",
-            withExceptions = AssertionError.class)
-    void wholeRowOfAViewHasItsAddedColumn() throws SQLException {
-        cluster.execute(
-                "CREATE VIEW base AS SELECT 1 AS a",
-                "CREATE VIEW documents AS SELECT to_json(base)::text FROM base",
-                "CREATE OR REPLACE VIEW base AS SELECT 1 AS a, 2 AS b");
-        assertThat(cluster.queryRows("TABLE documents")).containsExactly(List.of("{\"a\":1,\"b\":2}"));
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "the definition is the view's text, without its zone",
-            withExceptions = AssertionError.class)
-    void viewDefinitionGivesItsViewsInstant() throws SQLException {
-        cluster.execute(
-                "SET TimeZone = 'Pacific/Chatham'", "CREATE VIEW start AS SELECT timestamptz '2024-01-01' AS t");
-        String definition =
-                cluster.queryRows("SELECT pg_get_viewdef('start')").getFirst().getFirst();
-        assertThat(cluster.queryRows(definition)).isEqualTo(cluster.queryRows("TABLE start"));
-    }
-
-    @Test
     @ExpectedToFail(value = "the result has too few digits", withExceptions = SQLException.class)
     void hourOfAFarDateIsComputed() throws SQLException {
         cluster.execute("CREATE TABLE events (t timestamptz)", "INSERT INTO events VALUES ('56971-01-01 00:00+00')");

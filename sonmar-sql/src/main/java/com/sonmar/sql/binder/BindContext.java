@@ -24,6 +24,7 @@ final class BindContext {
     private final NamedRelations namedRelations;
     private final ParameterTable parameters;
     private final boolean hasShape;
+    private final HintedUnions hintedUnions;
     private final Coercions coercions;
     private final SqlFunctions sqlFunctions = new SqlFunctions(this);
     private final Placeholders placeholders = new Placeholders();
@@ -47,12 +48,17 @@ final class BindContext {
         parameters = new ParameterTable(parameterTypes, statement.parameterCount());
         hasShape = statement.shape() != null && literalTimeZone == null;
 
-        coercions = new Coercions(parameters, sqlFunctions);
+        hintedUnions = new HintedUnions(statement.impliedHintRanges(), namedRelations);
+        coercions = new Coercions(parameters, sqlFunctions, namedRelations);
         coercions.replaceLiteralTimeZone(literalTimeZone);
     }
 
     NamedRelations getNamedRelations() {
         return namedRelations;
+    }
+
+    HintedUnions getHintedUnions() {
+        return hintedUnions;
     }
 
     ParameterTable getParameters() {
@@ -77,6 +83,7 @@ final class BindContext {
 
     /** Without a shape nothing fills the slots, which the literals of a WITH clause before INSERT still have. */
     Expression bindLiteral(Literal literal) {
+        namedRelations.recordUse(uses -> uses.literalOffsets().put(literal.value(), literal.offset()));
         return hasShape ? LiteralSlots.toExpression(literal) : new Expression.Constant(literal.value());
     }
 

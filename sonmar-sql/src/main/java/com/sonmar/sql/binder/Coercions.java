@@ -32,11 +32,13 @@ final class Coercions {
     private final ParameterTable parameters;
 
     private final SqlFunctions sqlFunctions;
+    private final NamedRelations relations;
 
     /** The zone of {@code timestamptz} literals, or null if it is that of the execution. */
     private @Nullable String literalTimeZone;
 
-    Coercions(ParameterTable parameters, SqlFunctions sqlFunctions) {
+    Coercions(ParameterTable parameters, SqlFunctions sqlFunctions, NamedRelations relations) {
+        this.relations = relations;
         this.sqlFunctions = sqlFunctions;
         this.parameters = parameters;
     }
@@ -169,8 +171,17 @@ final class Coercions {
             return operand;
         }
         try {
-            return new Constant(new TextFormat(literalTimeZone)
-                    .parse(target, literal.object().toString()));
+            String text = literal.object().toString();
+            TextFormat format = new TextFormat(literalTimeZone);
+            Value value = format.parse(target, text);
+            relations.recordUse(uses -> {
+                if (!new TextFormat("UTC")
+                        .parse(target, text)
+                        .equals(new TextFormat("Asia/Tokyo").parse(target, text))) {
+                    uses.zonedLiterals().put(literal, Objects.requireNonNull(format.format(value)));
+                }
+            });
+            return new Constant(value);
         } catch (SonmarException e) {
             // The execution resolves a word such as "now", and reports an invalid literal.
             return operand;

@@ -46,17 +46,20 @@ record Environment(
 
     /** The hint must also apply to every expression that depends on the cut, such as {@code now()}. */
     void checkHintScope(int offset, Expression expression) {
-        if (unhintedRanges.contains(offset)
-                && FunctionResolver.dependsOnStatement(Expressions.rewrite(
-                        expression,
-                        node -> node instanceof Expression.Parameter || Placeholders.isPlaceholder(node)
-                                ? new Expression.ColumnReference(0, node.type())
-                                : node))) {
+        if (unhintedRanges.contains(offset) && dependsOnCut(expression)) {
             throw createHintScopeError(offset, "this expression");
         }
     }
 
-    private static SqlException createHintScopeError(int offset, String subject) {
+    static boolean dependsOnCut(Expression expression) {
+        return FunctionResolver.dependsOnStatement(Expressions.rewrite(
+                expression,
+                node -> node instanceof Expression.Parameter || Placeholders.isPlaceholder(node)
+                        ? new Expression.ColumnReference(0, node.type())
+                        : node));
+    }
+
+    static SqlException createHintScopeError(int offset, String subject) {
         return new SqlException(
                 SqlState.FEATURE_NOT_SUPPORTED,
                 offset,

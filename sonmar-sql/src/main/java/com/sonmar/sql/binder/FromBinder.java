@@ -161,14 +161,31 @@ final class FromBinder {
         NamedRelations relations = context.getNamedRelations();
         Alias alias = relations.resolveAlias(reference);
         BoundQuery query = relations.findRelation(context, reference);
-        Source source =
-                query == null ? bindScan(context.getTable(reference), alias) : toSource(query, reference.name(), alias);
+        Source source = query == null
+                ? bindScan(context.getTable(reference), alias)
+                : toViewSource(query, reference.name(), alias);
         List<String> rowNames = query == null
                 ? relations.getStoredTable(context.getTable(reference)).columns().stream()
                         .map(Column::name)
                         .toList()
                 : relations.findCurrentViewColumns(reference).orElse(query.names());
-        return new Source(source.relation(), source.scope().withReference(reference, rowNames));
+        return new Source(
+                source.relation(),
+                source.scope().withReference(reference, relations.omitsWholeRows() ? List.of() : rowNames));
+    }
+
+    /** The outputs of {@code view} without a name become hidden fields of its row. */
+    private Source toViewSource(BoundQuery view, String name, @Nullable Alias alias) {
+        Relation rows = view.toRelation();
+        List<String> names = applyAlias(alias, view.names());
+        List<Field> fields = IntStream.range(0, view.outputs().size())
+                .mapToObj(index -> new Field(
+                        index < names.size() ? names.get(index) : Field.ADDED_COLUMN_PREFIX + index,
+                        rows.getColumns().get(index),
+                        index >= names.size()))
+                .toList();
+        Table entry = new Table(alias == null ? name : alias.name(), fields, names, List.of(), null);
+        return new Source(rows, new Scope(List.of(entry), fields));
     }
 
     /** The alias of a function with one column also names that column. */

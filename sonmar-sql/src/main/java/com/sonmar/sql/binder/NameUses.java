@@ -1,10 +1,12 @@
 package com.sonmar.sql.binder;
 
+import com.sonmar.common.type.Value;
 import com.sonmar.sql.syntax.ExpressionNode.ColumnName;
 import com.sonmar.sql.syntax.ExpressionNode.Star;
 import com.sonmar.sql.syntax.FromItem.TableReference;
 import com.sonmar.sql.syntax.QueryBody.SelectItem;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -15,17 +17,21 @@ import org.jspecify.annotations.Nullable;
  *
  * @param columns the names that denote a column of one of {@code relations}
  * @param outputs the output columns of each select item
+ * @param literalOffsets the offset of each literal, by the identity of its value
+ * @param zonedLiterals the text, with its UTC offset, of each literal that depends on the view's time zone
  */
 record NameUses(
         String sql,
         Map<TableReference, RelationUse> relations,
         Map<ColumnName, RelationUse> columns,
-        Map<SelectItem, List<Output>> outputs) {
+        Map<SelectItem, List<Output>> outputs,
+        IdentityHashMap<Value, Integer> literalOffsets,
+        IdentityHashMap<Value, String> zonedLiterals) {
     /** {@code table} is null unless a star selects the output from one table. */
     record Output(String label, Scope.@Nullable Table table) {}
 
     NameUses(String sql) {
-        this(sql, new HashMap<>(), new HashMap<>(), new HashMap<>());
+        this(sql, new HashMap<>(), new HashMap<>(), new HashMap<>(), new IdentityHashMap<>(), new IdentityHashMap<>());
     }
 
     void addColumn(ColumnName column, Scope scope, Scope.Field field) {

@@ -38,12 +38,16 @@ final class NamedRelations {
 
     private int viewExpansionCount;
     private int viewDepth;
+    private boolean omitsWholeRows;
 
     NamedRelations(TableLookup tables) {
         this.tables = tables;
     }
 
-    /** Binds a view or a system table, and returns null if {@code reference} names neither. */
+    /**
+     * Binds a view or a system table, and returns null if {@code reference} names neither. An output without a name is a column
+     * that was added after the enclosing view was defined.
+     */
     @Nullable
     BoundQuery findRelation(BindContext context, TableReference reference) {
         String systemName = toSystemName(reference);
@@ -67,7 +71,16 @@ final class NamedRelations {
         if (query.outputs().size() != view.columns().size()) {
             throw SqlState.UNDEFINED_COLUMN.toException("a column of view \"%s\" does not exist", view.name());
         }
-        return new BoundQuery(query.input(), names, query.outputs().subList(0, names.size()));
+        return new BoundQuery(query.input(), names, query.outputs());
+    }
+
+    void omitWholeRows() {
+        omitsWholeRows = true;
+    }
+
+    /** Returns whether the row of a relation, as a value, is bound without its columns. */
+    boolean omitsWholeRows() {
+        return omitsWholeRows;
     }
 
     /** Returns the current names of the columns of the view that {@code reference} names, or nothing if it is no view inside a view. */

@@ -57,9 +57,12 @@ final class QueryBinder {
             case Select select ->
                 new SelectBinder(environment, select).bind(List.of()).query();
             case ValuesList values -> bindValues(values);
-            case SetOperation operation ->
-                new SetOperationBinder(context, operation)
-                        .combine(operation.operands().stream().map(this::bind).toList());
+            case SetOperation operation -> {
+                List<BoundQuery> operands =
+                        operation.operands().stream().map(this::bind).toList();
+                context.getHintedUnions().checkOperands(operation);
+                yield new SetOperationBinder(context, operation).combine(operands);
+            }
         };
         context.leaveNesting();
         return query;

@@ -48,6 +48,7 @@ final class SelectBinder {
         select.items().forEach(this::bindItem);
         RowSource rows = new RowSource(context, from.relation());
         rows.filter(binder.withClause(Clause.WHERE).bindCondition("WHERE", select.where()));
+        Relation sourceRows = rows.getRelation();
         Expression having = binder.withClause(Clause.HAVING).bindCondition("HAVING", select.having());
         List<Expression> sortKeys = orderBy.stream()
                 .map(item -> bindSortKey("ORDER BY", item.expression()))
@@ -89,6 +90,7 @@ final class SelectBinder {
                     new Expression.Constant(Value.ofBigint(1)));
         }
         BoundQuery query = new BoundQuery(relation, list.names(), results.subList(0, outputCount));
+        context.getHintedUnions().addSelect(select, sourceRows, from.scope(), query);
         return select.distinct() ? removeDuplicates(query, sortKeys) : new Result(query, sortKeys);
     }
 

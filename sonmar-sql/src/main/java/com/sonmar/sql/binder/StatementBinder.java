@@ -48,6 +48,15 @@ public final class StatementBinder {
         return new StatementBinder(context, statement).bindStatement(statement.syntax());
     }
 
+    /** Plans a query in which a relation's row, as a value, has no column. Its scans have only the columns that it depends on. */
+    public static PlanNode planWithoutWholeRows(DataStatement query, TableLookup tables) {
+        BindContext context = new BindContext(query, tables, List.of());
+        context.getNamedRelations().omitWholeRows();
+        return new StatementBinder(context, query)
+                .bindQuery((QueryNode) query.syntax())
+                .plan();
+    }
+
     private BoundStatement bindStatement(StatementNode syntax) {
         return switch (syntax) {
             case StatementNode.UnparsedQuery(String text) ->

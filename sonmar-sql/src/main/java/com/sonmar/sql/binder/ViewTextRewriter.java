@@ -51,6 +51,10 @@ final class ViewTextRewriter {
         if (style == Style.CURRENT_NAMES) {
             uses.columns().forEach(this::rewriteColumn);
         }
+        uses.zonedLiterals()
+                .forEach((literal, text) -> Optional.ofNullable(
+                                uses.literalOffsets().get(literal))
+                        .ifPresent(offset -> editor.replaceString(offset, String.valueOf(literal.object()), text)));
         boolean expandsStars =
                 style != Style.SUBQUERIES && uses.relations().values().stream().anyMatch(RelationUse::hasNewColumnName);
         uses.outputs().forEach((item, outputs) -> {

@@ -14,16 +14,16 @@ import java.util.Set;
 /**
  * Finds the parts of a statement to which its cut hints apply. A hint before a query applies to all of it. One after
  * SELECT applies to that SELECT and its subqueries; after the first SELECT of a UNION, also to the other operands,
- * unless one has its {@link SourceSignature}, as a comparison of two cuts would.
+ * of which the binder refuses one that repeats the first, as a comparison of two cuts would.
  */
 final class HintScopes {
     private static final Set<String> OPERAND_STARTS = Set.of("select", "values", "table");
     private static final Set<String> SET_OPERATORS = Set.of("union", "intersect", "except");
-    private static final Set<String> SOURCE_ENDS = Keywords.toSet("group having window order limit offset fetch");
     private static final Set<String> QUERY_PREFIXES = Keywords.toSet("with explain copy");
 
     private final List<Token> tokens;
     private final NavigableSet<Integer> hintOffsets;
+    private final boolean extendsOverUnions;
     private final RangeSet<Integer> unhintedRanges = TreeRangeSet.create();
     private int index;
 
@@ -33,25 +33,24 @@ final class HintScopes {
         private int endIndex;
         private boolean hasHint;
         private boolean followsHint;
-        /** The FROM and WHERE clauses: its own, or else those of its first subquery that has them. */
-        private SourceSignature source = SourceSignature.EMPTY;
     }
 
-    private HintScopes(List<Token> tokens, NavigableSet<Integer> hintOffsets) {
+    private HintScopes(List<Token> tokens, NavigableSet<Integer> hintOffsets, boolean extendsOverUnions) {
+        this.extendsOverUnions = extendsOverUnions;
         this.tokens = tokens;
         this.hintOffsets = hintOffsets;
     }
 
     /** Returns the offsets in the text of {@code tokens}, a valid statement, to which {@code hint} does not apply. */
-    static ImmutableRangeSet<Integer> findUnhintedRanges(List<Token> tokens, CutHint hint) {
-        HintScopes scopes = new HintScopes(tokens, hint.offsets());
+    static ImmutableRangeSet<Integer> findUnhintedRanges(List<Token> tokens, CutHint hint, boolean extendsOverUnions) {
+        HintScopes scopes = new HintScopes(tokens, hint.offsets(), extendsOverUnions);
         scopes.unhintedRanges.add(scopes.getRange(0, tokens.size()));
         scopes.readGroup();
         return ImmutableRangeSet.copyOf(scopes.unhintedRanges);
     }
 
-    /** Reads the statement or the content of a pair of parentheses, and returns the source of its first operand. */
-    private SourceSignature readGroup() {
+    /** Reads the statement or the content of a pair of parentheses. */
+    private void readGroup() {
         int startIndex = index;
         List<Operand> operands = new ArrayList<>(List.of(readOperand()));
         boolean isUnion = true;
@@ -60,46 +59,32 @@ final class HintScopes {
             operands.add(readOperand());
         }
         Operand first = operands.getFirst();
-        if (isUnion && first.hasHint) {
-            operands.forEach(operand -> operand.hasHint |= !operand.source.equals(first.source));
-        }
-        if (first.followsHint || operands.stream().allMatch(operand -> operand.hasHint)) {
+        if (first.followsHint
+                || (extendsOverUnions && isUnion && first.hasHint)
+                || operands.stream().allMatch(operand -> operand.hasHint)) {
             unhintedRanges.remove(getRange(startIndex, index));
         } else {
             operands.stream()
                     .filter(operand -> operand.hasHint && operand.startIndex < operand.endIndex)
                     .forEach(operand -> unhintedRanges.remove(getRange(operand.startIndex, operand.endIndex)));
         }
-        return first.source;
     }
 
     private Operand readOperand() {
         Operand operand = new Operand();
         operand.startIndex = index;
-        int sourceStart = -1;
-        int sourceEnd = Integer.MAX_VALUE;
         for (readHint(operand); !isAtGroupEnd() && !tokens.get(index).isKeywordIn(SET_OPERATORS); readHint(operand)) {
             Token token = tokens.get(index);
             if (token.matches("(")) {
                 index++;
-                SourceSignature nestedSource = readGroup();
-                operand.source = operand.source.equals(SourceSignature.EMPTY) ? nestedSource : operand.source;
+                readGroup();
             } else if (token.isKeywordIn(OPERAND_STARTS) && !operand.hasHint) {
                 // A WITH clause belongs to all operands.
                 operand.startIndex = index;
-            } else if (sourceStart < 0
-                    && token.matches("from")
-                    && !tokens.get(index - 1).matches("distinct")) {
-                sourceStart = index;
-            } else if (sourceStart >= 0 && token.isKeywordIn(SOURCE_ENDS)) {
-                sourceEnd = Math.min(sourceEnd, index);
             }
             index++;
         }
         operand.endIndex = index;
-        if (sourceStart >= 0) {
-            operand.source = SourceSignature.of(tokens.subList(sourceStart, Math.min(sourceEnd, index)));
-        }
         return operand;
     }
 

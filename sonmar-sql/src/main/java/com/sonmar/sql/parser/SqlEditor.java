@@ -37,6 +37,14 @@ public final class SqlEditor {
         }
     }
 
+    /** Replaces the string constant at {@code offset}, if its value is {@code oldValue}. */
+    public void replaceString(int offset, String oldValue, String newValue) {
+        int index = findTokenIndex(offset);
+        if (index >= 0 && tokens.get(index).text().equals(oldValue)) {
+            replaceTokens(index, index, "'" + newValue.replace("'", "''") + "'");
+        }
+    }
+
     /** Replaces {@code table} together with its alias. */
     public void replaceTable(TableReference table, String text) {
         int first = findTokenIndex(table.offset());

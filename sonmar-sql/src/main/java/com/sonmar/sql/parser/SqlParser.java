@@ -61,6 +61,7 @@ public final class SqlParser {
                 Kind.QUERY,
                 null,
                 ImmutableRangeSet.of(),
+                ImmutableRangeSet.of(),
                 0,
                 queries.parseQuery(queries.parseCommonTables()),
                 List.of(),
@@ -140,8 +141,11 @@ public final class SqlParser {
         List<Token> statementTokens = tokens.getTokensSince(startIndex);
         CutHint hint = kind.isRead() ? findCutHint(startOffset) : null;
         ImmutableRangeSet<Integer> unhintedRanges =
-                hint == null ? ImmutableRangeSet.of() : HintScopes.findUnhintedRanges(statementTokens, hint);
-        if (!unhintedRanges.isEmpty()) {
+                hint == null ? ImmutableRangeSet.of() : HintScopes.findUnhintedRanges(statementTokens, hint, true);
+        ImmutableRangeSet<Integer> impliedHintRanges = hint == null
+                ? ImmutableRangeSet.of()
+                : HintScopes.findUnhintedRanges(statementTokens, hint, false).difference(unhintedRanges);
+        if (!unhintedRanges.isEmpty() || !impliedHintRanges.isEmpty()) {
             // The binder checks these ranges, and a cached plan would bypass it.
             shape.disable();
         }
@@ -149,6 +153,7 @@ public final class SqlParser {
                 kind,
                 hint == null ? null : hint.reference(),
                 unhintedRanges,
+                impliedHintRanges,
                 shape.getParameterCount(),
                 syntax,
                 kind.isRead()

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param cutHint the argument of the {@code cut('token')} hint, which selects the catalog to plan with
  * @param unhintedRanges the offsets in the text to which {@code cutHint} does not apply; none if there is no hint
+ * @param impliedHintRanges those to which it applies only because it follows the first SELECT of a UNION
  * @param parameterCount the highest {@code $n} in the text
  * @param tokens the kind and value of each token of an INSERT, UPDATE, DELETE or COPY FROM; none for a query
  * @param shape null for statements whose plans are not cached
@@ -19,6 +20,7 @@ public record DataStatement(
         Kind kind,
         @Nullable String cutHint,
         ImmutableRangeSet<Integer> unhintedRanges,
+        ImmutableRangeSet<Integer> impliedHintRanges,
         int parameterCount,
         StatementNode syntax,
         List<String> tokens,
@@ -40,6 +42,7 @@ public record DataStatement(
     }
 
     public DataStatement withSyntax(StatementNode newSyntax, Shape newShape) {
-        return new DataStatement(kind, cutHint, unhintedRanges, parameterCount, newSyntax, tokens, newShape);
+        return new DataStatement(
+                kind, cutHint, unhintedRanges, impliedHintRanges, parameterCount, newSyntax, tokens, newShape);
     }
 }

@@ -48,6 +48,8 @@ class StoredDefinitionTest {
             client.execute("SET TimeZone = 'Asia/Tokyo'");
             assertThat(client.queryValue("TABLE total")).isEqualTo("100");
             assertThat(client.queryValue("EXECUTE total")).isEqualTo("100");
+            assertThat(client.queryValue(client.queryValue("SELECT pg_get_viewdef('total')")))
+                    .isEqualTo("100");
             assertThat(client.queryValue(query)).isNotEqualTo("100");
         }
     }
@@ -93,6 +95,34 @@ class StoredDefinitionTest {
         assertThat(cluster.queryRows("TABLE documents"))
                 .containsExactly(
                         List.of("{\"id\":1,\"net_amount\":100,\"amount\":119}", "{\"order_id\":1}", "1", "100"));
+    }
+
+    @Test
+    void wholeRowOfAViewHasItsAddedColumn() throws SQLException {
+        cluster.execute(
+                "CREATE VIEW base AS SELECT 1 AS a",
+                "CREATE VIEW base_rows AS SELECT to_json(base)::text, * FROM base NATURAL JOIN (SELECT 3 AS b) other",
+                "CREATE OR REPLACE VIEW base AS SELECT 1 AS a, 2 AS b");
+        assertThat(cluster.queryRows("TABLE base_rows")).containsExactly(List.of("{\"a\":1,\"b\":2}", "1", "3"));
+    }
+
+    @Test
+    void wholeRowOfATableBlocksNoChangeOfAColumn() throws SQLException {
+        cluster.execute(
+                "CREATE TABLE parts (id int, size int, color text, weight int)",
+                "INSERT INTO parts VALUES (1, 2, 'red', 3)",
+                "CREATE VIEW part_rows AS SELECT to_json(parts)::text, weight FROM parts",
+                "ALTER TABLE parts ADD COLUMN scratch int",
+                "ALTER TABLE parts ALTER scratch TYPE bigint",
+                "ALTER TABLE parts DROP scratch",
+                "ALTER TABLE parts DROP size");
+        assertThat(cluster.queryRows("TABLE part_rows"))
+                .containsExactly(List.of("{\"id\":1,\"color\":\"red\",\"weight\":3}", "3"));
+        cluster.execute("CREATE VIEW subquery_rows AS SELECT to_json(p)::text FROM (SELECT * FROM parts) p");
+        try (SqlClient client = new SqlClient(cluster.openConnection())) {
+            client.assertFails("2BP01", "ALTER TABLE parts DROP weight");
+            client.assertFails("2BP01", "ALTER TABLE parts DROP color");
+        }
     }
 
     @Test

@@ -59,6 +59,15 @@ class CutHintTest {
                 "@ SELECT id FROM e UNION SELECT id FROM e",
                 "@ (SELECT id FROM e) INTERSECT (SELECT id FROM f)",
                 "SELECT @ id FROM e UNION SELECT id FROM f UNION SELECT id FROM e WHERE id > 0",
+                "SELECT @ a.id FROM e a, e b WHERE a.id > 0 UNION SELECT a.id FROM e a, e b WHERE a.id > 0 AND b.id > 0",
+                "SELECT @ e.id FROM e, f WHERE e.id > 0 UNION SELECT e.id FROM e, f WHERE f.id > 0",
+                "SELECT @ a.id FROM e a JOIN e b ON a.id <= b.id WHERE a.id > 0 UNION SELECT a.id FROM e a JOIN e b ON a.id <= b.id WHERE b.id > 0",
+                "SELECT @ id FROM e WHERE NOT (id = 0 AND id > 0) UNION SELECT id FROM e WHERE NOT id = 0 AND id > 0",
+                "SELECT @ e.id FROM e LEFT JOIN f ON e.id = f.id UNION SELECT e.id FROM f LEFT JOIN e ON e.id = f.id",
+                "SELECT @ (SELECT count(*) FROM e) UNION SELECT (SELECT count(*) FROM f)",
+                "WITH a AS (SELECT min(id) FROM e), b AS (SELECT max(id) FROM e) SELECT @ * FROM a UNION TABLE b",
+                "SELECT @ 1 FROM generate_series(1, 2) UNION SELECT 1 FROM generate_series(1, 2)",
+                "SELECT @ id FROM e UNION SELECT id FROM f UNION SELECT @ id FROM e",
                 "/*+++ a banner +++*/ SELECT /*+ CUT ( 'old' ) */ count(*) FROM e"
             })
     void readsCutOfHint(String template) throws SQLException {
@@ -103,6 +112,16 @@ class CutHintTest {
                 "SELECT @ count(*) FROM e a UNION ALL SELECT count(*) FROM public.e AS b WHERE true",
                 "SELECT @ count(*) FROM e a WHERE a.id > 0 AND id < 9 UNION ALL SELECT count(*) FROM e WHERE (9 > id) AND id > 0",
                 "SELECT @ count(*) FROM e JOIN f ON e.id = f.id UNION ALL SELECT count(*) FROM f x, e y WHERE x.id = y.id",
+                "SELECT @ * FROM e UNION ALL TABLE e",
+                "SELECT @ id FROM e UNION SELECT id FROM f UNION ALL SELECT x FROM e t (x)",
+                "SELECT @ count(*) FROM e UNION ALL SELECT max(id) FROM (SELECT * FROM e) t",
+                "SELECT @ count(*) FROM e UNION ALL SELECT count(*) FROM v",
+                "SELECT @ 'old', count(*) FROM e UNION ALL SELECT * FROM (SELECT 'new', count(*) FROM e) t",
+                "SELECT @ 'old', (SELECT count(*) FROM e) UNION ALL SELECT 'new', (SELECT count(*) FROM e)",
+                "WITH w AS (SELECT * FROM e) SELECT @ * FROM e UNION ALL SELECT * FROM w",
+                "SELECT @ now() UNION ALL SELECT now()",
+                "SELECT @ 1 FROM e a, e b WHERE a.id < b.id AND a.id > 0 UNION ALL SELECT 2 FROM e b, e a WHERE a.id < b.id AND a.id > 0",
+                "SELECT @ 1 FROM e WHERE EXISTS (SELECT FROM f WHERE f.id > e.id LIMIT 1) AND random() < 1 UNION ALL SELECT 2 FROM e WHERE EXISTS (SELECT FROM f WHERE f.id > e.id LIMIT 1) AND random() < 1",
                 "(SELECT @ count(*) FROM e) UNION ALL (SELECT count(*) FROM f)"
             })
     void refusesHintForPartOfQuery(String template) throws SQLException {

@@ -1,0 +1,96 @@
+package com.sonmar.sql.binder;
+
+import com.google.common.base.Suppliers;
+import com.google.common.collect.RangeSet;
+import com.sonmar.execution.plan.PlanNode;
+import com.sonmar.execution.plan.Plans;
+import com.sonmar.functions.expression.Expression;
+import com.sonmar.sql.algebra.PlanSignatures;
+import com.sonmar.sql.algebra.Relation;
+import com.sonmar.sql.syntax.QueryBody;
+import com.sonmar.sql.syntax.QueryNode;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/**
+ * Keeps the cut hint of a UNION's first SELECT from covering an operand that repeats it, as a comparison of two cuts would. An
+ * operand repeats another if their FROM and WHERE clauses give the same rows, or if their results differ only in constants.
+ */
+final class HintedUnions {
+    private final RangeSet<Integer> impliedHintRanges;
+    private final NamedRelations relations;
+    private final PlanSignatures signatures = new PlanSignatures();
+    private final Map<QueryBody, Operand> operandsBySelect = new IdentityHashMap<>();
+
+    private record Operand(int offset, PlanNode plan, Supplier<List<PlanSignatures.Signature>> signatures) {}
+
+    HintedUnions(RangeSet<Integer> impliedHintRanges, NamedRelations relations) {
+        this.impliedHintRanges = impliedHintRanges;
+        this.relations = relations;
+    }
+
+    /** {@code sourceRows} are those of FROM and WHERE, whose columns {@code scope} names. */
+    void addSelect(QueryBody.Select select, Relation sourceRows, Scope scope, BoundQuery result) {
+        if (impliedHintRanges.isEmpty()
+                || relations.isInStoredView()
+                || select.items().isEmpty()) {
+            return;
+        }
+        List<Expression> sourceColumns =
+                scope.getVisibleFields().stream().map(Scope.Field::value).toList();
+        PlanNode source = new PlanNode.Project(sourceRows.getUnoptimizedPlan(), sourceColumns);
+        PlanNode plan = new PlanNode.Project(result.input().getUnoptimizedPlan(), result.outputs());
+        List<PlanNode> plans = select.from().isEmpty() ? List.of(plan) : List.of(source, plan);
+        operandsBySelect.put(
+                select,
+                new Operand(
+                        select.items().getFirst().expression().offset(),
+                        plan,
+                        Suppliers.memoize(() ->
+                                plans.stream().map(signatures::computeSignature).toList())));
+    }
+
+    /** The operands of {@code operation} must have been bound. */
+    void checkOperands(QueryBody.SetOperation operation) {
+        if (operandsBySelect.isEmpty()) {
+            return;
+        }
+        List<QueryBody> bodies = flattenOperands(operation).toList();
+        Operand first = operandsBySelect.get(bodies.getFirst());
+        if (first == null || impliedHintRanges.contains(first.offset())) {
+            return;
+        }
+        for (QueryBody body : bodies) {
+            Operand operand = operandsBySelect.get(body);
+            if (operand != null
+                    && impliedHintRanges.contains(operand.offset())
+                    && Plans.containsNode(operand.plan(), HintedUnions::dependsOnCut)
+                    && !Collections.disjoint(
+                            first.signatures().get(), operand.signatures().get())) {
+                throw Environment.createHintScopeError(
+                        operand.offset(), "an operand of UNION that repeats the hinted one");
+            }
+        }
+    }
+
+    private static Stream<QueryBody> flattenOperands(QueryBody body) {
+        return switch (body) {
+            case QueryNode query -> flattenOperands(query.body());
+            case QueryBody.SetOperation operation ->
+                operation.operands().stream().flatMap(HintedUnions::flattenOperands);
+            default -> Stream.of(body);
+        };
+    }
+
+    /** Only the function of a system table has a qualified name. */
+    private static boolean dependsOnCut(PlanNode node) {
+        return node instanceof PlanNode.Scan
+                || (node instanceof PlanNode.TableFunction function
+                        && function.function().contains("."))
+                || Plans.getExpressions(node).stream().anyMatch(Environment::dependsOnCut);
+    }
+}
