@@ -80,7 +80,8 @@ final class ClientConnection extends SimpleChannelInboundHandler<Frame> {
                     Frame.Failure failure = MessageCodec.decode(reply.payload(), Frame.Failure.class);
                     result.completeExceptionally(new SonmarException(failure.state(), failure.message()));
                 }
-            } catch (RuntimeException e) {
+            } catch (RuntimeException | Error e) {
+                // The call has no timeout any more, so it must end here.
                 result.completeExceptionally(new RpcException(Delivery.UNKNOWN, e.toString(), e));
             }
         }
