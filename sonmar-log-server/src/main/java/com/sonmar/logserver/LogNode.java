@@ -3,11 +3,13 @@ package com.sonmar.logserver;
 import com.sonmar.common.concurrent.HandoffBatch;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.log.protocol.ShardRecord;
 import com.sonmar.log.runtime.ThreadEventLoop;
 import com.sonmar.logserver.wal.FileDisk;
 import com.sonmar.metadata.Member;
 import com.sonmar.metadata.Membership;
 import com.sonmar.metadata.Role;
+import com.sonmar.metadata.Subscription;
 import com.sonmar.node.NodeContext;
 import com.sonmar.node.RoleService;
 import com.sonmar.rpc.NodeAddress;
@@ -18,6 +20,7 @@ import java.security.SecureRandom;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -74,6 +77,11 @@ public final class LogNode implements RoleService {
 
     public static Path getWalDirectory(NodeContext context) {
         return context.dataDirectory().resolve("wal");
+    }
+
+    /** See {@link LogServer#followRecords}. */
+    public Subscription followRecords(Consumer<ShardRecord> listener) {
+        return server.followRecords(listener);
     }
 
     private static ExecutorService createExecutor(String threadName, int threadCount) {

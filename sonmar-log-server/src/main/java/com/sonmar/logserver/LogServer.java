@@ -23,6 +23,7 @@ import com.sonmar.logserver.wal.WriteAheadLog;
 import com.sonmar.metadata.ClusterInfo;
 import com.sonmar.metadata.EpochStore;
 import com.sonmar.metadata.Member;
+import com.sonmar.metadata.Subscription;
 import com.sonmar.rpc.NodeAddress;
 import com.sonmar.rpc.RpcMethod;
 import io.micrometer.core.instrument.Gauge;
@@ -37,6 +38,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -66,6 +68,7 @@ public final class LogServer {
     private volatile long walBytes;
     private volatile long ledShardCount;
     private volatile double idempotencyUsage;
+    private volatile Consumer<ShardRecord> recordListener = _ -> {};
     private boolean isStopped;
 
     /** Replays the write-ahead log, blocking. No shard opens below its position in {@code minPositions}. */
@@ -151,8 +154,9 @@ public final class LogServer {
     }
 
     /**
-     * Returns whether, at some time since this start, every shard was open on three live replicas that had verified all
-     * its sealed entries. By then no epoch depends on this node's earlier incarnations. It is thread-safe.
+     * Returns whether, at some time since this start and since it last found damage, every shard was open on three live
+     * replicas that had verified all its sealed entries. By then no epoch depends on this node's earlier incarnations.
+     * It is thread-safe.
      */
     public boolean isReady() {
         return isReady;
@@ -166,6 +170,13 @@ public final class LogServer {
     /** Returns false while this node's disk refuses appends. It is thread-safe. */
     public boolean isWritable() {
         return isWritable;
+    }
+
+    /** Calls the one {@code listener}, on the loop, with each shard's current record and then with newer ones. It is thread-safe. */
+    public Subscription followRecords(Consumer<ShardRecord> listener) {
+        recordListener = listener;
+        context.loop().execute(() -> shards.values().forEach(shard -> recordListener.accept(shard.getRecord())));
+        return () -> recordListener = _ -> {};
     }
 
     /** Makes the other nodes place this node's shards elsewhere. It is thread-safe. */
@@ -236,6 +247,7 @@ public final class LogServer {
         } else {
             shard.applyRecord(record);
         }
+        recordListener.accept(record);
     }
 
     private ClientProtocol.CutReply confirmCut(ClientProtocol.CutRequest request) {
@@ -281,8 +293,9 @@ public final class LogServer {
         }
         shards.values().forEach(Shard::runTick);
         context.store().updateDiskSpace();
-        if (!isReady
-                && context.wal().isVerified()
+        if (!context.wal().isVerified() || shards.values().stream().anyMatch(Shard::hasCorruptEntry)) {
+            isReady = false;
+        } else if (!isReady
                 && shards.size() == shardCount
                 && shards.values().stream().allMatch(Shard::isHealthy)) {
             LOGGER.info("log node {} is ready", context.self().name());

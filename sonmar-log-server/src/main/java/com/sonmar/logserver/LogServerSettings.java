@@ -27,6 +27,11 @@ public final class LogServerSettings {
             "log.min-free-size",
             "128MiB",
             "The free disk space, besides two write-ahead log files, below which a log node refuses appends.");
+    public static final Setting<Duration> SCRUB_INTERVAL = Setting.ofDuration(
+            "log.scrub-interval",
+            "1m",
+            "The pause between a log node's checks of its disk for corrupt entries, which read up to 8 MiB a second.");
+
     public static final List<Setting<?>> ALL = List.of(
             FAILURE_TIMEOUT,
             REBALANCE_DELAY,
@@ -34,7 +39,8 @@ public final class LogServerSettings {
             CACHE_SIZE,
             SEGMENT_SIZE,
             MAX_SPARE_SIZE,
-            MIN_FREE_SIZE);
+            MIN_FREE_SIZE,
+            SCRUB_INTERVAL);
 
     private static final long MIN_SEGMENT_BYTES = 1 << 10;
     private static final long MAX_SEGMENT_BYTES = 1 << 30;
@@ -54,7 +60,8 @@ public final class LogServerSettings {
                 (int) segmentBytes,
                 settings.get(MAX_SPARE_SIZE),
                 settings.get(MIN_FREE_SIZE),
-                Math.min(MAX_QUEUED_BYTES, HEAP_BYTES / 8));
+                Math.min(MAX_QUEUED_BYTES, HEAP_BYTES / 8),
+                settings.get(SCRUB_INTERVAL));
     }
 
     static long getCacheBytes(Settings settings) {

@@ -10,6 +10,7 @@ import com.sonmar.log.protocol.KeyRun;
 import com.sonmar.log.protocol.Replica;
 import com.sonmar.log.protocol.ShardRecord;
 import com.sonmar.log.protocol.WriteId;
+import com.sonmar.logserver.storage.CheckpointCodec;
 import com.sonmar.logserver.storage.WriteRecord;
 import com.sonmar.logserver.wal.LogKind;
 import java.util.List;
@@ -21,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 final class Leader {
     private static final long MAX_UNCOMMITTED_BYTES = 8 << 20;
     private static final byte[] NO_REGISTRATION = new byte[0];
+
+    private record Refusal(RefusalReason reason, String message) {}
 
     private final ReplicationContext context;
     private final QuorumWriter writer;
@@ -128,14 +131,17 @@ final class Leader {
                 && header.catalogVersion() <= history.getBarrierVersion(position)) {
             return replyAfterCommit(position - 1, 0, NO_REGISTRATION);
         }
-        ClientProtocol.AppendRefused refusal = findRefusal(request, header, history);
+        Refusal refusal = findRefusal(request, header, history);
         if (refusal != null) {
             if (refusal.reason() == RefusalReason.CONFLICT && request.reservation() != null) {
                 keyQueue.reserveKeys(header.tableId(), request.keyHashes(), request.reservation());
             }
             // The caller retries on a fresh cut, which has to include the entry that it conflicts with.
             long awaitedEnd = refusal.reason() == RefusalReason.CONFLICT ? position : 0;
-            return commits.awaitCommit(awaitedEnd).thenApply(_ -> refusal);
+            if (request.hasEarlierEpochAttempt() && hasWritableQuorum(_ -> true)) {
+                awaitedEnd = Math.max(awaitedEnd, ensureFirstEntry());
+            }
+            return commits.awaitCommit(awaitedEnd).thenApply(_ -> createRefusal(refusal));
         }
         if (commits.getUncommittedBytes() >= MAX_UNCOMMITTED_BYTES
                 || context.wal().isQueueFull()) {
@@ -150,7 +156,7 @@ final class Leader {
         conflicts.addChange(position, header.tableId(), request.keyHashes());
         tableEnds.addEntry(position, header.tableId());
         budget.startAppend(entryBytes);
-        appendEntry(request.entry());
+        writer.appendEntry(request.entry());
         return replyAfterCommit(
                         position,
                         header.rowCount(),
@@ -158,34 +164,42 @@ final class Leader {
                 .whenComplete((_, _) -> budget.completeAppend(entryBytes));
     }
 
-    private ClientProtocol.@Nullable AppendRefused findRefusal(
-            ClientProtocol.Append request, EntryHeader header, ChainHistory history) {
+    /** Returns the end of the epoch's first entry, which is an empty checkpoint if there was none. */
+    private long ensureFirstEntry() {
+        long startPosition = record.epoch().startPosition();
+        if (getAppendedEnd() == startPosition) {
+            appendCheckpoint(CheckpointCodec.encodePayloads(List.of(), 0).getFirst());
+        }
+        return startPosition + 1;
+    }
+
+    private @Nullable Refusal findRefusal(ClientProtocol.Append request, EntryHeader header, ChainHistory history) {
         if (header.kind() == EntryHeader.Kind.BARRIER) {
             return null;
         }
         long barrierVersion = history.getBarrierVersion(getAppendedEnd());
         if (header.kind() == EntryHeader.Kind.DATA && header.catalogVersion() < barrierVersion) {
-            return createRefusal(
+            return new Refusal(
                     RefusalReason.STALE_CATALOG,
                     "catalog version " + header.catalogVersion() + " is below barrier version " + barrierVersion);
         }
         if (request.minPosition() > getAppendedEnd()) {
             // A retry would not find the entry.
-            return createRefusal(
+            return new Refusal(
                     RefusalReason.UNAVAILABLE,
                     "the idempotency key was registered at position " + request.minPosition()
                             + ", which a restore has lost");
         }
         Long sincePosition = request.unchangedSincePosition();
         if (sincePosition != null && conflicts.hasConflict(header.tableId(), request.keyHashes(), sincePosition)) {
-            return createRefusal(RefusalReason.CONFLICT, "a key may have changed since position " + sincePosition);
+            return new Refusal(RefusalReason.CONFLICT, "a key may have changed since position " + sincePosition);
         }
         DiskBudget budget = context.peers().getDiskBudget();
         if (!hasWritableQuorum(replica -> budget.fitsInShare(replica, request.entry().length))) {
-            return createRefusal(RefusalReason.DISK_FULL, "the log's disks are full or failing");
+            return new Refusal(RefusalReason.DISK_FULL, "the log's disks are full or failing");
         }
         if (header.writeId() instanceof WriteId.Keyed && getIdempotencyUsage() >= 1) {
-            return createRefusal(
+            return new Refusal(
                     RefusalReason.UNAVAILABLE,
                     "idempotency keys and untrimmed entries fill their limit of "
                             + context.options().keys().maxHeapBytes() + " bytes of heap");
@@ -213,8 +227,11 @@ final class Leader {
         return replyAfterCommit(original.position(), original.rowCount(), original.registration());
     }
 
-    private ClientProtocol.AppendRefused createRefusal(RefusalReason reason, String message) {
-        return new ClientProtocol.AppendRefused(reason, "log shard " + record.shard() + ": " + message);
+    private ClientProtocol.AppendRefused createRefusal(Refusal refusal) {
+        return new ClientProtocol.AppendRefused(
+                refusal.reason(),
+                "log shard " + record.shard() + ": " + refusal.message(),
+                commits.getCommittedEnd() > record.epoch().startPosition());
     }
 
     private CompletableFuture<ClientProtocol.AppendReply> replyAfterCommit(
@@ -223,8 +240,10 @@ final class Leader {
                 .thenApply(_ -> new ClientProtocol.Appended(position, rowCount, registration));
     }
 
-    void appendEntry(byte[] entry) {
-        writer.appendEntry(entry);
+    void appendCheckpoint(byte[] payload) {
+        long barrierVersion = getHistory().getBarrierVersion(getAppendedEnd());
+        EntryHeader header = new EntryHeader(EntryHeader.Kind.CHECKPOINT, 0, barrierVersion, 0, null);
+        writer.appendEntry(EntryCodec.encode(header, payload));
     }
 
     void runTick() {

@@ -192,9 +192,18 @@ public final class Shard {
 
     /** An unverified copy may be corrupt, so it lets no node become ready or drop its own copy. */
     public PeerProtocol.ShardStatus getStatus() {
-        boolean isComplete = context.wal().isVerified() && context.store().countMissingEntries(record) == 0;
+        boolean isComplete =
+                context.wal().isVerified() && context.store().countMissingEntries(record) == 0 && !hasCorruptEntry();
         return new PeerProtocol.ShardStatus(
                 record.version(), isComplete ? record.epoch().number() : 0);
+    }
+
+    /** Returns whether this node is a replica, and has yet to replace an entry or key block that has turned out corrupt. */
+    public boolean hasCorruptEntry() {
+        return record.epoch().replicas().contains(context.self())
+                && (getOpenLog(LogKind.ENTRIES).hasCorruptEntry(Long.MAX_VALUE)
+                        || context.store().listSealedLogs(record).stream()
+                                .anyMatch(sealedLog -> sealedLog.log().hasCorruptEntry(sealedLog.endPosition())));
     }
 
     public boolean isLeader() {

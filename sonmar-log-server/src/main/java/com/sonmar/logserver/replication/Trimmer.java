@@ -2,8 +2,6 @@ package com.sonmar.logserver.replication;
 
 import com.sonmar.common.error.SqlState;
 import com.sonmar.log.protocol.ClientProtocol;
-import com.sonmar.log.protocol.EntryCodec;
-import com.sonmar.log.protocol.EntryHeader;
 import com.sonmar.log.protocol.ShardRecord;
 import com.sonmar.logserver.storage.CheckpointCodec;
 import com.sonmar.logserver.storage.WriteRecord;
@@ -80,10 +78,8 @@ final class Trimmer {
             reply.completeExceptionally(SqlState.CANNOT_CONNECT_NOW.toException(
                     "the epoch was sealed during the checkpoint for position %d", position));
         } else if (payloads.hasNext()) {
-            long barrierVersion = leader.getHistory().getBarrierVersion(leader.getAppendedEnd());
-            EntryHeader header = new EntryHeader(EntryHeader.Kind.CHECKPOINT, 0, barrierVersion, 0, null);
             checkpointPositions.add(leader.getAppendedEnd());
-            leader.appendEntry(EntryCodec.encode(header, payloads.next()));
+            leader.appendCheckpoint(payloads.next());
             context.loop()
                     .handleResult(
                             leader.getCommits().awaitCommit(leader.getAppendedEnd()),

@@ -138,8 +138,9 @@ public final class RestorableLogNode implements RoleService {
 
     private void startNode() {
         context.metadata().joinCluster();
-        node = LogNode.start(context);
-        subscriptions.addAll(recordFiles.followRecords(context.metadata().getEpochStore(), executor));
+        LogNode started = LogNode.start(context);
+        node = started;
+        subscriptions.add(started.followRecords(record -> executor.execute(() -> recordFiles.writeRecord(record))));
     }
 
     private <T> CompletableFuture<T> submitRequest(DiskOperation<T> operation) {

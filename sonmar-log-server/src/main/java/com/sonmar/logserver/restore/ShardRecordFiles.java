@@ -3,8 +3,6 @@ package com.sonmar.logserver.restore;
 import com.sonmar.common.codec.ChecksummedCodec;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.log.protocol.ShardRecord;
-import com.sonmar.metadata.EpochStore;
-import com.sonmar.metadata.Subscription;
 import com.sonmar.metadata.VersionedBytes;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -13,25 +11,12 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Executor;
-import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A node's copies of the shard records. Only a restore reads them, and it allows for copies that are old or missing. */
 record ShardRecordFiles(Path directory, int shardCount) {
     private static final Logger LOGGER = LoggerFactory.getLogger(ShardRecordFiles.class);
-
-    /** Keeps the copies current until the subscriptions are closed. */
-    List<Subscription> followRecords(EpochStore store, Executor serialExecutor) {
-        return IntStream.range(0, shardCount)
-                .mapToObj(shard -> store.watch(shard, value -> {
-                    if (value.data().length > 0) {
-                        serialExecutor.execute(() -> writeRecord(shard, value));
-                    }
-                }))
-                .toList();
-    }
 
     List<ShardRecord> readRecords() {
         List<ShardRecord> records = new ArrayList<>();
@@ -48,11 +33,12 @@ record ShardRecordFiles(Path directory, int shardCount) {
         return records;
     }
 
-    private void writeRecord(int shard, VersionedBytes value) {
+    void writeRecord(ShardRecord record) {
+        int shard = record.shard();
         try {
             Path temporaryFile = Files.write(
                     directory.resolve("shard.tmp"),
-                    ChecksummedCodec.encodeObject(value),
+                    ChecksummedCodec.encodeObject(new VersionedBytes(record.version(), record.encode())),
                     StandardOpenOption.CREATE,
                     StandardOpenOption.TRUNCATE_EXISTING,
                     StandardOpenOption.DSYNC);

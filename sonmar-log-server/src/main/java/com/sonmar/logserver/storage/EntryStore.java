@@ -16,6 +16,7 @@ import com.sonmar.logserver.wal.WriteAheadLog;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -44,6 +45,16 @@ public final class EntryStore {
                 .limit(shardCount)
                 .toList();
         wal.replay(new Restorer());
+        wal.startScrubbing(this::rewriteEntries);
+    }
+
+    private void rewriteEntries(LogId log, int segmentId, Iterator<Long> positions, Runnable onCompletion) {
+        StoredEpoch epoch = epochsByShard.get(log.shard()).get(log.epoch());
+        if (epoch == null) {
+            onCompletion.run();
+        } else {
+            epoch.getLog(log.kind()).rewriteEntries(segmentId, positions, onCompletion);
+        }
     }
 
     public static StateBuilder createStateBuilder(LogKind kind) {

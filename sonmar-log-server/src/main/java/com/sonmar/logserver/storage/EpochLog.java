@@ -11,6 +11,7 @@ import com.sonmar.logserver.wal.ReplayTarget.VerifiedEntry;
 import com.sonmar.logserver.wal.WriteAheadLog;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +29,8 @@ public final class EpochLog {
     /** What a skipped entry counts towards a read's size, which bounds the read's time on the loop. */
     private static final int SKIPPED_ENTRY_BYTES = 512;
 
+    private static final int MAX_REWRITE_BYTES = 1 << 20;
+
     /** Receives each entry when it is stored or replayed, some of them repeatedly. */
     interface Listener {
         void onEntry(long position, byte[] entry);
@@ -43,6 +46,9 @@ public final class EpochLog {
     private final Map<Long, byte[]> unsyncedEntries = new HashMap<>();
     private final Listener listener;
     private long highestEnd;
+
+    /** The end of the entries that have turned out corrupt. */
+    private long corruptEnd;
 
     EpochLog(
             LogKind kind,
@@ -242,11 +248,50 @@ public final class EpochLog {
         return unsyncedEntries.containsKey(position) || index.findLocation(position) != null;
     }
 
+    /** Returns whether an entry before {@code endPosition} has turned out corrupt, and is not replaced yet. */
+    public boolean hasCorruptEntry(long endPosition) {
+        return getDurableEnd() < Math.min(corruptEnd, endPosition);
+    }
+
+    /** Appends those of {@code positions} again that are in the segment and still readable, and forgets its others. */
+    void rewriteEntries(int segmentId, Iterator<Long> positions, Runnable onCompletion) {
+        Map<EntryKey, EntryLocation> locations = new LinkedHashMap<>();
+        for (long byteCount = 0; byteCount < MAX_REWRITE_BYTES && positions.hasNext(); ) {
+            long position = positions.next();
+            if (index.findLocation(position) instanceof EntryLocation location && location.segmentId() == segmentId) {
+                locations.put(toKey(position), location);
+                byteCount += location.entryBytes();
+            }
+        }
+        if (locations.isEmpty()) {
+            onCompletion.run();
+            return;
+        }
+        loop.handleResult(
+                wal.readEntries(locations),
+                entries -> {
+                    locations.forEach((key, location) -> {
+                        if (entries.get(key) instanceof byte[] entry) {
+                            long tableId = EntryCodec.decodeHeader(entry).tableId();
+                            wal.append(
+                                    key, entry, newLocation -> index.putLocation(key.position(), newLocation, tableId));
+                        } else {
+                            forgetCorruptEntry(key, location);
+                        }
+                    });
+                    wal.runAfterSync(() -> rewriteEntries(segmentId, positions, onCompletion));
+                },
+                failure -> {
+                    throw failure;
+                });
+    }
+
     /** The gap makes the node copy the entry again. A segment that was reclaimed during the read is not corrupt. */
     private void forgetCorruptEntry(EntryKey key, EntryLocation location) {
         if (location.equals(index.findLocation(key.position()))) {
             LOGGER.warn("{} at {} is corrupt and will be copied from another replica", key, location);
             index.removeLocation(key.position());
+            corruptEnd = Math.max(corruptEnd, key.position() + 1);
         }
     }
 

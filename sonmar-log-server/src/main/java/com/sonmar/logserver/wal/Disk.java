@@ -18,6 +18,11 @@ public interface Disk {
     /** Fills {@code target}, or throws if the file ends first. */
     void read(String name, long offset, ByteBuffer target) throws IOException;
 
+    /** Like {@link #read}, from the device: the page cache would hide its damage until the host restarts. */
+    default void readUncached(String name, long offset, ByteBuffer target) throws IOException {
+        read(name, offset, target);
+    }
+
     /** Writes all remaining bytes of {@code source}. */
     void write(String name, long offset, ByteBuffer source) throws IOException;
 

@@ -2,13 +2,16 @@ package com.sonmar.logserver.wal;
 
 import static java.util.Objects.requireNonNull;
 
+import com.sun.nio.file.ExtendedOpenOption;
 import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.HashMap;
@@ -70,6 +73,39 @@ public final class FileDisk implements Disk, Closeable {
                 throw new EOFException(name + " ends before offset " + position);
             }
             position += byteCount;
+        }
+    }
+
+    @Override
+    public void readUncached(String name, long offset, ByteBuffer target) throws IOException {
+        FileChannel channel;
+        try {
+            channel = FileChannel.open(directory.resolve(name), StandardOpenOption.READ, ExtendedOpenOption.DIRECT);
+        } catch (NoSuchFileException e) {
+            throw e;
+        } catch (IOException | UnsupportedOperationException e) {
+            // The file system has no direct I/O.
+            read(name, offset, target);
+            return;
+        }
+        int blockBytes = Math.toIntExact(fileStore.getBlockSize());
+        try (channel;
+                Arena arena = Arena.ofConfined()) {
+            ByteBuffer blocks = arena.allocate(
+                            (long) Math.ceilDiv(Math.min(MAX_READ_BYTES, target.remaining()), blockBytes) * blockBytes
+                                    + blockBytes,
+                            blockBytes)
+                    .asByteBuffer();
+            for (long position = offset; target.hasRemaining(); ) {
+                int skippedBytes = (int) (position % blockBytes);
+                int byteCount = Math.min(
+                        target.remaining(), channel.read(blocks.clear(), position - skippedBytes) - skippedBytes);
+                if (byteCount <= 0) {
+                    throw new EOFException(name + " ends before offset " + position);
+                }
+                target.put(blocks.slice(skippedBytes, byteCount));
+                position += byteCount;
+            }
         }
     }
 

@@ -1,6 +1,13 @@
 package com.sonmar.logserver.wal;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Maps;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.OptionalInt;
@@ -18,6 +25,11 @@ final class Segment {
     final boolean isNewFile;
 
     private final Map<LogId, Long> endPositions = new HashMap<>();
+
+    /** The entries that a scan of the file should find. */
+    private final Map<LogId, RangeSet<Long>> positionsByLog = new LinkedHashMap<>();
+
+    private boolean isDamaged;
     private long fileBytes;
     private int endOffset = SegmentFormat.HEADER_BYTES;
 
@@ -43,13 +55,34 @@ final class Segment {
     }
 
     void addEntry(EntryKey key, EntryLocation location) {
-        extendLog(key.getLogId(), key.position() + 1);
+        addPositions(key.getLogId(), Range.closedOpen(key.position(), key.position() + 1));
         endOffset = location.offset() + SegmentFormat.FRAME_HEADER_BYTES + location.entryBytes();
         fileBytes = Math.max(fileBytes, endOffset);
     }
 
-    void extendLog(LogId log, long endPosition) {
-        endPositions.merge(log, endPosition, Math::max);
+    void addPositions(LogId log, Range<Long> positions) {
+        endPositions.merge(log, positions.upperEndpoint(), Math::max);
+        positionsByLog.computeIfAbsent(log, _ -> TreeRangeSet.create()).add(positions);
+    }
+
+    Map<LogId, RangeSet<Long>> copyPositions() {
+        return new LinkedHashMap<>(Maps.transformValues(positionsByLog, TreeRangeSet::create));
+    }
+
+    /** A damaged segment gets no further entries, and no longer counts as a copy of {@code lostPositions}. */
+    void markDamaged(Map<LogId, RangeSet<Long>> lostPositions) {
+        isDamaged = true;
+        lostPositions.forEach(
+                (log, positions) -> requireNonNull(positionsByLog.get(log)).removeAll(positions));
+    }
+
+    boolean isDamaged() {
+        return isDamaged;
+    }
+
+    /** Returns the end of the durable frames, or the file's size if only a summary has listed them. */
+    int getScanEndOffset() {
+        return endOffset > SegmentFormat.HEADER_BYTES ? endOffset : (int) fileBytes;
     }
 
     /** Entries are discarded from the start of an epoch, so only each epoch's last one here is tested. */

@@ -14,16 +14,22 @@ public final class SegmentScanner {
 
     private static final int READ_BYTES = 256 << 10;
 
-    private final Disk disk;
+    private interface FileReader {
+        void read(String name, long offset, ByteBuffer target) throws IOException;
+    }
+
+    private final FileReader reader;
+    private final int id;
     private final String fileName;
     private final long fileBytes;
     private ByteBuffer buffer = ByteBuffer.allocate(0);
     private int bufferOffset;
 
-    private SegmentScanner(Disk disk, String fileName) throws IOException {
-        this.disk = disk;
-        this.fileName = fileName;
-        fileBytes = disk.getFileBytes(fileName);
+    private SegmentScanner(FileReader reader, int id, long fileBytes) {
+        this.reader = reader;
+        this.id = id;
+        this.fileBytes = fileBytes;
+        fileName = Segment.getFileName(id);
     }
 
     public static void scanDisk(Disk disk, WriteAheadLog.ReplayVisitor visitor) throws IOException {
@@ -48,20 +54,40 @@ public final class SegmentScanner {
     }
 
     static void scanSegment(Disk disk, int id, long salt, WriteAheadLog.ReplayVisitor visitor) throws IOException {
-        SegmentScanner scanner = new SegmentScanner(disk, Segment.getFileName(id));
-        int offset = SegmentFormat.HEADER_BYTES;
-        while (scanner.readRange(offset, SegmentFormat.FRAME_PREFIX_BYTES) instanceof ByteBuffer prefix
+        new SegmentScanner(disk::read, id, disk.getFileBytes(Segment.getFileName(id)))
+                .scanFrames(salt, SegmentFormat.HEADER_BYTES, Integer.MAX_VALUE, visitor);
+    }
+
+    /** Returns a scanner that reads the device and not the page cache, up to {@code endOffset}. */
+    static SegmentScanner openUncached(Disk disk, int id, int endOffset) throws IOException {
+        return new SegmentScanner(
+                disk::readUncached, id, Math.min(endOffset, disk.getFileBytes(Segment.getFileName(id))));
+    }
+
+    boolean hasHeader(long salt) throws IOException {
+        return ByteBuffer.wrap(SegmentFormat.encodeHeader(salt)).equals(readRange(0, SegmentFormat.HEADER_BYTES));
+    }
+
+    /** Visits the frames that start within {@code maxBytes} of {@code startOffset}, and returns the offset of any further one. */
+    OptionalInt scanFrames(long salt, int startOffset, int maxBytes, WriteAheadLog.ReplayVisitor visitor)
+            throws IOException {
+        int offset = startOffset;
+        while (readRange(offset, SegmentFormat.FRAME_PREFIX_BYTES) instanceof ByteBuffer prefix
                 && SegmentFormat.decodeFrameHeader(salt, prefix) instanceof SegmentFormat.FrameHeader header
-                && scanner.readRange(offset, SegmentFormat.FRAME_HEADER_BYTES + header.entryBytes())
+                && readRange(offset, SegmentFormat.FRAME_HEADER_BYTES + header.entryBytes())
                         instanceof ByteBuffer frame) {
             byte[] entry = SegmentFormat.copyEntry(frame);
             if (entry == null) {
-                LOGGER.warn("skipping torn or corrupt {} at offset {} of {}", header.key(), offset, scanner.fileName);
+                LOGGER.warn("skipping torn or corrupt {} at offset {} of {}", header.key(), offset, fileName);
             } else {
                 visitor.visitEntry(header.key(), entry, new EntryLocation(id, offset, entry.length));
             }
             offset += frame.limit();
+            if (offset - startOffset >= maxBytes) {
+                return OptionalInt.of(offset);
+            }
         }
+        return OptionalInt.empty();
     }
 
     /** Returns bytes that are valid until the next call, or null if the file ends first. Offsets must not decrease. */
@@ -75,7 +101,7 @@ public final class SegmentScanner {
                     ? ByteBuffer.allocate(readBytes)
                     : buffer.clear().limit(readBytes);
             bufferOffset = offset;
-            disk.read(fileName, offset, buffer);
+            reader.read(fileName, offset, buffer);
         }
         return buffer.slice(offset - bufferOffset, byteCount);
     }

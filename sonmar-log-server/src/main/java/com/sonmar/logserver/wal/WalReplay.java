@@ -80,7 +80,7 @@ record WalReplay(
             return false;
         }
         positionsByLog.forEach(
-                (log, positions) -> segment.extendLog(log, positions.span().upperEndpoint()));
+                (log, positions) -> positions.asRanges().forEach(range -> segment.addPositions(log, range)));
         verifier.addSegment(segment, positionsByLog, target);
         return true;
     }

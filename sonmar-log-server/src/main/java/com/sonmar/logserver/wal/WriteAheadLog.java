@@ -34,7 +34,7 @@ public final class WriteAheadLog {
     private static final Logger LOGGER = LoggerFactory.getLogger(WriteAheadLog.class);
     private static final Duration WRITE_RETRY_DELAY = Duration.ofMillis(250);
 
-    /** A disk counts as failing while one batch takes longer than this. */
+    /** A disk counts as failing while one batch takes longer than this, or no pending read ends within it. */
     private static final Duration STALL_TIMEOUT = Duration.ofSeconds(10);
 
     /** How long a disk counts as slow after a backlog, so that leadership does not move back and forth. */
@@ -76,6 +76,9 @@ public final class WriteAheadLog {
     private @Nullable Long lastBacklogNanos;
     private boolean isWriting;
     private boolean hasWriteFailure;
+    private boolean isScrubRepairing;
+    private int pendingReadCount;
+    private long lastReadProgressNanos;
 
     /** {@code writeExecutor} needs two threads, one for batches and one for preallocation. */
     public WriteAheadLog(
@@ -108,9 +111,29 @@ public final class WriteAheadLog {
         loop.execute(verifier::verifySegments);
     }
 
-    /** Returns whether every entry that was on the disk at start has been checked since. */
+    public void startScrubbing(ScrubTarget target) {
+        loop.execute(
+                new SegmentScrubber(loop, disk, readExecutor, this, options.scrubInterval(), target)::schedulePass);
+    }
+
+    List<Segment> listVerifiedSegments() {
+        return segments.values().stream()
+                .filter(segment -> verifier.isVerified(segment.id))
+                .toList();
+    }
+
+    /** Returns false once {@code segment} is reclaimed, also if its file is in use again. */
+    boolean hasSegment(Segment segment) {
+        return segment.equals(segments.get(segment.id));
+    }
+
+    void setScrubRepairing(boolean isRepairing) {
+        isScrubRepairing = isRepairing;
+    }
+
+    /** Returns whether every entry that was on the disk at start has been checked since, and no damaged segment is being rewritten. */
     public boolean isVerified() {
-        return verifier.isFinished();
+        return verifier.isFinished() && !isScrubRepairing;
     }
 
     /** Verifies an unverified segment ahead of the others, and then runs {@code callback}. */
@@ -152,7 +175,8 @@ public final class WriteAheadLog {
 
     /** Returns false while the disk is full, except for its reserve, failing or stalled. */
     public boolean isWritable() {
-        boolean isStalled = isWriting && loop.hasElapsed(batchStartNanos, STALL_TIMEOUT);
+        boolean isStalled = (isWriting && loop.hasElapsed(batchStartNanos, STALL_TIMEOUT))
+                || (pendingReadCount > 0 && loop.hasElapsed(lastReadProgressNanos, STALL_TIMEOUT));
         return !hasWriteFailure && !isStalled && pool.getFreeBytes() >= queuedBytes + reservedBytes;
     }
 
@@ -202,7 +226,7 @@ public final class WriteAheadLog {
 
     private Segment selectSegment(LogKind kind, int frameBytes) {
         Segment segment = activeSegments.get(kind);
-        if (segment == null || segment.getEndOffset() + frameBytes > options.segmentBytes()) {
+        if (segment == null || segment.isDamaged() || segment.getEndOffset() + frameBytes > options.segmentBytes()) {
             if (segment != null) {
                 writeSummary(segment);
             }
@@ -270,7 +294,10 @@ public final class WriteAheadLog {
         for (EntryLocation location : locations.values()) {
             readSegments.put(location.segmentId(), requireNonNull(segments.get(location.segmentId())));
         }
-        return CompletableFuture.supplyAsync(
+        if (pendingReadCount++ == 0) {
+            lastReadProgressNanos = loop.getNanos();
+        }
+        CompletableFuture<Map<EntryKey, byte[]>> result = CompletableFuture.supplyAsync(
                 () -> {
                     Map<EntryKey, byte[]> entries = new HashMap<>();
                     locations.forEach((key, location) -> {
@@ -282,6 +309,13 @@ public final class WriteAheadLog {
                     return entries;
                 },
                 readExecutor);
+        loop.handleResult(result, _ -> finishRead(), _ -> finishRead());
+        return result;
+    }
+
+    private void finishRead() {
+        pendingReadCount--;
+        lastReadProgressNanos = loop.getNanos();
     }
 
     private byte @Nullable [] readEntry(Segment segment, EntryKey key, EntryLocation location) {

@@ -6,10 +6,7 @@ import com.sonmar.log.KeyReservation;
 import com.sonmar.log.RefusalReason;
 import com.sonmar.log.protocol.ClientProtocol;
 import com.sonmar.log.protocol.Epoch;
-import com.sonmar.log.protocol.Replica;
 import com.sonmar.log.protocol.ShardRecord;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -24,10 +21,8 @@ final class AppendCall extends ShardCall<ClientProtocol.AppendReply, ClientProto
     /** The newest epoch in which an attempt may have been written, or 0. */
     private long unknownOutcomeEpoch;
 
-    /** The leaders of those attempts. */
-    private final List<Replica> unknownOutcomeLeaders = new ArrayList<>(0);
-
-    private List<Replica> attemptReplicas = List.of();
+    /** The oldest such epoch. */
+    private long firstUnknownOutcomeEpoch = Long.MAX_VALUE;
 
     AppendCall(
             ClientContext context,
@@ -48,15 +43,21 @@ final class AppendCall extends ShardCall<ClientProtocol.AppendReply, ClientProto
     @Override
     CompletableFuture<ClientProtocol.AppendReply> sendAttempt(ShardRecord record) {
         Epoch epoch = record.epoch();
-        attemptReplicas = epoch.replicas();
         var request = new ClientProtocol.Append(
-                shard, epoch.number(), entry, minPosition, keyHashes, unchangedSincePosition, reservation);
+                shard,
+                epoch.number(),
+                entry,
+                minPosition,
+                keyHashes,
+                unchangedSincePosition,
+                reservation,
+                hasEarlierEpochAttempt());
         return context.rpc().call(epoch.getLeader().address(), ClientProtocol.APPEND, request, ATTEMPT_TIMEOUT);
     }
 
     @Override
     void onReply(ClientProtocol.AppendReply reply) {
-        if (reply instanceof ClientProtocol.AppendRefused refusal && !isFinal(refusal.reason())) {
+        if (reply instanceof ClientProtocol.AppendRefused refusal && !isFinal(refusal)) {
             failAsUnknown(refusal.message());
         } else {
             result.complete(reply);
@@ -64,26 +65,31 @@ final class AppendCall extends ShardCall<ClientProtocol.AppendReply, ClientProto
     }
 
     /**
-     * A leader refuses only what is not in its log, which rules out an attempt in an earlier epoch if that epoch's leader took
-     * part in the seal. Otherwise the entry may be on that leader's disk, from which a restore commits it if no disk records
-     * the seal. Such an attempt, and a delayed one in the same epoch, is ruled out only by a reason that cannot cease to hold.
+     * A leader refuses only what is not in its log. An attempt in an earlier epoch may still be on a disk, from which a restore
+     * commits it unless the disks show the seal. A delayed attempt in the same epoch is ruled out only by a reason that cannot
+     * cease to hold.
      */
-    private boolean isFinal(RefusalReason reason) {
-        return (unknownOutcomeEpoch < getAttemptEpoch() && attemptReplicas.containsAll(unknownOutcomeLeaders))
-                || reason == RefusalReason.STALE_CATALOG
-                || reason == RefusalReason.CONFLICT;
+    private boolean isFinal(ClientProtocol.AppendRefused refusal) {
+        return (!hasEarlierEpochAttempt() || refusal.isEpochStored())
+                && (unknownOutcomeEpoch < getAttemptEpoch()
+                        || refusal.reason() == RefusalReason.STALE_CATALOG
+                        || refusal.reason() == RefusalReason.CONFLICT);
+    }
+
+    private boolean hasEarlierEpochAttempt() {
+        return firstUnknownOutcomeEpoch < getAttemptEpoch();
     }
 
     @Override
     void onUnknownOutcome() {
         unknownOutcomeEpoch = getAttemptEpoch();
-        unknownOutcomeLeaders.add(attemptReplicas.getFirst());
+        firstUnknownOutcomeEpoch = Math.min(firstUnknownOutcomeEpoch, unknownOutcomeEpoch);
     }
 
     @Override
     void onAbort(String message) {
         if (unknownOutcomeEpoch == 0) {
-            result.complete(new ClientProtocol.AppendRefused(RefusalReason.UNAVAILABLE, message));
+            result.complete(new ClientProtocol.AppendRefused(RefusalReason.UNAVAILABLE, message, false));
         } else {
             failAsUnknown(message);
         }

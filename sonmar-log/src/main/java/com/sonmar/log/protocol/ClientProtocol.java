@@ -29,6 +29,7 @@ public final class ClientProtocol {
      * Only the leader of {@code epoch} accepts it, so a delayed attempt is void once that epoch is sealed.
      *
      * @param minPosition an entry before this position is no earlier attempt, even if it has the same write ID
+     * @param hasEarlierEpochAttempt an attempt in an earlier epoch may have been written
      */
     public record Append(
             int shard,
@@ -37,7 +38,8 @@ public final class ClientProtocol {
             long minPosition,
             long[] keyHashes,
             @Nullable Long unchangedSincePosition,
-            @Nullable KeyReservation reservation) {}
+            @Nullable KeyReservation reservation,
+            boolean hasEarlierEpochAttempt) {}
 
     /** A leader that is fenced before the entry commits fails the request with SQLSTATE 40003 instead. */
     public sealed interface AppendReply {}
@@ -48,7 +50,8 @@ public final class ClientProtocol {
      */
     public record Appended(long position, long rowCount, byte[] registration) implements AppendReply {}
 
-    public record AppendRefused(RefusalReason reason, String message) implements AppendReply {}
+    /** @param isEpochStored the epoch has a committed entry, so two disks show where the earlier epochs end */
+    public record AppendRefused(RefusalReason reason, String message, boolean isEpochStored) implements AppendReply {}
 
     /** @param previousPositions those of the client's previous round, or zeros */
     public record CutRequest(List<Long> previousPositions) {}

@@ -119,8 +119,10 @@ public final class ChainBuilder {
         if (absentNames.size() > (inferredStarts.isEmpty() ? 1 : 0)) {
             return "the disks of " + absentNames + " are absent";
         }
-        // One replica of a smaller epoch can seal it, and continue with any other node.
-        if (record.epoch().replicas().size() - absentNames.size() < 2) {
+        // Any nodes may be the replicas of a later epoch. One replica of a smaller epoch can open that without a trace.
+        if (record.claimant() != null
+                || !inferredStarts.isEmpty()
+                || record.epoch().replicas().size() - absentNames.size() < 2) {
             List<String> otherNames = listAbsentNames(disks.stream()
                     .flatMap(disk -> disk.records().stream())
                     .flatMap(stored -> stored.getHolders().stream()));

@@ -51,6 +51,17 @@ class RestoreLossReportTest {
         assertThat(buildChain(restored, 1, 2).lossReason()).isNull();
     }
 
+    /** The seal may have added the fourth node, which then acknowledged entries together with the absent replica. */
+    @Test
+    void twoAbsentNodesMayHaveContinuedAClaimedEpoch() {
+        ShardRecord record = THREE_REPLICAS.withNextEpoch(50, NODES, NODES.subList(0, 3));
+        ShardRecord claimed = record.withClaimant(NODES.get(2));
+
+        assertThat(buildChain(claimed, 0, 1).lossReason()).isEqualTo("the disks of [log-2, log-3] are absent");
+        assertThat(buildChain(claimed, 0, 1, 3).lossReason()).isNull();
+        assertThat(buildChain(record, 0, 1).lossReason()).isNull();
+    }
+
     @Test
     void missingBlockOfUnexpiredKeysIsReported() {
         ShardRecord record =

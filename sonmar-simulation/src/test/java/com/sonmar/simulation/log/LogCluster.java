@@ -2,6 +2,7 @@ package com.sonmar.simulation.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ImmutableMap;
 import com.sonmar.common.settings.Settings;
 import com.sonmar.log.LogClient;
 import com.sonmar.log.LogSettings;
@@ -38,13 +39,13 @@ import java.util.stream.IntStream;
 public final class LogCluster {
     public static final int SEGMENT_BYTES = 4 << 10;
 
-    private static final Settings SETTINGS = new Settings(Map.of(
+    private static final Map<String, String> SETTINGS = Map.of(
             LogServerSettings.SEGMENT_SIZE.key(), SEGMENT_BYTES + "B",
             LogServerSettings.MAX_SPARE_SIZE.key(), "16KiB",
             LogServerSettings.MIN_FREE_SIZE.key(), "32KiB",
             LogServerSettings.CACHE_SIZE.key(), "2KiB",
             LogServerSettings.REBALANCE_DELAY.key(), "4s",
-            LogSettings.REQUEST_TIMEOUT.key(), "8s"));
+            LogSettings.REQUEST_TIMEOUT.key(), "8s");
 
     public final Scheduler scheduler;
     public final SimulatedNetwork network;
@@ -56,9 +57,18 @@ public final class LogCluster {
     /** The position of each shard that the archive covers, which a node reads when it starts. */
     long archivedEnd;
 
+    private final Settings settings;
     private final MeterRegistry meters = new SimpleMeterRegistry();
 
     public LogCluster(Scheduler scheduler, int nodeCount, int shardCount) {
+        this(scheduler, nodeCount, shardCount, Map.of());
+    }
+
+    public LogCluster(Scheduler scheduler, int nodeCount, int shardCount, Map<String, String> additionalSettings) {
+        settings = new Settings(ImmutableMap.<String, String>builder()
+                .putAll(SETTINGS)
+                .putAll(additionalSettings)
+                .buildOrThrow());
         this.scheduler = scheduler;
         this.shardCount = shardCount;
         network = new SimulatedNetwork(scheduler);
@@ -84,7 +94,7 @@ public final class LogCluster {
                 epochStore.connect(process),
                 shardCount,
                 scheduler.random.nextLong(),
-                SETTINGS);
+                settings);
     }
 
     public boolean isReady() {
@@ -166,7 +176,7 @@ public final class LogCluster {
                         member,
                         new ClusterInfo("simulation", shardCount),
                         Collections.nCopies(shardCount, archivedEnd),
-                        SETTINGS);
+                        settings);
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }

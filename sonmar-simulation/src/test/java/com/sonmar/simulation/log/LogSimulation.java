@@ -3,9 +3,11 @@ package com.sonmar.simulation.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sonmar.log.AppendResult;
+import com.sonmar.logserver.LogServerSettings;
 import com.sonmar.simulation.environment.Scheduler;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -18,17 +20,17 @@ public final class LogSimulation {
     private LogSimulation() {}
 
     public static Outcome runSeed(long seed) {
-        return runSeed(seed, _ -> {});
+        return runSeed(seed, Map.of(), _ -> {});
     }
 
     public static Outcome runSeedWithPartialFaults(long seed) {
-        return runSeed(seed, LogFaultInjector::addPartialFaults);
+        return runSeed(seed, Map.of(LogServerSettings.SCRUB_INTERVAL.key(), "1s"), LogFaultInjector::addPartialFaults);
     }
 
-    private static Outcome runSeed(long seed, Consumer<LogFaultInjector> configuration) {
+    private static Outcome runSeed(long seed, Map<String, String> settings, Consumer<LogFaultInjector> configuration) {
         Scheduler scheduler = new Scheduler(seed);
         int nodeCount = scheduler.drawElement(List.of(3, 3, 3, 4, 5));
-        LogCluster cluster = new LogCluster(scheduler, nodeCount, scheduler.random.nextInt(1, 4));
+        LogCluster cluster = new LogCluster(scheduler, nodeCount, scheduler.random.nextInt(1, 4), settings);
         History history = new History(cluster.shardCount);
         Workload workload = new Workload(cluster, history);
         boolean hasDuplication = scheduler.drawChance(0.5);

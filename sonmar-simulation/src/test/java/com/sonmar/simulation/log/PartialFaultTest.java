@@ -15,6 +15,7 @@ import com.sonmar.simulation.environment.SimulatedDisk;
 import com.sonmar.simulation.environment.SimulatedEpochStore;
 import com.sonmar.simulation.log.LogCluster.LogHost;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -204,6 +205,31 @@ class PartialFaultTest {
         remainingHost.start();
         appendToEachShard();
         assertThat(countReadableEntries()).isEqualTo(21);
+    }
+
+    @Test
+    void readsFromAnotherNodeWhileTheDiskOfAnIdleLeaderHangs() {
+        assertCommitted(AppendRequest.of(0, 1, 0, new byte[LARGE_PAYLOAD_BYTES], 1));
+        scheduler.runFor(Duration.ofSeconds(1));
+        leader.setMaxDiskDelay(FOREVER);
+        var _ = client.read(new ReadRequest(0, 0, null, 5000, Duration.ZERO));
+        scheduler.runFor(Duration.ofSeconds(15));
+
+        assertThat(countReadableEntries()).isEqualTo(1);
+        assertThat(leader.server.isWritable()).isFalse();
+    }
+
+    /** A restore reads the copies of these records. */
+    @Test
+    void reportsNewRecordsOnANodeThatReachesNoMetadataNode() {
+        cutFromMetadata(firstFollower);
+        List<ShardRecord> records = new ArrayList<>();
+        var _ = firstFollower.server.followRecords(records::add);
+
+        leader.kill();
+        scheduler.runFor(Duration.ofSeconds(10));
+
+        assertThat(records).containsAll(cluster.getRecords());
     }
 
     @Test
