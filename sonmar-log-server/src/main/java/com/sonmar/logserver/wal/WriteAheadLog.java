@@ -34,8 +34,11 @@ public final class WriteAheadLog {
     private static final Logger LOGGER = LoggerFactory.getLogger(WriteAheadLog.class);
     private static final Duration WRITE_RETRY_DELAY = Duration.ofMillis(250);
 
-    /** A disk counts as failing while one batch takes longer than this, or no pending read ends within it. */
+    /** A disk counts as failing while one batch takes longer than this. */
     private static final Duration STALL_TIMEOUT = Duration.ofSeconds(10);
+
+    /** It also does while no pending read ends within this time. Reads share their threads with scans of segments. */
+    private static final Duration READ_STALL_TIMEOUT = Duration.ofSeconds(30);
 
     /** How long a disk counts as slow after a backlog, so that leadership does not move back and forth. */
     private static final Duration SLOW_PERIOD = Duration.ofSeconds(10);
@@ -176,7 +179,7 @@ public final class WriteAheadLog {
     /** Returns false while the disk is full, except for its reserve, failing or stalled. */
     public boolean isWritable() {
         boolean isStalled = (isWriting && loop.hasElapsed(batchStartNanos, STALL_TIMEOUT))
-                || (pendingReadCount > 0 && loop.hasElapsed(lastReadProgressNanos, STALL_TIMEOUT));
+                || (pendingReadCount > 0 && loop.hasElapsed(lastReadProgressNanos, READ_STALL_TIMEOUT));
         return !hasWriteFailure && !isStalled && pool.getFreeBytes() >= queuedBytes + reservedBytes;
     }
 

@@ -213,7 +213,7 @@ class PartialFaultTest {
         scheduler.runFor(Duration.ofSeconds(1));
         leader.setMaxDiskDelay(FOREVER);
         var _ = client.read(new ReadRequest(0, 0, null, 5000, Duration.ZERO));
-        scheduler.runFor(Duration.ofSeconds(15));
+        scheduler.runFor(Duration.ofSeconds(35));
 
         assertThat(countReadableEntries()).isEqualTo(1);
         assertThat(leader.server.isWritable()).isFalse();

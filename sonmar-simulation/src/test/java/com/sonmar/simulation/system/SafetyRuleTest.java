@@ -7,6 +7,7 @@ import com.google.common.base.Splitter;
 import com.sonmar.logserver.replication.PeerProtocol;
 import com.sonmar.simulation.agent.MethodReplacement;
 import com.sonmar.simulation.environment.Seeds;
+import com.sonmar.simulation.log.LateAcknowledgementTest;
 import com.sonmar.simulation.log.LogSimulation;
 import java.util.List;
 import java.util.Set;
@@ -69,7 +70,7 @@ class SafetyRuleTest {
                         "P1"),
                 new SafetyRule(
                         "a fence reports accepted entries that are not fsynced",
-                        LOG,
+                        toSimulation(_ -> new LateAcknowledgementTest().sealIncludesAnEntryThatIsAcknowledgedAfterIt()),
                         "logserver.replication.PeerProtocol$FenceReply#acceptedEnd",
                         arguments -> ((PeerProtocol.FenceReply) arguments[0]).durableEnd(),
                         "P1"),
