@@ -7,6 +7,6 @@ A tester, which is a model, found it. The only disk's last epoch had two replica
 **Fix.** If fewer than two of the epoch's replicas are present, at most one node that any record names may be absent, and a second disk must be present. Requiring both
 replicas was rejected, because two of three disks must suffice.
 
-**Limit.** With four or more log nodes, the absent replica may have continued with a node that no present disk names. That needs two lost disks of one epoch.
+**Limit.** [Four or more log nodes](bug-restore-of-four-nodes-reports-no-loss.md) have further cases.
 
 **Test.** `RestoreLossReportTest`.

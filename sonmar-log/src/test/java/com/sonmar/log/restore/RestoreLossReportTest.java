@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A recovered shard reports every loss that its disks cannot rule out. */
 class RestoreLossReportTest {
@@ -59,7 +60,17 @@ class RestoreLossReportTest {
 
         assertThat(buildChain(claimed, 0, 1).lossReason()).isEqualTo("the disks of [log-2, log-3] are absent");
         assertThat(buildChain(claimed, 0, 1, 3).lossReason()).isNull();
-        assertThat(buildChain(record, 0, 1).lossReason()).isNull();
+    }
+
+    /** The first node was down, and the second stopped or was full before it had copied the claimed record. */
+    @Test
+    @ExpectedToFail(
+            value = "a node answers a fence before its copy of the record is durable",
+            withExceptions = AssertionError.class)
+    void twoAbsentNodesMayHaveContinuedAnEpochWhoseClaimIsOnNoDisk() {
+        ShardRecord record = THREE_REPLICAS.withNextEpoch(50, NODES, NODES.subList(0, 3));
+
+        assertThat(buildChain(record, 0, 1).lossReason()).isNotNull();
     }
 
     @Test

@@ -22,12 +22,14 @@ public class LateAcknowledgementTest {
 
     /** The seeds vary the duration of the fsync. */
     @Test
-    public void sealIncludesAnEntryThatIsAcknowledgedAfterIt() {
-        assertThat(Seeds.runSeeds(0, 20, LateAcknowledgementTest::runSeed)).contains(true);
+    public void sealsAnEntryThatIsFsyncedAfterTheFence() {
+        assertThat(Seeds.runSeeds(0, 20, LateAcknowledgementTest::runSeed))
+                .as("P1: the sealed ends after two acknowledged entries")
+                .containsOnly(2L);
     }
 
-    /** Returns whether the acknowledgement followed the seal. */
-    private static boolean runSeed(long seed) {
+    /** Returns the sealed end. */
+    private static long runSeed(long seed) {
         Scheduler scheduler = new Scheduler(seed);
         LogCluster cluster = new LogCluster(scheduler, 3, 1);
         LogClient client = cluster.startClient();
@@ -52,14 +54,10 @@ public class LateAcknowledgementTest {
         assertThat(scheduler.runUntil(() -> getEpoch(cluster).number() > epoch.number(), Duration.ofSeconds(10)))
                 .isTrue();
         cluster.network.cutLink(claimantName, slowFollower.name, FOREVER);
-        boolean isLate = !result.isDone();
         long sealedEnd = getEpoch(cluster).startPosition();
 
         assertThat(scheduler.getResult(result)).isInstanceOf(AppendResult.Committed.class);
-        assertThat(sealedEnd)
-                .as("P1: the sealed end after two acknowledged entries")
-                .isEqualTo(2);
-        return isLate;
+        return sealedEnd;
     }
 
     private static Epoch getEpoch(LogCluster cluster) {

@@ -70,7 +70,7 @@ class SafetyRuleTest {
                         "P1"),
                 new SafetyRule(
                         "a fence reports accepted entries that are not fsynced",
-                        toSimulation(_ -> new LateAcknowledgementTest().sealIncludesAnEntryThatIsAcknowledgedAfterIt()),
+                        toSimulation(_ -> new LateAcknowledgementTest().sealsAnEntryThatIsFsyncedAfterTheFence()),
                         "logserver.replication.PeerProtocol$FenceReply#acceptedEnd",
                         arguments -> ((PeerProtocol.FenceReply) arguments[0]).durableEnd(),
                         "P1"),
