@@ -19,7 +19,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import software.amazon.awssdk.awscore.exception.AwsServiceException;
@@ -37,6 +39,7 @@ public final class ObjectStore implements AutoCloseable {
     private static final long MAX_BACKOFF_MILLIS = 1000;
     private static final int MAX_CONNECTION_COUNT = 256;
     private static final int MIN_CONNECTIONS_PER_ENDPOINT = 32;
+    private static final String PROBE_KEY = "probe";
     private static final int NOT_FOUND = 404;
     private static final int RANGE_NOT_SATISFIABLE = 416;
     private static final Set<Integer> TRANSIENT_CLIENT_STATUSES = Set.of(408, 409, 429);
@@ -156,6 +159,7 @@ public final class ObjectStore implements AutoCloseable {
                 page = send(
                         "list",
                         prefix,
+                        endpoint,
                         () -> endpoint.getClient()
                                 .listObjectsV2(request -> request.bucket(bucket)
                                         .prefix(toKey(prefix))
@@ -163,6 +167,32 @@ public final class ObjectStore implements AutoCloseable {
                 page.contents().forEach(object -> consumer.accept(toLocation(object.key())));
             }
         }
+    }
+
+    public int getEndpointCount() {
+        return endpoints.size();
+    }
+
+    /** Returns whether the last attempt of any request to the endpoint has failed. A missing object is no failure. */
+    public boolean isEndpointFailing(int endpointIndex) {
+        return endpoints.get(endpointIndex).isFailing();
+    }
+
+    /** Requests an object that need not exist, and completes with whether the endpoint served any request within {@code timeout}. */
+    public CompletableFuture<Boolean> probeEndpoint(int endpointIndex, Duration timeout) {
+        S3Endpoint endpoint = endpoints.get(endpointIndex);
+        long earlierSuccessCount = endpoint.getSuccessCount();
+        CompletableFuture<Boolean> probe = new CompletableFuture<>();
+        Thread thread = Thread.startVirtualThread(() -> probe.completeAsync(
+                () -> send("probe", toLocation(PROBE_KEY), endpoint, () -> {
+                    endpoint.openObject(PROBE_KEY, "bytes=0-0").close();
+                    return true;
+                }),
+                Runnable::run));
+        return probe.orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS).handle((_, _) -> {
+            thread.interrupt();
+            return endpoint.getSuccessCount() > earlierSuccessCount;
+        });
     }
 
     @Override
@@ -176,15 +206,25 @@ public final class ObjectStore implements AutoCloseable {
         return bytes;
     }
 
-    /** Retries here and not in the SDK, whose retries do not cover reading a response body. */
     private <T> T send(String operation, String location, Request<T> request) {
+        return send(operation, location, getEndpoint(location), request);
+    }
+
+    /** Retries here and not in the SDK, whose retries do not cover reading a response body. */
+    private <T> T send(String operation, String location, S3Endpoint endpoint, Request<T> request) {
         long deadline = System.nanoTime() + requestTimeout.toNanos();
         long maxBackoffMillis = 2;
         for (int attempt = 1; ; attempt++) {
             try {
-                return request.send();
+                T result = request.send();
+                endpoint.recordAttempt(true);
+                return result;
             } catch (SdkException | IOException e) {
                 int status = e instanceof SdkServiceException response ? response.statusCode() : 0;
+                SqlState state = hasErrorCode(e, "NoSuchBucket") ? SqlState.IO_ERROR : toSqlState(status);
+                if (!Thread.currentThread().isInterrupted()) {
+                    endpoint.recordAttempt(state != SqlState.IO_ERROR);
+                }
                 // S3 reports a stalled upload with status 400.
                 boolean isPermanent = status >= 300
                         && status < 500
@@ -192,7 +232,7 @@ public final class ObjectStore implements AutoCloseable {
                         && !hasErrorCode(e, "RequestTimeout");
                 if (isPermanent || System.nanoTime() - deadline > 0) {
                     throw new SonmarException(
-                            hasErrorCode(e, "NoSuchBucket") ? SqlState.IO_ERROR : toSqlState(status),
+                            state,
                             "could not %s %s in the object store (attempts: %d): %s"
                                     .formatted(operation, location, attempt, e.getMessage()),
                             e);

@@ -11,6 +11,7 @@ import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.hc.client5.http.HttpRoute;
@@ -56,6 +57,8 @@ final class S3Endpoint implements AutoCloseable {
     private final SdkHttpRequest rootRequest;
     private final SdkHttpClient httpClient;
     private final S3Client client;
+    private final AtomicLong successCount = new AtomicLong();
+    private volatile boolean isFailing;
 
     /** Credentials, region and defaults are all explicit, so that the SDK never probes an instance metadata service. */
     S3Endpoint(URI endpoint, int connectionCount, Settings settings) {
@@ -86,6 +89,21 @@ final class S3Endpoint implements AutoCloseable {
         public void close() throws IOException {
             stream.close();
         }
+    }
+
+    void recordAttempt(boolean isSuccess) {
+        isFailing = !isSuccess;
+        if (isSuccess) {
+            successCount.incrementAndGet();
+        }
+    }
+
+    boolean isFailing() {
+        return isFailing;
+    }
+
+    long getSuccessCount() {
+        return successCount.get();
     }
 
     S3Client getClient() {

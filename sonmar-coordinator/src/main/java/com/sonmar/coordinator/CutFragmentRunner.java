@@ -205,6 +205,11 @@ record CutFragmentRunner(
             public Optional<TracedOutput> readView(Fragment aggregation) {
                 return findView(aggregation);
             }
+
+            @Override
+            public MemoryBudget getBudget() {
+                return budget;
+            }
         };
     }
 

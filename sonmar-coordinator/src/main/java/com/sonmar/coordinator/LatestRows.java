@@ -19,6 +19,8 @@ import com.sonmar.execution.fragment.FragmentOutput;
 import com.sonmar.execution.fragment.FragmentRunner.TracedOutput;
 import com.sonmar.execution.fragment.ReadCounts;
 import com.sonmar.execution.fragment.Stage;
+import com.sonmar.execution.memory.MemoryBudget;
+import com.sonmar.execution.memory.SpillBuffer;
 import com.sonmar.execution.plan.SortKey;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.expression.Expressions;
@@ -33,6 +35,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * Finds a table's newest rows by scanning only the span of time that held them at the query's last execution, with a margin.
@@ -40,7 +43,7 @@ import java.util.stream.IntStream;
  * instead, since their span has many others. Thread-safe.
  */
 final class LatestRows {
-    /** The outputs of all workers are held in memory. */
+    /** The times of the rows of all workers are held in memory. */
     static final long MAX_ROW_COUNT = 10_000;
 
     private static final Duration FIRST_SPAN = Duration.ofSeconds(1);
@@ -65,6 +68,8 @@ final class LatestRows {
         TracedOutput scanFrom(Fragment fragment, long minTime);
 
         Optional<TracedOutput> readView(Fragment aggregation);
+
+        MemoryBudget getBudget();
     }
 
     /** The times of the first and the last row of a result at {@code end}. {@code lastTime} is {@code Long.MIN_VALUE} if the rows were too few. */
@@ -136,12 +141,13 @@ final class LatestRows {
                     && readView(new RowListView(fragment, topN), viewStart.getAsLong(), source)
                                     .orElse(null)
                             instanceof TracedOutput output) {
-                List<Batch> rows = output.batches().readAll();
-                Span found = findSpan(rows, topN, end);
+                SpillBuffer rows = new SpillBuffer(source.getBudget());
+                Span found = bufferRows(output.batches(), rows, topN, end);
                 if (found.lastTime >= viewStart.getAsLong() || viewStart.getAsLong() <= times.getStart(0)) {
                     spansByQueryHash.put(queryHash, found);
-                    return new TracedOutput(BatchStream.of(rows), output.cacheUse(), output.readCounts());
+                    return new TracedOutput(rows.takeRows(), output.cacheUse(), output.readCounts());
                 }
+                rows.close();
             }
             span = Math.max(TimeColumn.fromDuration(table, MIN_SPAN), previous.getLength());
         }
@@ -161,13 +167,14 @@ final class LatestRows {
                 }
                 throw e;
             }
-            List<Batch> rows = output.batches().readAll();
+            SpillBuffer rows = new SpillBuffer(source.getBudget());
             readCounts = readCounts.add(output.readCounts());
-            Span found = findSpan(rows, topN, end);
+            Span found = bufferRows(output.batches(), rows, topN, end);
             if (found.lastTime >= minTime) {
                 spansByQueryHash.put(queryHash, found);
-                return new TracedOutput(BatchStream.of(rows), output.cacheUse(), readCounts);
+                return new TracedOutput(rows.takeRows(), output.cacheUse(), readCounts);
             }
+            rows.close();
             start = found.lastTime > Long.MIN_VALUE
                     ? found.lastTime
                     : LongMath.saturatedSubtract(end, LongMath.saturatedMultiply(span, SPAN_GROWTH_FACTOR));
@@ -226,8 +233,14 @@ final class LatestRows {
                 .toArray();
     }
 
-    private static Span findSpan(List<Batch> rows, FragmentOutput.TopN topN, long end) {
-        long[] times = sortTimes(rows, topN);
+    /** Moves {@code rows} to {@code buffer}, and returns their span. */
+    private static Span bufferRows(BatchStream rows, SpillBuffer buffer, FragmentOutput.TopN topN, long end) {
+        LongStream.Builder allTimes = LongStream.builder();
+        rows.forEach(batch -> {
+            LongStream.of(sortTimes(List.of(batch), topN)).forEach(allTimes);
+            buffer.addRows(batch);
+        });
+        long[] times = allTimes.build().sorted().toArray();
         return times.length < topN.count()
                 ? new Span(end, end, Long.MIN_VALUE)
                 : new Span(end, times[times.length - 1], times[times.length - (int) topN.count()]);

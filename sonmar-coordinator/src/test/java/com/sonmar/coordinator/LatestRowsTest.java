@@ -18,6 +18,7 @@ import com.sonmar.execution.fragment.FragmentOutput;
 import com.sonmar.execution.fragment.FragmentRunner.TracedOutput;
 import com.sonmar.execution.fragment.ReadCounts;
 import com.sonmar.execution.fragment.Stage;
+import com.sonmar.execution.memory.MemoryBudget;
 import com.sonmar.execution.plan.SortKey;
 import com.sonmar.functions.expression.EvaluationContext;
 import com.sonmar.functions.expression.Expression;
@@ -62,6 +63,11 @@ class LatestRowsTest {
         @Override
         public Optional<TracedOutput> readView(Fragment aggregation) {
             return Optional.empty();
+        }
+
+        @Override
+        public MemoryBudget getBudget() {
+            return new MemoryBudget(1 << 20);
         }
     }
 

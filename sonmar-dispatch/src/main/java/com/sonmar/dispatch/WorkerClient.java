@@ -21,6 +21,7 @@ import com.sonmar.execution.fragment.FragmentRunner.TracedOutput;
 import com.sonmar.execution.fragment.ReadCounts;
 import com.sonmar.execution.memory.MemoryBudget;
 import com.sonmar.execution.memory.SpillBuffer;
+import com.sonmar.incremental.request.CacheOutcome;
 import com.sonmar.incremental.request.CacheRequest;
 import com.sonmar.incremental.request.CacheResult;
 import com.sonmar.metadata.Member;
@@ -58,6 +59,9 @@ public final class WorkerClient {
     private static final int MAX_BACKOFF_EXPONENT = 5;
     private static final int MAX_SPLITS_PER_REQUEST = 20_000;
     private static final int MAX_CONCURRENT_REQUESTS = 1024;
+
+    /** A cache's result is held on the heap, so a scan replaces a larger one for which the query's budget has no room. */
+    private static final long MAX_SPILLED_CACHE_RESULT_BYTES = 8 << 20;
 
     private final RpcClient rpc;
     private final WorkerDirectory directory;
@@ -227,6 +231,11 @@ public final class WorkerClient {
 
         CacheResult awaitResult(MemoryBudget budget) {
             ScanOutput output = readPages(location, firstPage, attempt, budget);
+            if (output.rows().getSizeInBytes() > MAX_SPILLED_CACHE_RESULT_BYTES
+                    && output.rows().hasSpilled()) {
+                output.rows().close();
+                return CacheResult.of(CacheOutcome.STATE_TOO_LARGE);
+            }
             return new CacheResult(
                     requireNonNull(output.cached()), output.rows().takeRows().readAll());
         }

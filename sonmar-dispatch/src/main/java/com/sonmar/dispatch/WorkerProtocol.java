@@ -56,6 +56,10 @@ public final class WorkerProtocol {
     /** Keeps a scan's partitioned output, which CANCEL releases, from being abandoned. Returns whether the worker has it. */
     public static final RpcMethod<Long, Boolean> RENEW = new RpcMethod<>("worker.renew", Long.class, Boolean.class);
 
+    /** Returns the names of the dependencies, such as the log, that the worker cannot reach. */
+    public static final RpcMethod<Boolean, String[]> PROBE_DEPENDENCIES =
+            new RpcMethod<>("worker.probe-dependencies", Boolean.class, String[].class);
+
     private WorkerProtocol() {}
 
     /** @param producerCount the number of requests among which the task is divided */

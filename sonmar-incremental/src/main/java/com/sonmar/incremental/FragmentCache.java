@@ -2,7 +2,7 @@ package com.sonmar.incremental;
 
 import com.sonmar.archive.Archive;
 import com.sonmar.common.concurrent.Futures;
-import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.concurrent.Loops;
 import com.sonmar.common.settings.Settings;
 import com.sonmar.execution.ExecutionSettings;
 import com.sonmar.execution.fragment.FragmentOutput;
@@ -26,9 +26,8 @@ import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * A worker's part in answering repeated fragments, so that a refresh costs what changed and not what it covers. An
@@ -41,7 +40,6 @@ import org.slf4j.LoggerFactory;
  * </pre>
  */
 public final class FragmentCache implements AutoCloseable {
-    private static final Logger LOGGER = LoggerFactory.getLogger(FragmentCache.class);
     private static final Duration EVICTION_INTERVAL = Duration.ofSeconds(2);
     private static final Duration IDLE_STEP_INTERVAL = Duration.ofSeconds(5);
     private static final Duration CUBE_UPDATE_INTERVAL = Duration.ofSeconds(30);
@@ -136,16 +134,8 @@ public final class FragmentCache implements AutoCloseable {
 
     private void repeatUntilClosed(Duration interval, Runnable action) {
         threads.execute(() -> {
-            while (!Thread.currentThread().isInterrupted()) {
-                try {
-                    Futures.sleep(interval);
-                    action.run();
-                } catch (SonmarException e) {
-                    LOGGER.debug("The cache's upkeep failed: {}", e.getMessage());
-                } catch (RuntimeException e) {
-                    LOGGER.error("The cache's upkeep failed", e);
-                }
-            }
+            LockSupport.parkNanos(interval.toNanos());
+            Loops.repeatUntilInterrupted("The cache's upkeep", interval, action);
         });
     }
 }

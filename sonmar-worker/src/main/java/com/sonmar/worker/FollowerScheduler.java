@@ -2,8 +2,8 @@ package com.sonmar.worker;
 
 import com.google.common.collect.Maps;
 import com.sonmar.archive.Archive;
+import com.sonmar.common.concurrent.Loops;
 import com.sonmar.common.concurrent.SingleFlight;
-import com.sonmar.common.error.SonmarException;
 import com.sonmar.log.LogClient;
 import com.sonmar.log.TableActivity;
 import com.sonmar.log.entry.BucketRouter;
@@ -17,18 +17,14 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import java.util.function.ToLongBiFunction;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Runs a {@link TailFollower} for each table and owned shard that has entries beyond the archive, or whose tail a query has
  * used recently, and for each other shard that a segment store reads. Other tables cost no calls to the log.
  */
 final class FollowerScheduler implements Runnable {
-    private static final Logger LOGGER = LoggerFactory.getLogger(FollowerScheduler.class);
     private static final Duration INTERVAL = Duration.ofSeconds(1);
 
     private final CatalogStore catalogStore;
@@ -64,17 +60,10 @@ final class FollowerScheduler implements Runnable {
     /** Runs until the thread is interrupted. */
     @Override
     public void run() {
-        while (!Thread.currentThread().isInterrupted()) {
-            try {
-                readActivity();
-                updateFollowers(findActiveShards());
-            } catch (SonmarException e) {
-                LOGGER.debug("Cannot update the tails that this worker follows: {}", e.getMessage());
-            } catch (RuntimeException e) {
-                LOGGER.error("Cannot update the tails that this worker follows", e);
-            }
-            LockSupport.parkNanos(INTERVAL.toNanos());
-        }
+        Loops.repeatUntilInterrupted("The update of the followed tails", INTERVAL, () -> {
+            readActivity();
+            updateFollowers(findActiveShards());
+        });
         updateFollowers(Set.of());
     }
 

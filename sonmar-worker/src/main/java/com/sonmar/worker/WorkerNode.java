@@ -6,8 +6,8 @@ import com.sonmar.archive.ArchiveSettings;
 import com.sonmar.archive.ObjectStore;
 import com.sonmar.archive.cache.ColumnCache;
 import com.sonmar.common.batch.Batch;
+import com.sonmar.common.concurrent.Loops;
 import com.sonmar.common.concurrent.TaskGroup;
-import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.memory.SpillableMemory;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.settings.Settings;
@@ -40,6 +40,7 @@ import com.sonmar.metadata.Member;
 import com.sonmar.metadata.Role;
 import com.sonmar.node.NodeContext;
 import com.sonmar.node.RoleService;
+import com.sonmar.rpc.RpcMethod;
 import com.sonmar.rpc.RpcServer;
 import com.sonmar.union.ChangeReader;
 import com.sonmar.union.LogRange;
@@ -57,17 +58,15 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The worker role. It holds only what it can recompute from the log and the archive. */
 public final class WorkerNode implements RoleService {
-    private static final Logger LOGGER = LoggerFactory.getLogger(WorkerNode.class);
     private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(500);
+    private static final Duration ISOLATION_CHECK_INTERVAL = Duration.ofSeconds(1);
     private static final Duration BLOCK_READ_TIMEOUT = Duration.ofSeconds(10);
     private static final int MAX_LONG_FILL_COUNT =
             Math.clamp(Runtime.getRuntime().maxMemory() >> 31, 2, 4);
@@ -85,6 +84,8 @@ public final class WorkerNode implements RoleService {
     private final Archive archive;
     private final TailStore tails;
     private final FollowerScheduler followers;
+    private final DependencyProbes probes;
+    private final IsolationMonitor isolation;
     private final ColumnCache columnCache;
     private final SharedLogReader sharedLog;
     private final WorkerClient workers;
@@ -108,6 +109,8 @@ public final class WorkerNode implements RoleService {
         log = new OffloadingLogClient(
                 walClient, new OffloadStore(store, context.metadata().getClusterInfo()));
         archive = new Archive(store);
+        probes = new DependencyProbes(context, log, store);
+        isolation = new IsolationMonitor(probes);
         SpillableMemory memory = SpillableMemory.create(settings, context.dataDirectory());
         sharedLog = new SharedLogReader(log);
         tails = new TailStore(sharedLog, archive, memory);
@@ -162,24 +165,28 @@ public final class WorkerNode implements RoleService {
         WorkerNode node = new WorkerNode(context);
         RpcServer server = context.rpcServer();
 
-        server.register(
+        node.registerWork(
                 WorkerProtocol.START,
                 request -> node.scans.start(request.scanId(), spills -> node.scanFragment(request, spills)));
-        server.register(
+        node.registerWork(
                 WorkerProtocol.CALL_CACHE,
                 message -> node.scans.start(message.scanId(), _ -> ScanResult.of(node.callCache(message.request()))));
-        server.register(
+        node.registerWork(
                 WorkerProtocol.START_EXCHANGE,
                 request -> node.scans.start(
                         request.scanId(),
                         spills -> new ExchangeScan(request, node::readBlocks).runScan(node.resources, spills)));
+        node.registerWork(WorkerProtocol.RENEW, scanId -> CompletableFuture.completedFuture(node.scans.renew(scanId)));
+        node.registerWork(WorkerProtocol.POLL, node.scans::poll);
+        node.registerWork(WorkerProtocol.COUNT_CHANGES, node::countChanges);
+        node.registerWork(WorkerProtocol.ESTIMATE_ROWS, node::estimateRowCount);
         server.register(WorkerProtocol.READ_BLOCKS, node.scans::readBlocks);
-        server.register(WorkerProtocol.RENEW, scanId -> CompletableFuture.completedFuture(node.scans.renew(scanId)));
-        server.register(WorkerProtocol.POLL, node.scans::poll);
         server.register(WorkerProtocol.CANCEL, scanId -> CompletableFuture.completedFuture(node.scans.cancel(scanId)));
-        server.register(WorkerProtocol.COUNT_CHANGES, node::countChanges);
-        server.register(WorkerProtocol.ESTIMATE_ROWS, node::estimateRowCount);
-        node.threads.execute(node::runMaintenance);
+        server.register(WorkerProtocol.PROBE_DEPENDENCIES, _ -> node.probes.answerPeer());
+        node.threads.execute(() ->
+                Loops.repeatUntilInterrupted("The worker's maintenance", MAINTENANCE_INTERVAL, node::runMaintenance));
+        node.threads.execute(() -> Loops.repeatUntilInterrupted(
+                "The isolation check", ISOLATION_CHECK_INTERVAL, node.isolation::updateIsolation));
         if (context.self().role() == Role.WORKER) {
             node.threads.execute(node.followers);
         }
@@ -188,7 +195,7 @@ public final class WorkerNode implements RoleService {
 
     @Override
     public boolean isReady() {
-        return isReady;
+        return isReady && !isolation.isIsolated();
     }
 
     @Override
@@ -201,6 +208,11 @@ public final class WorkerNode implements RoleService {
         columnCache.close();
         walClient.close();
         store.close();
+    }
+
+    /** Registers a method that this node refuses while it is isolated. */
+    private <Q, R> void registerWork(RpcMethod<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
+        context.rpcServer().register(method, request -> isolation.admitCall(() -> handler.apply(request)));
     }
 
     private CacheResult callCache(CacheRequest request) {
@@ -272,23 +284,14 @@ public final class WorkerNode implements RoleService {
     }
 
     private void runMaintenance() {
-        while (!Thread.currentThread().isInterrupted()) {
-            try {
-                scans.cancelAbandonedScans();
-                tails.evictIdleTails(IDLE_TAIL_TIMEOUT);
-                if (context.self().role() == Role.WORKER) {
-                    Set<Integer> ownedShards = findOwnedShards();
-                    sharedLog.setOwnedShards(ownedShards);
-                    cache.setOwnedShards(ownedShards);
-                }
-                isReady = true;
-            } catch (SonmarException e) {
-                LOGGER.warn("Cannot update the shards that this worker follows: {}", e.getMessage());
-            } catch (RuntimeException e) {
-                LOGGER.error("The worker's maintenance failed", e);
-            }
-            LockSupport.parkNanos(MAINTENANCE_INTERVAL.toNanos());
+        scans.cancelAbandonedScans();
+        tails.evictIdleTails(IDLE_TAIL_TIMEOUT);
+        if (context.self().role() == Role.WORKER) {
+            Set<Integer> ownedShards = findOwnedShards();
+            sharedLog.setOwnedShards(ownedShards);
+            cache.setOwnedShards(ownedShards);
         }
+        isReady = true;
     }
 
     private Set<Integer> findOwnedShards() {

@@ -53,6 +53,10 @@ public final class SpillBuffer implements AutoCloseable {
         });
     }
 
+    public synchronized boolean hasSpilled() {
+        return !spilledBatches.isEmpty();
+    }
+
     public synchronized long getRowCount() {
         return rowCount;
     }

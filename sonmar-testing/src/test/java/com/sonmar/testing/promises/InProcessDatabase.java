@@ -24,9 +24,11 @@ import java.nio.file.Path;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 
 /** Every role in this JVM, with the clients that a test needs to play one more gateway or worker. */
 final class InProcessDatabase implements AutoCloseable {
@@ -83,6 +85,14 @@ final class InProcessDatabase implements AutoCloseable {
             cluster.stopNode(name);
             cluster.startNode(name, Role.WORKER, endpoints, WorkerNode::start);
         }
+    }
+
+    /** Restarts one worker with {@code overrides}, and with the context that {@code contextMapper} returns. */
+    Node restartWorker(String name, Map<String, String> overrides, UnaryOperator<NodeContext> contextMapper) {
+        Map<String, String> settings = new HashMap<>(endpoints);
+        settings.putAll(overrides);
+        cluster.stopNode(name);
+        return cluster.startNode(name, Role.WORKER, settings, contextMapper.andThen(WorkerNode::start));
     }
 
     void execute(String sql) {
