@@ -1,0 +1,38 @@
+# Three failures of panels without a confirmed fix
+
+All three were found by the developer, which is a model, in benchmarks.
+
+## A stall without a fault
+
+[At 3M changes a second](scale.md), a third of the panels failed for 40 s. That load was not run again. The code had two defects that could explain it:
+
+- A worker trimmed a tail after `worker.tail-retention`, although a segment store still read through the older snapshot. Every refresh would then wait for the tail's rebuild.
+  The trim now waits for the store, which costs the tail's memory meanwhile. Only the position that the store requires is tested, in `SegmentStoreTest`.
+- A load that outlasted the retained changes was discarded and repeated. The changes that a load or partition lacks may now take five times the usual limit.
+  `SegmentStoreTest.retainsTheChangesThatAPartitionLacks` tests the partition's case.
+
+## Dimension joins fail in the varied workload
+
+This is open. The lead was that `CpuThrottle` charges elapsed time. By its code, a query sleeps only after 32 slices, and waiting counts at most 10 ms for each, so only a query with
+many checks on a saturated gateway can be affected. A virtual thread has no CPU clock, and [the same change for scans](views.md) made the p99 worse. Nothing was changed, and the
+workload was not run again, because it needs an idle machine.
+
+## Some panels fail while the object store is down
+
+This is open, and no fix was tried; [outages](outages.md) has the causes. A store could adopt a new column only after it has loaded that column's files, but the first panel with
+the column would then wait for the whole table.
+
+## Recovery at a small load
+
+One run with [disjoint stores](bug-unused-segment-stores-evict-window.md), on 32 shared cores with a load average of about 50. All 18 checked answers were right.
+
+```sh
+bin/sonmar bench failover --heap 10GiB --workers 4 --analysts 1 --scale 0.002 --query-rate 64 --warm-up 60s --downtime 30s --duration 40s \
+  --timeout 10s --checks 2 --faults kill:worker-1,stop:worker-2,stop:log-2,kill:object-store,kill:worker
+```
+
+| Fault | Failed of 1,920 panels during it | Failed of 2,560 after the return |
+| --- | --- | --- |
+| A worker is killed or paused, or a log node is paused | 0 | 0 |
+| The object store is killed | 27 | 1 |
+| All workers are killed | 1,920 | 1,066; the p99 was normal after 35 s |
