@@ -1,5 +1,7 @@
 package com.sonmar.archive;
 
+import com.sonmar.common.schema.CatalogObject.WriteLock;
+import java.util.List;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableOption;
@@ -46,12 +48,17 @@ public final class ArchiveCommitter {
      * attempt is still in flight when it returns or throws.
      */
     public Catalog commitChange(TableEntry base, SnapshotChange change) {
+        return commitChange(base, change, List.of());
+    }
+
+    /** Like {@link #commitChange(TableEntry, SnapshotChange)}, but throws SQLSTATE 40001 if one of {@code locks} is removed first. */
+    public Catalog commitChange(TableEntry base, SnapshotChange change, List<WriteLock> locks) {
         long tableId = base.definition().id();
         TableEntry head = base;
         while (true) {
             checkApplicable(base, head, change);
             ArchivePointer pointer = new SnapshotWriter(archive, locations, head).writeSnapshot(change);
-            CommitOutcome outcome = sendUntilResolved(base, head, pointer, change);
+            CommitOutcome outcome = sendUntilResolved(base, head, pointer, change, locks);
             if (outcome instanceof CommitOutcome.Committed committed) {
                 return committed.catalog();
             }
@@ -65,16 +72,17 @@ public final class ArchiveCommitter {
                         "lease %s on table \"%s\" has ended, so it cannot commit",
                         lease.getId(), base.definition().name());
             }
+            checkNoConflict(head, latest.getWriteLocks().containsAll(locks), "a write stopped waiting for the commit");
         }
     }
 
     /** Resends the same compare-and-set until it is decided. A refusal then also decides every earlier attempt. */
     private CommitOutcome sendUntilResolved(
-            TableEntry base, TableEntry head, ArchivePointer pointer, SnapshotChange change) {
+            TableEntry base, TableEntry head, ArchivePointer pointer, SnapshotChange change, List<WriteLock> locks) {
         while (true) {
             CommitOutcome outcome = catalogStore.commitArchive(
                     head.definition().id(),
-                    entry -> findEntryConflict(base, entry, change).isEmpty(),
+                    catalog -> catalog.getWriteLocks().containsAll(locks) && findEntryConflict(base, catalog.getTable(head.definition().id()), change).isEmpty(),
                     head.archive(),
                     pointer,
                     lease,

@@ -55,10 +55,10 @@ public interface CatalogStore {
     /** Creates a content version that changes no table, for a barrier that makes all earlier snapshots visible. */
     Catalog addContentVersion();
 
-    /** Atomically replaces a table's pointer if it equals {@code expectedPointer}, the table's entry satisfies {@code precondition} and {@code lease} is still held. */
+    /** Atomically replaces a table's pointer if it equals {@code expectedPointer}, the catalog satisfies {@code precondition} and {@code lease} is still held. */
     CommitOutcome commitArchive(
             long tableId,
-            Predicate<TableEntry> precondition,
+            Predicate<Catalog> precondition,
             @Nullable ArchivePointer expectedPointer,
             ArchivePointer newPointer,
             TaskLease lease,

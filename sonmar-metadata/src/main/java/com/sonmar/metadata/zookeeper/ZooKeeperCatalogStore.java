@@ -110,7 +110,7 @@ final class ZooKeeperCatalogStore implements CatalogStore {
     @Override
     public CommitOutcome commitArchive(
             long tableId,
-            Predicate<TableEntry> precondition,
+            Predicate<Catalog> precondition,
             @Nullable ArchivePointer expectedPointer,
             ArchivePointer newPointer,
             TaskLease lease,
@@ -118,7 +118,7 @@ final class ZooKeeperCatalogStore implements CatalogStore {
         Function<Catalog, List<CatalogEdit>> createEdits = catalog -> {
             TableEntry entry = catalog.findTable(tableId)
                     .orElseThrow(() -> new RefusedException(CommitOutcome.Reason.TABLE_DROPPED));
-            if (!Objects.equals(entry.archive(), expectedPointer) || !precondition.test(entry)) {
+            if (!Objects.equals(entry.archive(), expectedPointer) || !precondition.test(catalog)) {
                 throw new RefusedException(CommitOutcome.Reason.POINTER_CHANGED);
             }
             return List.of(CatalogEdit.forTable(entry.withArchive(newPointer)));

@@ -1,5 +1,7 @@
 package com.sonmar.testing.promises;
 
+import com.sonmar.common.error.SqlState;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -157,6 +159,25 @@ class WriteReevaluationTest extends TwoSessionFixture {
         }
         assertThat(update.get(2, TimeUnit.MINUTES)).isOne();
         assertRows("target", "1:1001");
+    }
+
+    @Test
+    void importCommitsNothingAfterAWriteHasRemovedItsLock(@TempDir Path directory) throws Exception {
+        importRow(directory, "target", 1, 10);
+        long snapshotId = database.readHead("target").getSnapshotId();
+        FutureTask<Integer> update = new FutureTask<>(() -> first.execute("UPDATE target SET n = n + 1"));
+        database.setUploadListener(path -> {
+            if (path.endsWith(".metadata.json")) {
+                update.run();
+            }
+        });
+        SonmarException error = catchThrowableOfType(SonmarException.class, () -> importRow(directory, "target", 1, 1000));
+        database.setUploadListener(_ -> {});
+
+        assertThat(update.get()).isOne();
+        assertThat(database.readHead("target").getSnapshotId()).isEqualTo(snapshotId);
+        assertThat(error.getState()).isEqualTo(SqlState.SERIALIZATION_FAILURE);
+        assertRows("target", "1:11");
     }
 
     @Test

@@ -186,13 +186,7 @@ final class ImportWriter {
         try {
             Futures.getResult(log.writeBarrier(locked.getContentVersion()));
             checkNoLoggedWrite(archive, log, head);
-            Catalog committed = committer.commitChange(head, change);
-            if (!committed.getWriteLocks().contains(lock)) {
-                throw SqlState.STATEMENT_COMPLETION_UNKNOWN.toException(
-                        "the files are imported, but a write to table \"%s\" stopped waiting for the commit, and may hide some of their rows",
-                        table.name());
-            }
-            return committed;
+            return committer.commitChange(head, change, List.of(lock));
         } finally {
             Futures.getResult(log.writeBarrier(locks.removeLocks(List.of(lock)).getContentVersion()));
         }
