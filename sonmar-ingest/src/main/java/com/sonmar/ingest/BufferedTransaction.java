@@ -66,6 +66,9 @@ final class BufferedTransaction implements WriteTransaction {
     /** Whether a statement changes rows that an earlier attempt has copied, which must therefore be unchanged since. */
     private boolean followsRetriedCopy;
 
+    /** Whether a statement {@linkplain WriteOptions.Statement#hasEarlierLayout has an earlier layout} of its target. */
+    private boolean hasEarlierLayout;
+
     BufferedTransaction(WriteContext context, WriteAdmission.Permit permit, WriteMemoryPool.Reservation memory) {
         this.context = context;
         this.permit = permit;
@@ -80,6 +83,7 @@ final class BufferedTransaction implements WriteTransaction {
         usable = false;
         CutEvaluator cut = new CutEvaluator(context, command.table(), options.timeZone(), options.userName(), rowLists);
         cut.setTransactionCut(transactionCut);
+        recordLayout(options);
         dependsOnTransactionCut |=
                 transactionCut != null && !command.listSourceTables().isEmpty();
         int writeIndex = writes.size();
@@ -113,6 +117,11 @@ final class BufferedTransaction implements WriteTransaction {
     public long addPreview(WriteCommand command, WriteOptions options) {
         checkState(usable, "the transaction has failed or ended");
         usable = false;
+        if (options.idempotencyKey() instanceof String key
+                && new IdempotentRequest(context.log(), command.table(), key).findRegistration() != null) {
+            recordLayout(options);
+            return addRetryPreview(command, options, key);
+        }
         WriteCommand preview = StatementRows.replaceSourceScans(
                 StatementRows.bindNonce(command, UUID::randomUUID),
                 scan -> hasWrites(scan.table().id())
@@ -123,6 +132,16 @@ final class BufferedTransaction implements WriteTransaction {
             long rowCount = addBoundCommand(preview, cut);
             usable = true;
             return rowCount;
+        }
+    }
+
+    /** A retry reads its first attempt's cut, which has none of the buffered rows. */
+    private long addRetryPreview(WriteCommand command, WriteOptions options, String key) {
+        try (CutEvaluator cut = new CutEvaluator(context, command.table(), options.timeZone(), options.userName(), rowLists)) {
+            RegisteredWrite retry = new RegisteredWrites(context, permit, memory, outcome, false).evaluateCommand(command, options, key, cut, null);
+            addWrite(command.table(), retry);
+            usable = true;
+            return retry.getReportedRowCount();
         }
     }
 
@@ -411,8 +430,17 @@ final class BufferedTransaction implements WriteTransaction {
         return coverageByTableId.computeIfAbsent(table.id(), _ -> new KeyCoverage());
     }
 
+    private void recordLayout(WriteOptions options) {
+        hasEarlierLayout |= options.statement() instanceof WriteOptions.Statement statement && statement.hasEarlierLayout();
+    }
+
     private BufferedRows getBufferedRows(TableDefinition table) {
-        return rowsByTableId.computeIfAbsent(table.id(), _ -> new BufferedRows(table, totalMemory));
+        BufferedRows rows = rowsByTableId.computeIfAbsent(table.id(), _ -> new BufferedRows(table, totalMemory));
+        if (hasEarlierLayout && !rows.getTable().hasSameLayout(table)) {
+            throw SqlState.FEATURE_NOT_SUPPORTED.toException(
+                    "table \"%s\" was altered since an earlier attempt, and only some of this transaction's writes need its earlier columns; retry each write with a key on its own", table.name());
+        }
+        return rows;
     }
 
     private BufferedRows indexBufferedRows(TableDefinition table) {

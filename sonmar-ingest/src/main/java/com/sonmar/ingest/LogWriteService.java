@@ -1,5 +1,6 @@
 package com.sonmar.ingest;
 
+import java.util.Optional;
 import com.google.common.hash.Hashing;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SqlState;
@@ -66,6 +67,12 @@ public final class LogWriteService implements WriteService {
     public WriteTransaction beginTransaction() {
         WriteAdmission.Permit permit = admission.createPermit();
         return new BufferedTransaction(context, permit, memory.createReservation(permit));
+    }
+
+    @Override
+    public Optional<Long> findPlannedCatalogVersion(TableDefinition table, String idempotencyKey) {
+        return Optional.ofNullable(new IdempotentRequest(context.log(), table, idempotencyKey).findRegistration())
+                .map(registration -> registration.attempt().catalogVersion());
     }
 
     /** Waits for the memory of a stream's batch, of which it takes at most the limit of one request. */

@@ -36,6 +36,7 @@ final class RegisteredWrite implements BufferedWrite {
     private final RepeatableSource source;
     private final boolean followsTruncate;
     private final PrecedingChanges precedingChanges;
+    private final @Nullable Long catalogVersion;
     private final WriteOutcome outcome;
     private final long reportedRowCount;
     private Remainder remainder;
@@ -101,6 +102,7 @@ final class RegisteredWrite implements BufferedWrite {
             RepeatableSource source,
             @Nullable KeyRegistration earlier,
             PrecedingChanges precedingChanges,
+            @Nullable Long catalogVersion,
             WriteOutcome outcome) {
         this.context = context;
         this.table = table;
@@ -109,6 +111,7 @@ final class RegisteredWrite implements BufferedWrite {
         this.followsTruncate = precedingChanges.truncation() == Truncation.PENDING;
         this.precedingChanges = precedingChanges;
         hasDependentWrites = coversPrecedingWrites();
+        this.catalogVersion = catalogVersion;
         this.outcome = outcome;
         registration = earlier;
         remainder = evaluateRemainder(earlier);
@@ -235,6 +238,7 @@ final class RegisteredWrite implements BufferedWrite {
     public void registerKey() {
         while (!isRegistered) {
             if (registration == null) {
+                source.retainCut();
                 registration = request.register(createRegistration());
                 isRegistered = request.isOwn(registration);
             } else if (!remainder.canBeReleased() || request.joinAttempt(registration)) {
@@ -368,7 +372,7 @@ final class RegisteredWrite implements BufferedWrite {
                         layout,
                         precedingChanges.truncation() != Truncation.NONE,
                         precedingChanges.digest(),
-                        precedingChanges.deleteDigest()));
+                        precedingChanges.deleteDigest(), catalogVersion));
     }
 
     private Remainder evaluateRemainder(@Nullable KeyRegistration earlier) {

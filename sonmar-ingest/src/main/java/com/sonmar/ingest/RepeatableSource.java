@@ -20,6 +20,9 @@ interface RepeatableSource {
 
     Evaluation evaluateFirstAttempt();
 
+    /** Pins the first attempt's cut, if it has one, so that a retry can read it for {@code cut.retention} from the commit's end. */
+    default void retainCut() {}
+
     /** Returns the digests to register with the first attempt. */
     List<HashCode> getDigests();
 

@@ -1,5 +1,7 @@
 package com.sonmar.ingest;
 
+import com.sonmar.common.schema.Column;
+import com.sonmar.metadata.TableEntry;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -76,6 +78,18 @@ final class RepeatableStatement implements RepeatableSource {
     @Override
     public Evaluation evaluateFirstAttempt() {
         return evaluateAtCut(bindNonce(request.getAttemptId()), ownCut);
+    }
+
+    @Override
+    public void retainCut() {
+        try {
+            ownCut.getPinnedCut();
+        } catch (SonmarException e) {
+            // The rows of a transaction that was idle for longer than cut.retention are still valid.
+            if (e.getState() != SqlState.SNAPSHOT_TOO_OLD) {
+                throw e;
+            }
+        }
     }
 
     @Override

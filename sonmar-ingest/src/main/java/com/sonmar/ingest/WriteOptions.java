@@ -24,12 +24,14 @@ public record WriteOptions(
      * @param version2Text the text whose digest identifies the statement in registrations of format versions 1 and 2
      * @param truncation whether the session has truncated the table before the statement
      * @param deleteDigest the digest of the session's last DELETE from the table since its last write with a key, or null
+     * @param catalogVersion the version with which the statement was planned
+     * @param hasEarlierLayout whether it is a retry that was planned for columns that its target no longer has
      */
     public record Statement(
             HashCode digest,
             Supplier<String> version2Text,
             Truncation truncation,
-            @Nullable HashCode deleteDigest) {}
+            @Nullable HashCode deleteDigest, long catalogVersion, boolean hasEarlierLayout) {}
 
     public enum Truncation {
         NONE,

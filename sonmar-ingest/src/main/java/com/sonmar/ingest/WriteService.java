@@ -1,5 +1,7 @@
 package com.sonmar.ingest;
 
+import com.sonmar.common.schema.TableDefinition;
+import java.util.Optional;
 /**
  * The write path of one gateway. Calls block, and interrupting the thread cancels them. SQLSTATE 40003 means that the
  * outcome is unknown; after any other error nothing was written.
@@ -7,6 +9,9 @@ package com.sonmar.ingest;
 public interface WriteService extends AutoCloseable {
     /** Starts an empty buffer of writes, for a transaction or for the statements of one pipelined batch. */
     WriteTransaction beginTransaction();
+
+    /** Returns the catalog version with which the first attempt of {@code idempotencyKey} was planned, if one is registered. */
+    Optional<Long> findPlannedCatalogVersion(TableDefinition table, String idempotencyKey);
 
     /** Validates and appends one write, and returns its row count once every row is acknowledged. */
     default long execute(WriteCommand command, WriteOptions options) {

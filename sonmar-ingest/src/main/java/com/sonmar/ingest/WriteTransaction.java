@@ -23,7 +23,7 @@ public interface WriteTransaction extends AutoCloseable {
     long add(WriteCommand command, WriteOptions options, @Nullable Supplier<PinnedCut> transactionCut);
 
     /**
-     * Like {@link #add}, for a write without an idempotency key whose scans, which have no hidden columns, all see the buffered rows.
+     * Like {@link #add}, for a write whose scans, which have no hidden columns, all see the buffered rows.
      * A conflict could change those rows, so the write must be rolled back before the commit.
      */
     long addPreview(WriteCommand command, WriteOptions options);

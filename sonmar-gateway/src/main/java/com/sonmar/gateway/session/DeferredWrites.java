@@ -27,7 +27,7 @@ final class DeferredWrites {
 
     /** Adds a write of the group to {@code transaction}, and returns its provisional row count. */
     long addWrite(WriteTransaction transaction, WriteCommand command, WriteOptions options) {
-        boolean isReader = readsBufferedRows(transaction, command);
+        boolean isReader = readsBufferedRows(transaction, command, options);
         if (writes.isEmpty()) {
             if (!isReader) {
                 return transaction.add(command, options);
@@ -72,7 +72,7 @@ final class DeferredWrites {
     private List<Long> commitNextWrites(WriteService service, int startIndex) {
         try (WriteTransaction transaction = service.beginTransaction()) {
             for (Write write : writes.subList(startIndex, writes.size())) {
-                if (readsBufferedRows(transaction, write.command())) {
+                if (readsBufferedRows(transaction, write.command(), write.options())) {
                     break;
                 }
                 transaction.add(write.command(), write.options());
@@ -81,7 +81,8 @@ final class DeferredWrites {
         }
     }
 
-    private static boolean readsBufferedRows(WriteTransaction transaction, WriteCommand command) {
-        return command.listSourceTables().stream().anyMatch(table -> transaction.hasWrites(table.id()));
+    /** With an idempotency key even the target's rows must be stored, since only those are the same in each attempt. */
+    private static boolean readsBufferedRows(WriteTransaction transaction, WriteCommand command, WriteOptions options) {
+        return (options.idempotencyKey() != null && command.readsTargetRows() && transaction.hasWrites(command.table().id())) || command.listSourceTables().stream().anyMatch(table -> transaction.hasWrites(table.id()));
     }
 }

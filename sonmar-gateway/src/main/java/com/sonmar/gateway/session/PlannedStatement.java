@@ -89,29 +89,12 @@ final class PlannedStatement implements SessionStatement {
         return statement.kind() == Kind.COPY_FROM;
     }
 
-    /** Only stored rows have hidden columns, and only they are the same in each attempt with an idempotency key. */
+    /** Only stored rows have hidden columns. */
     private boolean canJoinAsWrite() {
         Transaction transaction = session.getTransaction();
         List<PlanNode.Scan> scans = listBufferedScans();
-        if (session.getVariables().getValueIfSet(SessionVariable.IDEMPOTENCY_KEY) != null) {
-            return scans.isEmpty() && !readsBufferedTarget() && transaction.canExtendWriteGroup(false);
-        }
         return scans.stream().flatMap(scan -> scan.columns().stream()).allMatch(column -> column >= 0)
                 && transaction.canExtendWriteGroup(!scans.isEmpty());
-    }
-
-    private boolean readsBufferedTarget() {
-        Transaction transaction = session.getTransaction();
-        return switch (planStatement(session.getCuts().getSharedCut())) {
-            case BoundStatement.Insert insert ->
-                insert.onConflict() != null
-                        && transaction.hasWrites(insert.table().id());
-            case BoundStatement.Update update ->
-                transaction.hasWrites(update.table().id());
-            case BoundStatement.Delete delete ->
-                transaction.hasWrites(delete.table().id());
-            default -> false;
-        };
     }
 
     /** Returns the statement's scans of tables with buffered writes, apart from that of its target. */
@@ -182,7 +165,7 @@ final class PlannedStatement implements SessionStatement {
 
     private StatementResult executeWrite(List<Value> parameters) {
         session.getTransaction().checkWritable(statement.kind().name().replace('_', ' '));
-        BoundStatement bound = planStatement(session.getCuts().getSharedCut());
+        BoundStatement bound = planWrite(session.getCuts().getSharedCut());
         List<Value> values =
                 createContext(session.getCuts().getSharedCut()).collectParameterValues(bound.parameters(), parameters);
         return new StatementResult.Completion(
@@ -200,6 +183,19 @@ final class PlannedStatement implements SessionStatement {
                     }
                     default -> new WriteStatements(session).addWrite(statement, bound, values);
                 });
+    }
+
+    /** The retry of an INSERT ... SELECT reads its first attempt's cut, so it needs the plan for the columns that its sources had there. */
+    private BoundStatement planWrite(PinnedCut cut) {
+        BoundStatement bound = planStatement(cut);
+        if (!(bound instanceof BoundStatement.Insert insert) || !Plans.containsNode(insert.source(), PlanNode.Scan.class::isInstance)) {
+            return bound;
+        }
+        Catalog catalog = createContext(cut).catalog();
+        return new RetryPlanner(session)
+                .planRetry(statement, catalog, this::planWithCatalog)
+                .filter(first -> RetryPlanner.hasAlteredSource((BoundStatement.Insert) first, catalog))
+                .orElse(bound);
     }
 
     private boolean isRead() {
@@ -290,23 +286,34 @@ final class PlannedStatement implements SessionStatement {
 
     private BoundStatement planStatement(PinnedCut cut) {
         Catalog catalog = createContext(cut).catalog();
-        String literalTimeZone = session.getTimeZone().equals(preparedTimeZone) ? null : preparedTimeZone;
+        String literalTimeZone = findLiteralTimeZone();
         if (cachedPlan == null
                 || !cachedPlan.catalog().equals(catalog)
                 || !Objects.equals(cachedPlan.literalTimeZone(), literalTimeZone)) {
-            TableLookup tables =
-                    new CatalogLookup(catalog, session.getServices().systemTables());
             try {
-                cachedPlan = new CachedPlan(
-                        catalog,
-                        literalTimeZone,
-                        session.getServices().planner().plan(statement, tables, parameterTypes, literalTimeZone));
+                cachedPlan = new CachedPlan(catalog, literalTimeZone, planWithCatalog(catalog));
             } catch (SqlException e) {
-                throw new PositionedException(e, e.getPosition(sql));
+                // Not cached, since it holds only for the current idempotency key.
+                return checkPrivileges(new RetryPlanner(session)
+                        .planRetry(statement, catalog, this::planWithCatalog)
+                        .orElseThrow(() -> new PositionedException(e, e.getPosition(sql))));
             }
         }
-        StatementPrivileges.checkStatement(cachedPlan.bound(), session.getPermissions());
-        return cachedPlan.bound();
+        return checkPrivileges(cachedPlan.bound());
+    }
+
+    private @Nullable String findLiteralTimeZone() {
+        return session.getTimeZone().equals(preparedTimeZone) ? null : preparedTimeZone;
+    }
+
+    private BoundStatement planWithCatalog(Catalog catalog) {
+        TableLookup tables = new CatalogLookup(catalog, session.getServices().systemTables());
+        return session.getServices().planner().plan(statement, tables, parameterTypes, findLiteralTimeZone());
+    }
+
+    private BoundStatement checkPrivileges(BoundStatement bound) {
+        StatementPrivileges.checkStatement(bound, session.getPermissions());
+        return bound;
     }
 
     private static List<ResultColumn> getColumns(BoundStatement.Query query) {

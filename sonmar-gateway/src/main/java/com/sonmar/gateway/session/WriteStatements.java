@@ -102,7 +102,8 @@ record WriteStatements(GatewaySession session) {
                         statement, values.subList(0, bound.parameters().types().size()), session.getTimeZone()),
                 () -> statement.syntax() + " " + values,
                 hasPendingTruncate ? Truncation.PENDING : committedTruncation,
-                transaction.findDeleteDigest(table.id()));
+                transaction.findDeleteDigest(table.id()),
+ session.getCuts().getSharedCut().getCatalog().getVersion(), RetryPlanner.isAltered(table, transaction.getSchemaChanges().getCatalog(session.getCuts().getSharedCut())));
     }
 
     private void checkSource(PlanNode source, String statementName) {

@@ -62,6 +62,9 @@ class WriteGroupTest {
                 "INSERT INTO prices SELECT * FROM new_prices",
                 "UPDATE prices SET price = n.price FROM new_prices n WHERE n.id = prices.id",
                 "EXECUTE add(NULL)",
+                "SET sonmar.idempotency_key = 'copy'; INSERT INTO prices SELECT 5, nullif(count(*), 1) FROM prices",
+                "SET sonmar.idempotency_key = 'update'; UPDATE prices SET price = nullif(price, 10)",
+                "SET sonmar.idempotency_key = 'valid'; UPDATE prices SET price = 0; INSERT INTO prices VALUES (6, NULL)",
                 "INSERT INTO prices SELECT 5, nullif(count(*), 1) FROM prices",
                 "INSERT INTO prices SELECT 5, sum(price) FROM prices; INSERT INTO prices SELECT 6, nullif(sum(price), 20) FROM prices",
                 "INSERT INTO prices SELECT 5, 0 FROM prices; SET TimeZone = 'UTC'; INSERT INTO prices VALUES (6, NULL)",
@@ -77,6 +80,23 @@ class WriteGroupTest {
     void writeThatReadsTheGroupsRowsSeesThem() throws Exception {
         client.sendBytes(createMessage('Q', DELETE + "; INSERT INTO prices SELECT 2 + count(*), 0 FROM prices"));
         assertOutcome(true);
+    }
+
+    @Test
+    void retriedWritesWithKeysThatReadEachOtherAreAppliedOnce() throws Exception {
+        for (int attempt = 0; attempt < 2; attempt++) {
+            client.sendBytes(createMessage('Q', """
+                    SET sonmar.idempotency_key = 'first'; UPDATE prices SET price = price + 1;
+                    SET sonmar.idempotency_key = 'second'; UPDATE prices SET price = nullif(price, 12) + 1;
+                    SET sonmar.idempotency_key = 'third'; INSERT INTO prices SELECT 3, sum(price) FROM prices;
+                    SET sonmar.idempotency_key = 'fourth'; DELETE FROM prices WHERE id = 2"""));
+            for (String expectedTag : List.of("UPDATE 2", "UPDATE 2", "INSERT 0 1", "DELETE 1")) {
+                assertThat(readText('C')).startsWith("SET");
+                assertThat(readText('C')).startsWith(expectedTag);
+            }
+            assertOutcome(true);
+            assertThat(cluster.queryRows("SELECT price FROM prices ORDER BY id")).containsExactly(List.of("12"), List.of("34"));
+        }
     }
 
     @Test
