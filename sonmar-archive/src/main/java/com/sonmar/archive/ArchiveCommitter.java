@@ -1,9 +1,8 @@
 package com.sonmar.archive;
 
-import com.sonmar.common.schema.CatalogObject.WriteLock;
-import java.util.List;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.CatalogObject.WriteLock;
 import com.sonmar.common.schema.TableOption;
 import com.sonmar.metadata.ArchivePointer;
 import com.sonmar.metadata.Catalog;
@@ -13,6 +12,7 @@ import com.sonmar.metadata.TableEntry;
 import com.sonmar.metadata.TaskLease;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -82,7 +82,12 @@ public final class ArchiveCommitter {
         while (true) {
             CommitOutcome outcome = catalogStore.commitArchive(
                     head.definition().id(),
-                    catalog -> catalog.getWriteLocks().containsAll(locks) && findEntryConflict(base, catalog.getTable(head.definition().id()), change).isEmpty(),
+                    catalog -> catalog.getWriteLocks().containsAll(locks)
+                            && findEntryConflict(
+                                            base,
+                                            catalog.getTable(head.definition().id()),
+                                            change)
+                                    .isEmpty(),
                     head.archive(),
                     pointer,
                     lease,

@@ -17,6 +17,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -46,9 +47,16 @@ final class BufferedTransaction implements WriteTransaction {
     /** The tables that any write has read as a source. */
     private final Set<Long> sourceTableIds = new HashSet<>();
 
+    /** The tables of the writes that earlier stages have stored or skipped. */
+    private final Set<Long> storedTableIds = new HashSet<>();
+
     private final RowListEvaluator rowLists = new RowListEvaluator();
     private boolean usable = true;
     private boolean isCommitted;
+    private boolean isPreview;
+
+    /** Whether a retry has skipped writes. That decision has seen all stages, so no stage repeats it. */
+    private boolean hasSkippedWrites;
 
     /** The number of writes before the last savepoint, to which no rows may be added. */
     private int sealedWriteCount;
@@ -92,12 +100,14 @@ final class BufferedTransaction implements WriteTransaction {
                             && copyIndexesByTableId.get(command.table().id()) instanceof Integer copyIndex
                     ? addChangeOfCopiedTable((RegisteredWrite) writes.get(copyIndex), command, options, cut)
                     : addCommand(command, options, cut);
-            if (writes.size() > writeIndex) {
+            boolean isRegistered = writes.getLast() instanceof RegisteredWrite;
+            // The preview of a first attempt has no key.
+            if (writes.size() > writeIndex && (isRegistered || options.idempotencyKey() == null)) {
                 getCoverage(command.table()).recordWrite(writeIndex, writes.getLast(), command, options);
             }
             for (TableDefinition source : command.listSourceTables()) {
                 sourceTableIds.add(source.id());
-                if (options.idempotencyKey() != null) {
+                if (isRegistered && options.idempotencyKey() != null) {
                     copyIndexesByTableId.putIfAbsent(source.id(), writeIndex);
                 }
             }
@@ -115,33 +125,36 @@ final class BufferedTransaction implements WriteTransaction {
 
     @Override
     public long addPreview(WriteCommand command, WriteOptions options) {
-        checkState(usable, "the transaction has failed or ended");
-        usable = false;
-        if (options.idempotencyKey() instanceof String key
-                && new IdempotentRequest(context.log(), command.table(), key).findRegistration() != null) {
-            recordLayout(options);
-            return addRetryPreview(command, options, key);
-        }
-        WriteCommand preview = StatementRows.replaceSourceScans(
-                StatementRows.bindNonce(command, UUID::randomUUID),
-                scan -> hasWrites(scan.table().id())
-                        ? indexBufferedRows(scan.table()).overlayScan(scan)
-                        : scan);
-        CutEvaluator cut = new CutEvaluator(context, command.table(), options.timeZone(), options.userName(), rowLists);
-        try (cut) {
-            long rowCount = addBoundCommand(preview, cut);
-            usable = true;
-            return rowCount;
+        isPreview = true;
+        try {
+            return add(command, options);
+        } finally {
+            isPreview = false;
         }
     }
 
-    /** A retry reads its first attempt's cut, which has none of the buffered rows. */
-    private long addRetryPreview(WriteCommand command, WriteOptions options, String key) {
-        try (CutEvaluator cut = new CutEvaluator(context, command.table(), options.timeZone(), options.userName(), rowLists)) {
-            RegisteredWrite retry = new RegisteredWrites(context, permit, memory, outcome, false).evaluateCommand(command, options, key, cut, null);
-            addWrite(command.table(), retry);
-            usable = true;
-            return retry.getReportedRowCount();
+    @Override
+    public void addSkipped(WriteCommand command, WriteOptions options, long rowCount) {
+        writes.add(new SkippedWrite(rowCount));
+        getCoverage(command.table()).recordWrite(writes.size() - 1, writes.getLast(), command, options);
+        storedTableIds.add(command.table().id());
+    }
+
+    @Override
+    public Set<Integer> skipAppliedWrites(LongPredicate losesRows) {
+        try {
+            Set<Integer> skippedIndexes = RetriedMoves.selectSkippedWrites(coverageByTableId, losesRows, memory);
+            for (int writeIndex : skippedIndexes) {
+                if (writeIndex < appendedWriteCount) {
+                    throw SqlState.STATEMENT_COMPLETION_UNKNOWN.toException(
+                            "another attempt of this message has run at the same time; run it with new idempotency keys");
+                }
+                writes.set(writeIndex, new SkippedWrite(((ConditionalWrite) writes.get(writeIndex)).getRowCount()));
+                hasSkippedWrites = true;
+            }
+            return skippedIndexes;
+        } catch (SonmarException e) {
+            throw translateFailureBeforeAppend(e);
         }
     }
 
@@ -196,19 +209,31 @@ final class BufferedTransaction implements WriteTransaction {
 
     @Override
     public List<Long> commit() {
-        return appendWrites(
-                followsRetriedCopy ? getReportedCountChange() : BufferedWrite.CountChange.ACCEPT, writes.size(), false);
+        return finishCommit(appendWrites(getCountChange(false), writes.size(), false));
     }
 
     @Override
     public List<Long> commitReportedCounts() {
-        return appendWrites(getReportedCountChange(), writes.size(), false);
+        return finishCommit(appendWrites(getCountChange(true), writes.size(), false));
     }
 
     @Override
     public void commitUpTo(int savepoint) {
-        appendWrites(getReportedCountChange(), savepoint, true);
+        appendWrites(getCountChange(true), savepoint, true);
         usable = true;
+    }
+
+    @Override
+    public List<Long> commitStage(boolean hasReportedCounts) {
+        List<Long> rowCounts = appendWrites(getCountChange(hasReportedCounts), writes.size(), false);
+        coverageByTableId.values().forEach(KeyCoverage::forgetRolledBackKeys);
+        storedTableIds.addAll(rowsByTableId.keySet());
+        rowsByTableId.clear();
+        permit.close();
+        createSavepoint();
+        hasStartedCommit = false;
+        usable = true;
+        return rowCounts;
     }
 
     @Override
@@ -226,18 +251,29 @@ final class BufferedTransaction implements WriteTransaction {
         permit.close();
     }
 
-    private BufferedWrite.CountChange getReportedCountChange() {
-        return dependsOnTransactionCut || followsRetriedCopy
-                ? BufferedWrite.CountChange.FAIL_IF_ROW_CHANGED
-                : BufferedWrite.CountChange.FAIL;
+    private BufferedWrite.CountChange getCountChange(boolean hasReportedCounts) {
+        if (followsRetriedCopy || (hasReportedCounts && dependsOnTransactionCut)) {
+            return BufferedWrite.CountChange.FAIL_IF_ROW_CHANGED;
+        }
+        return hasReportedCounts ? BufferedWrite.CountChange.FAIL : BufferedWrite.CountChange.ACCEPT;
+    }
+
+    private List<Long> finishCommit(List<Long> rowCounts) {
+        try {
+            coverageByTableId.values().forEach(KeyCoverage::recordCommit);
+        } catch (RuntimeException e) {
+            throw outcome.translateFailure(e);
+        }
+        isCommitted = true;
+        return rowCounts;
     }
 
     /** Appends the remaining writes before {@code endIndex}. {@code isPartial} tells that the commit has further steps. */
     private List<Long> appendWrites(BufferedWrite.CountChange countChange, int endIndex, boolean isPartial) {
         checkState(usable, "the transaction has failed or ended");
         usable = false;
-        if (!hasStartedCommit) {
-            skipAppliedWrites();
+        if (!hasStartedCommit && !hasSkippedWrites) {
+            skipAppliedWrites(_ -> false);
         }
         try {
             if (!hasStartedCommit) {
@@ -249,10 +285,6 @@ final class BufferedTransaction implements WriteTransaction {
                 rowCounts.addAll(write.append(countChange));
             }
             appendedWriteCount = endIndex;
-            if (!isPartial) {
-                coverageByTableId.values().forEach(KeyCoverage::recordCommit);
-                isCommitted = true;
-            }
             return rowCounts;
         } catch (RuntimeException | OutOfMemoryError e) {
             throw outcome.translateFailure(e);
@@ -266,23 +298,12 @@ final class BufferedTransaction implements WriteTransaction {
                 : outcome.translateFailure(failure);
     }
 
-    private void skipAppliedWrites() {
-        try {
-            for (KeyCoverage coverage : coverageByTableId.values()) {
-                for (int writeIndex : coverage.selectSkippedWrites(memory)) {
-                    writes.set(writeIndex, new SkippedWrite(((ConditionalWrite) writes.get(writeIndex)).getRowCount()));
-                }
-            }
-        } catch (SonmarException e) {
-            throw translateFailureBeforeAppend(e);
-        }
-    }
-
     private void startCommit(BufferedWrite.CountChange countChange, boolean isPartial) {
         rowsByTableId.values().forEach(BufferedRows::markIdempotentWritesDiverged);
-        waitForWindow();
-        writes.forEach(BufferedWrite::registerKey);
-        List<BufferedWrite> merged = ConditionalRun.mergeWrites(writes);
+        List<BufferedWrite> pending = writes.subList(appendedWriteCount, writes.size());
+        waitForWindow(pending);
+        pending.forEach(BufferedWrite::registerKey);
+        List<BufferedWrite> merged = ConditionalRun.mergeWrites(pending);
         if (countChange != BufferedWrite.CountChange.ACCEPT && (isPartial || countEntries(merged) > 1)) {
             CommitCheck.checkWrites(merged, countChange);
         }
@@ -297,15 +318,15 @@ final class BufferedTransaction implements WriteTransaction {
                 .sum();
     }
 
-    private void waitForWindow() {
-        if (writes.isEmpty()) {
+    private void waitForWindow(List<BufferedWrite> pending) {
+        if (pending.isEmpty()) {
             return;
         }
         permit.resumeComputing();
-        permit.acquireWindow(writes.stream()
+        permit.acquireWindow(pending.stream()
                 .mapToLong(write -> Part.sumSizes(write.getParts()))
                 .sum());
-        if (!writes.stream().allMatch(BufferedWrite::isUnconditional)) {
+        if (!pending.stream().allMatch(BufferedWrite::isUnconditional)) {
             // After a conflict it waits for workers and for other writers, which must not delay plain appends.
             permit.close();
         }
@@ -319,17 +340,21 @@ final class BufferedTransaction implements WriteTransaction {
             RegisteredWrite copy, WriteCommand command, WriteOptions options, CutEvaluator cut) {
         String attemptId = copy.pinAttemptId();
         String key = options.idempotencyKey();
-        if (key == null
-                && options.statement() != null
-                && !hasWrites(command.table().id())) {
+        if (key == null && options.statement() != null && !isWritten(command.table())) {
             key = "follows:" + attemptId + ":" + options.statement().digest();
         }
         if (key == null) {
             long rowCount = addCommand(command, options, cut);
             if (rowCount > 0 && copy.isRetry() && cut.isTransactionCut()) {
-                throw SqlState.FEATURE_NOT_SUPPORTED.toException(
-                        "an earlier attempt with idempotency key \"%s\" has copied table \"%s\", so this statement could change rows that were not copied; check the table, and run the transaction with new keys",
-                        copy.getClientKey(), command.table().name());
+                throw RetriedMoves.createUncopiedRowsError(copy, command.table());
+            }
+            return rowCount;
+        }
+        if (isWritten(command.table()) || command.listSourceTables().stream().anyMatch(this::isWritten)) {
+            // The copy's cut lacks the rows that this transaction has written since.
+            long rowCount = addRegisteredWrite(command, options, key, cut);
+            if (!(writes.getLast() instanceof RegisteredWrite)) {
+                RetriedMoves.checkRowsCopied(context, copy, command.table(), writes.getLast());
             }
             return rowCount;
         }
@@ -349,8 +374,21 @@ final class BufferedTransaction implements WriteTransaction {
         if (command instanceof WriteCommand.Load load) {
             return addRows(table, new LoadReader(load, timeZone, permit, memory));
         }
+        if (isPreview) {
+            return addOverlaidCommand(command, cut);
+        }
         checkReads(command);
         return addBoundCommand(StatementRows.bindNonce(command, UUID::randomUUID), cut);
+    }
+
+    private long addOverlaidCommand(WriteCommand command, CutEvaluator cut) {
+        return addBoundCommand(
+                StatementRows.replaceSourceScans(
+                        StatementRows.bindNonce(command, UUID::randomUUID),
+                        scan -> hasWrites(scan.table().id())
+                                ? indexBufferedRows(scan.table()).overlayScan(scan)
+                                : scan),
+                cut);
     }
 
     private long addBoundCommand(WriteCommand bound, CutEvaluator cut) {
@@ -365,7 +403,12 @@ final class BufferedTransaction implements WriteTransaction {
 
     private long addRegisteredWrite(WriteCommand command, WriteOptions options, String key, CutEvaluator cut) {
         TableDefinition table = command.table();
-        if (!(command instanceof WriteCommand.Load)) {
+        if (isPreview) {
+            // A retry needs no buffered rows, since it reads its first attempt's cut.
+            if (new IdempotentRequest(context.log(), table, key).findRegistration() == null) {
+                return addOverlaidCommand(command, cut);
+            }
+        } else if (!(command instanceof WriteCommand.Load)) {
             checkReads(command);
             if (StatementRows.createKeyedStatement(command, memory) != null && hasWrites(table.id())) {
                 // Its parts would depend on the buffered rows, which a retry need not reproduce.
@@ -377,9 +420,9 @@ final class BufferedTransaction implements WriteTransaction {
         RegisteredWrite write = new RegisteredWrites(
                         context, permit, memory, outcome, sourceTableIds.contains(table.id()))
                 .evaluateCommand(command, options, key, cut, getCoverage(table).digestPrecedingWrites());
-        if (write.skipsPrecedingWrites()) {
+        if (write.skipsPrecedingWrites() && hasWrites(table.id())) {
             skippedRows.put(writes.size(), requireNonNull(rowsByTableId.remove(table.id())));
-        } else if (!hasWrites(table.id()) && !command.readsTargetRows()) {
+        } else if (!isWritten(table) && !command.readsTargetRows()) {
             write.checkRowsNotDeleted();
         }
         retainedCuts.put(writes.size(), cut);
@@ -426,19 +469,25 @@ final class BufferedTransaction implements WriteTransaction {
         writes.add(write);
     }
 
+    private boolean isWritten(TableDefinition table) {
+        return hasWrites(table.id()) || storedTableIds.contains(table.id());
+    }
+
     private KeyCoverage getCoverage(TableDefinition table) {
         return coverageByTableId.computeIfAbsent(table.id(), _ -> new KeyCoverage());
     }
 
     private void recordLayout(WriteOptions options) {
-        hasEarlierLayout |= options.statement() instanceof WriteOptions.Statement statement && statement.hasEarlierLayout();
+        hasEarlierLayout |=
+                options.statement() instanceof WriteOptions.Statement statement && statement.hasEarlierLayout();
     }
 
     private BufferedRows getBufferedRows(TableDefinition table) {
         BufferedRows rows = rowsByTableId.computeIfAbsent(table.id(), _ -> new BufferedRows(table, totalMemory));
         if (hasEarlierLayout && !rows.getTable().hasSameLayout(table)) {
             throw SqlState.FEATURE_NOT_SUPPORTED.toException(
-                    "table \"%s\" was altered since an earlier attempt, and only some of this transaction's writes need its earlier columns; retry each write with a key on its own", table.name());
+                    "table \"%s\" was altered since an earlier attempt, and only some of this transaction's writes need its earlier columns; retry each write with a key on its own",
+                    table.name());
         }
         return rows;
     }

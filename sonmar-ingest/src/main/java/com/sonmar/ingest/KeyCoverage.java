@@ -1,9 +1,12 @@
 package com.sonmar.ingest;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.common.schema.TableDefinition;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -29,19 +32,33 @@ final class KeyCoverage {
     private boolean hasUsedKey;
 
     /** @param digest null unless the write is an UPDATE or DELETE without a key */
-    private record Entry(BufferedWrite write, @Nullable HashCode digest, boolean isDelete) {}
+    private record Entry(
+            BufferedWrite write, @Nullable HashCode digest, boolean isDelete, List<TableDefinition> otherSources) {}
 
     void recordWrite(int writeIndex, BufferedWrite write, WriteCommand command, WriteOptions options) {
-        HashCode digest =
-                write instanceof ConditionalWrite && options.statement() instanceof WriteOptions.Statement statement
-                        ? statement.digest()
-                        : null;
-        entriesByWriteIndex.put(writeIndex, new Entry(write, digest, command instanceof WriteCommand.Delete));
+        HashCode digest = (write instanceof ConditionalWrite || write instanceof SkippedWrite)
+                        && options.statement() instanceof WriteOptions.Statement statement
+                ? statement.digest()
+                : null;
+        entriesByWriteIndex.put(
+                writeIndex,
+                new Entry(
+                        write,
+                        digest,
+                        command instanceof WriteCommand.Delete,
+                        command.listSourceTables().stream()
+                                .filter(source -> source.id() != command.table().id())
+                                .toList()));
         hasUsedKey |= write instanceof RegisteredWrite;
     }
 
     void rollBackTo(int writeIndex) {
         entriesByWriteIndex.tailMap(writeIndex).clear();
+    }
+
+    /** Lets a key cover writes although its preview was rolled back. */
+    void forgetRolledBackKeys() {
+        hasUsedKey = !listKeyedWrites().isEmpty();
     }
 
     /** Returns the digest of the writes that a key on the next write covers, or null if it covers none. */
@@ -66,6 +83,20 @@ final class KeyCoverage {
         }
         checkStoredRowsUnchanged(skippedIndexes, memory);
         return skippedIndexes;
+    }
+
+    /** Returns the other tables from which the write at {@code writeIndex} has computed a change. */
+    List<TableDefinition> listOtherSources(int writeIndex) {
+        Entry entry = requireNonNull(entriesByWriteIndex.get(writeIndex));
+        return entry.write().getParts().isEmpty() ? List.of() : entry.otherSources();
+    }
+
+    /** Returns whether a write without a key after {@code writeIndex}, which is not skipped, changes existing rows. */
+    boolean changesRowsAfter(int writeIndex, Set<Integer> skippedIndexes) {
+        return entriesByWriteIndex.tailMap(writeIndex).entrySet().stream()
+                .anyMatch(entry -> !skippedIndexes.contains(entry.getKey())
+                        && entry.getValue().write() instanceof ConditionalWrite write
+                        && write.getRowCount() > 0);
     }
 
     /** Records that all writes are appended, if covered ones follow the key. No stored part proves those complete. */

@@ -40,7 +40,8 @@ record KeyRegistration(List<HashCode> digests, Attempt attempt) {
             @Nullable PartLayout layout,
             boolean followsTruncate,
             @Nullable String precedingDigest,
-            @Nullable String deleteDigest, @Nullable Long catalogVersion) {}
+            @Nullable String deleteDigest,
+            @Nullable Long catalogVersion) {}
 
     static KeyRegistration decode(RequestRegistration stored, String clientKey) {
         Attempt attempt = MessageCodec.decode(stored.context(), Attempt.class);

@@ -1,6 +1,5 @@
 package com.sonmar.ingest;
 
-import java.util.Optional;
 import com.google.common.hash.Hashing;
 import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SqlState;
@@ -17,6 +16,7 @@ import com.sonmar.log.RefusalReason;
 import com.sonmar.metadata.CatalogStore;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;

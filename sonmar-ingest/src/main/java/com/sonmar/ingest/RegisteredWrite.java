@@ -120,11 +120,11 @@ final class RegisteredWrite implements BufferedWrite {
 
     @Nullable
     Cut findRegisteredCut() {
-        return registration == null ? null : registration.attempt().cut();
+        return isRetry() ? requireNonNull(registration).attempt().cut() : null;
     }
 
     boolean isRetry() {
-        return registration != null;
+        return registration != null && !request.isOwn(registration);
     }
 
     long getReportedRowCount() {
@@ -372,7 +372,8 @@ final class RegisteredWrite implements BufferedWrite {
                         layout,
                         precedingChanges.truncation() != Truncation.NONE,
                         precedingChanges.digest(),
-                        precedingChanges.deleteDigest(), catalogVersion));
+                        precedingChanges.deleteDigest(),
+                        catalogVersion));
     }
 
     private Remainder evaluateRemainder(@Nullable KeyRegistration earlier) {

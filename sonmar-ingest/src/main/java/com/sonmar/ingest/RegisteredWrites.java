@@ -49,7 +49,15 @@ record RegisteredWrites(
                 statement == null ? Truncation.NONE : statement.truncation(),
                 precedingDigest,
                 statement == null ? null : Objects.toString(statement.deleteDigest(), null));
-        return new RegisteredWrite(context, table, request, source, earlier, precedingChanges, statement == null ? null : statement.catalogVersion(), outcome);
+        return new RegisteredWrite(
+                context,
+                table,
+                request,
+                source,
+                earlier,
+                precedingChanges,
+                statement == null ? null : statement.catalogVersion(),
+                outcome);
     }
 
     private RepeatableRows readLoad(WriteCommand.Load load, WriteOptions options, IdempotentRequest request) {

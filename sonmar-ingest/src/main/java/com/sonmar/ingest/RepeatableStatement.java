@@ -1,7 +1,5 @@
 package com.sonmar.ingest;
 
-import com.sonmar.common.schema.Column;
-import com.sonmar.metadata.TableEntry;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 

@@ -33,6 +33,10 @@ public sealed interface WriteCommand {
                     0,
                     new PlanNode.Scan(table, UpdateLineage.analyzePlan(source).listUsedColumns()));
         }
+        if (this instanceof Insert(TableDefinition table, PlanNode _, ConflictAction.DoUpdate update)
+                && readsTargetRows()) {
+            scans.add(new PlanNode.Scan(table, update.listUsedColumns()));
+        }
         return scans;
     }
 

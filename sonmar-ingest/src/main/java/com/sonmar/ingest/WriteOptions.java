@@ -31,7 +31,9 @@ public record WriteOptions(
             HashCode digest,
             Supplier<String> version2Text,
             Truncation truncation,
-            @Nullable HashCode deleteDigest, long catalogVersion, boolean hasEarlierLayout) {}
+            @Nullable HashCode deleteDigest,
+            long catalogVersion,
+            boolean hasEarlierLayout) {}
 
     public enum Truncation {
         NONE,

@@ -2,6 +2,7 @@ package com.sonmar.ingest;
 
 import com.sonmar.common.schema.TableDefinition;
 import java.util.Optional;
+
 /**
  * The write path of one gateway. Calls block, and interrupting the thread cancels them. SQLSTATE 40003 means that the
  * outcome is unknown; after any other error nothing was written.

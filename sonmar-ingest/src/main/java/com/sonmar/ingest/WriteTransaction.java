@@ -3,6 +3,8 @@ package com.sonmar.ingest;
 import com.sonmar.coordinator.PinnedCut;
 import com.sonmar.union.Cut;
 import java.util.List;
+import java.util.Set;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +29,20 @@ public interface WriteTransaction extends AutoCloseable {
      * A conflict could change those rows, so the write must be rolled back before the commit.
      */
     long addPreview(WriteCommand command, WriteOptions options);
+
+    /** Adds an UPDATE or DELETE that {@link #skipAppliedWrites} had selected before it was rolled back. */
+    void addSkipped(WriteCommand command, WriteOptions options, long rowCount);
+
+    /**
+     * Skips the writes that an earlier attempt has applied, as a commit otherwise does, and returns the savepoint before each. Throws
+     * SQLSTATE 0A000 if the others cannot be applied safely.
+     *
+     * @param losesRows whether the transaction's DDL removes rows or values from the table with an ID
+     */
+    Set<Integer> skipAppliedWrites(LongPredicate losesRows);
+
+    /** Commits the writes since the last stage, and returns their row counts. Further writes may follow, and read their rows. */
+    List<Long> commitStage(boolean hasReportedCounts);
 
     /** Releases the pins of the statements' cuts, for a transaction that becomes idle. The commit takes them again. */
     void releaseCuts();

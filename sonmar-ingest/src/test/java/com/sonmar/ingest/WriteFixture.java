@@ -66,7 +66,12 @@ abstract class WriteFixture {
                 idempotencyKey,
                 null,
                 new WriteOptions.Statement(
-                        Hashing.sha256().hashUnencodedChars(text), () -> text, WriteOptions.Truncation.NONE, null, 0, false));
+                        Hashing.sha256().hashUnencodedChars(text),
+                        () -> text,
+                        WriteOptions.Truncation.NONE,
+                        null,
+                        0,
+                        false));
     }
 
     static Expression createConstant(long value) {

@@ -2,6 +2,7 @@ package com.sonmar.gateway.session;
 
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Streams;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.execution.plan.PlanNode;
@@ -54,7 +55,7 @@ final class CommitOrder {
 
     void recordCopy(PlanNode.Scan scan, Cut cut) {
         recordScan(scan);
-        copyCuts.putIfAbsent(scan.table().id(), cut);
+        copyCuts.merge(scan.table().id(), cut, CommitOrder::selectEarlierCut);
     }
 
     /** Call it before {@code command} is added to {@code writes}. */
@@ -96,6 +97,8 @@ final class CommitOrder {
         int endMarker = writes.createSavepoint();
         boolean hasVisibleChange = false;
         schemaChanges.checkChanges();
+        writes.skipAppliedWrites(tableId -> schemaChanges.emptiesTable(totalStepCount, tableId)
+                || schemaChanges.dropsColumn(totalStepCount, tableId, usedColumnIds.get(tableId)));
         // A table's own writes precede its lock, so a conflict that is only found then leaves them committed.
         guard.checkUnchangedTables(findDroppedColumnCuts(totalStepCount), _ -> 0);
         try {
@@ -166,9 +169,16 @@ final class CommitOrder {
 
     private Map<Long, Cut> findReadCuts(LongPredicate isSelected) {
         Map<Long, Cut> readCuts = new TreeMap<>(queryCuts);
-        readCuts.putAll(copyCuts);
+        copyCuts.forEach((tableId, cut) -> readCuts.merge(tableId, cut, CommitOrder::selectEarlierCut));
         readCuts.keySet().removeIf(tableId -> !isSelected.test(tableId));
         return readCuts;
+    }
+
+    private static Cut selectEarlierCut(Cut first, Cut second) {
+        boolean isFirstEarlier = first.catalogVersion() < second.catalogVersion()
+                || Streams.zip(first.positions().stream(), second.positions().stream(), Long::compare)
+                        .anyMatch(order -> order < 0);
+        return isFirstEarlier ? first : second;
     }
 
     /** Returns the number of segments that precede an uncommitted step which changes the layout of a table that was read. */

@@ -5,10 +5,10 @@ import com.sonmar.common.error.SqlState;
 import com.sonmar.ingest.WriteCommand;
 import com.sonmar.ingest.WriteOptions;
 import com.sonmar.ingest.WriteOutcome;
-import com.sonmar.ingest.WriteService;
 import com.sonmar.ingest.WriteTransaction;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 
 /**
  * The writes of a write group from the first one that reads a table which the group has written. They are first evaluated on the
@@ -19,7 +19,8 @@ final class DeferredWrites {
     private final List<Write> writes = new ArrayList<>();
     private int startMarker;
 
-    private record Write(WriteCommand command, WriteOptions options, long provisionalRowCount) {}
+    /** @param savepoint the marker before an UPDATE or DELETE; -1 for an INSERT, which may share the preceding one's log entries */
+    private record Write(WriteCommand command, WriteOptions options, long provisionalRowCount, int savepoint) {}
 
     int getCount() {
         return writes.size();
@@ -34,24 +35,33 @@ final class DeferredWrites {
             }
             startMarker = transaction.createSavepoint();
         }
+        int savepoint = command instanceof WriteCommand.Insert ? -1 : transaction.createSavepoint();
         long rowCount = isReader ? transaction.addPreview(command, options) : transaction.add(command, options);
-        writes.add(new Write(command, options, rowCount));
+        writes.add(new Write(command, options, rowCount, savepoint));
         return rowCount;
     }
 
     /** Commits the group, whose first {@code reportedCount} row counts the client has received, and returns all row counts. */
-    List<Long> commitGroup(WriteTransaction transaction, WriteService service, int reportedCount) {
-        if (!writes.isEmpty()) {
-            transaction.rollBackTo(startMarker);
+    List<Long> commitGroup(WriteTransaction transaction, int reportedCount) {
+        if (writes.isEmpty()) {
+            return reportedCount == 0 ? transaction.commit() : transaction.commitReportedCounts();
         }
-        List<Long> rowCounts =
-                new ArrayList<>(reportedCount == 0 ? transaction.commit() : transaction.commitReportedCounts());
-        transaction.close();
+        Set<Integer> skippedSavepoints = transaction.skipAppliedWrites(_ -> false);
+        transaction.rollBackTo(startMarker);
+        List<Long> rowCounts = new ArrayList<>(transaction.commitStage(reportedCount > 0));
         int startIndex = rowCounts.size();
         try {
-            while (rowCounts.size() < startIndex + writes.size()) {
-                rowCounts.addAll(commitNextWrites(service, rowCounts.size() - startIndex));
+            for (Write write : writes) {
+                if (skippedSavepoints.contains(write.savepoint())) {
+                    transaction.addSkipped(write.command(), write.options(), write.provisionalRowCount());
+                    continue;
+                }
+                if (readsBufferedRows(transaction, write.command(), write.options())) {
+                    rowCounts.addAll(transaction.commitStage(false));
+                }
+                transaction.add(write.command(), write.options());
             }
+            rowCounts.addAll(transaction.commit());
             for (int index = startIndex; index < reportedCount; index++) {
                 if (rowCounts.get(index) != writes.get(index - startIndex).provisionalRowCount()) {
                     throw SqlState.SERIALIZATION_FAILURE.toException(
@@ -68,21 +78,11 @@ final class DeferredWrites {
         writes.clear();
     }
 
-    /** Commits the writes from {@code startIndex} up to the next one that reads their tables. */
-    private List<Long> commitNextWrites(WriteService service, int startIndex) {
-        try (WriteTransaction transaction = service.beginTransaction()) {
-            for (Write write : writes.subList(startIndex, writes.size())) {
-                if (readsBufferedRows(transaction, write.command(), write.options())) {
-                    break;
-                }
-                transaction.add(write.command(), write.options());
-            }
-            return transaction.commit();
-        }
-    }
-
     /** With an idempotency key even the target's rows must be stored, since only those are the same in each attempt. */
     private static boolean readsBufferedRows(WriteTransaction transaction, WriteCommand command, WriteOptions options) {
-        return (options.idempotencyKey() != null && command.readsTargetRows() && transaction.hasWrites(command.table().id())) || command.listSourceTables().stream().anyMatch(table -> transaction.hasWrites(table.id()));
+        return (options.idempotencyKey() != null
+                        && command.readsTargetRows()
+                        && transaction.hasWrites(command.table().id()))
+                || command.listSourceTables().stream().anyMatch(table -> transaction.hasWrites(table.id()));
     }
 }

@@ -188,7 +188,8 @@ final class PlannedStatement implements SessionStatement {
     /** The retry of an INSERT ... SELECT reads its first attempt's cut, so it needs the plan for the columns that its sources had there. */
     private BoundStatement planWrite(PinnedCut cut) {
         BoundStatement bound = planStatement(cut);
-        if (!(bound instanceof BoundStatement.Insert insert) || !Plans.containsNode(insert.source(), PlanNode.Scan.class::isInstance)) {
+        if (!(bound instanceof BoundStatement.Insert insert)
+                || !Plans.containsNode(insert.source(), PlanNode.Scan.class::isInstance)) {
             return bound;
         }
         Catalog catalog = createContext(cut).catalog();

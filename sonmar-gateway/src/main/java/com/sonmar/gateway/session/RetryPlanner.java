@@ -1,9 +1,9 @@
 package com.sonmar.gateway.session;
 
-import com.sonmar.execution.plan.Plans;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.execution.plan.Plans;
 import com.sonmar.metadata.Catalog;
 import com.sonmar.metadata.CatalogEdit;
 import com.sonmar.metadata.TableEntry;
@@ -19,7 +19,8 @@ import java.util.function.Function;
 /** Plans a retry that the current catalog rejects, as after RENAME COLUMN, with the catalog of its idempotency key's first attempt. */
 record RetryPlanner(GatewaySession session) {
     /** Returns nothing unless the session's key is registered for the target of {@code statement}, and {@code planner} succeeds. */
-    Optional<BoundStatement> planRetry(DataStatement statement, Catalog current, Function<Catalog, BoundStatement> planner) {
+    Optional<BoundStatement> planRetry(
+            DataStatement statement, Catalog current, Function<Catalog, BoundStatement> planner) {
         String key = session.getVariables().getValueIfSet(SessionVariable.IDEMPOTENCY_KEY);
         TableReference target = switch (statement.syntax()) {
             case StatementNode.InsertNode insert -> insert.table();
@@ -51,7 +52,9 @@ record RetryPlanner(GatewaySession session) {
 
     /** Returns whether {@code current} lacks the table of {@code planned}, or has it in another layout. */
     static boolean isAltered(TableDefinition planned, Catalog current) {
-        return current.findTable(planned.id()).filter(entry -> entry.definition().hasSameLayout(planned)).isEmpty();
+        return current.findTable(planned.id())
+                .filter(entry -> entry.definition().hasSameLayout(planned))
+                .isEmpty();
     }
 
     /** The target keeps its current {@code truncateVersion}, which decides whether the retry stores its rows again. */
@@ -60,12 +63,17 @@ record RetryPlanner(GatewaySession session) {
         return services.writeService()
                 .findPlannedCatalogVersion(target, key)
                 .map(services.catalogStore()::getVersion)
-                .flatMap(first -> first.findTable(target.id()).map(entry -> replaceTruncateVersion(first, entry, target.truncateVersion())));
+                .flatMap(first -> first.findTable(target.id())
+                        .map(entry -> replaceTruncateVersion(first, entry, target.truncateVersion())));
     }
 
     private static Catalog replaceTruncateVersion(Catalog catalog, TableEntry entry, long truncateVersion) {
         TableEntry replaced = new TableEntry(
-                entry.definition().withTruncateVersion(truncateVersion), entry.startPositions(), entry.archive(), entry.tieringPaused());
-        return catalog.withEdits(catalog.getVersion(), catalog.getContentVersion(), List.of(CatalogEdit.forTable(replaced)));
+                entry.definition().withTruncateVersion(truncateVersion),
+                entry.startPositions(),
+                entry.archive(),
+                entry.tieringPaused());
+        return catalog.withEdits(
+                catalog.getVersion(), catalog.getContentVersion(), List.of(CatalogEdit.forTable(replaced)));
     }
 }

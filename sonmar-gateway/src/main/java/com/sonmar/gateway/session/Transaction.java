@@ -244,8 +244,7 @@ final class Transaction {
     /** Appends the write group and returns the final tag of each write that is not reported yet. */
     List<String> commitWriteGroup() {
         long startNanos = System.nanoTime();
-        List<Long> rowCounts =
-                deferredWrites.commitGroup(requireNonNull(writes), services.writeService(), reportedTagCount);
+        List<Long> rowCounts = deferredWrites.commitGroup(requireNonNull(writes), reportedTagCount);
         services.metrics()
                 .recordWrite(
                         startNanos,

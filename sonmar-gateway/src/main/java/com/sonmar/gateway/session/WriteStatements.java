@@ -103,7 +103,12 @@ record WriteStatements(GatewaySession session) {
                 () -> statement.syntax() + " " + values,
                 hasPendingTruncate ? Truncation.PENDING : committedTruncation,
                 transaction.findDeleteDigest(table.id()),
- session.getCuts().getSharedCut().getCatalog().getVersion(), RetryPlanner.isAltered(table, transaction.getSchemaChanges().getCatalog(session.getCuts().getSharedCut())));
+                session.getCuts().getSharedCut().getCatalog().getVersion(),
+                RetryPlanner.isAltered(
+                        table,
+                        transaction
+                                .getSchemaChanges()
+                                .getCatalog(session.getCuts().getSharedCut())));
     }
 
     private void checkSource(PlanNode source, String statementName) {

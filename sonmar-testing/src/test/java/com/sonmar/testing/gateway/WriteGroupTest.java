@@ -95,7 +95,8 @@ class WriteGroupTest {
                 assertThat(readText('C')).startsWith(expectedTag);
             }
             assertOutcome(true);
-            assertThat(cluster.queryRows("SELECT price FROM prices ORDER BY id")).containsExactly(List.of("12"), List.of("34"));
+            assertThat(cluster.queryRows("SELECT price FROM prices ORDER BY id"))
+                    .containsExactly(List.of("12"), List.of("34"));
         }
     }
 

@@ -38,9 +38,14 @@ class AlteredRetryTest extends TwoSessionFixture {
     void copyAndParametersKeepTheirColumns() throws Exception {
         for (int attempt = 0; attempt < 2; attempt++) {
             first.execute(SET_KEY);
-            assertThat(first.connection().unwrap(PGConnection.class).getCopyAPI().copyIn("COPY target (id, n) FROM STDIN", new StringReader("1\t10\n"))).isOne();
+            assertThat(first.connection()
+                            .unwrap(PGConnection.class)
+                            .getCopyAPI()
+                            .copyIn("COPY target (id, n) FROM STDIN", new StringReader("1\t10\n")))
+                    .isOne();
             first.execute("SET sonmar.idempotency_key = 'insert'");
-            try (PreparedStatement insert = first.connection().prepareStatement("INSERT INTO target (id, n) VALUES (2, ?)")) {
+            try (PreparedStatement insert =
+                    first.connection().prepareStatement("INSERT INTO target (id, n) VALUES (2, ?)")) {
                 insert.setLong(1, 20);
                 assertThat(insert.executeUpdate()).isOne();
             }
@@ -65,7 +70,8 @@ class AlteredRetryTest extends TwoSessionFixture {
 
     @Test
     void retryCompletesACopyAfterItsSourceIsAltered() throws SQLException {
-        first.execute("INSERT INTO source VALUES (1, 10); CREATE TABLE first_copy (id int); CREATE TABLE second_copy (id int)");
+        first.execute(
+                "INSERT INTO source VALUES (1, 10); CREATE TABLE first_copy (id int); CREATE TABLE second_copy (id int)");
         String copy = SET_KEY + "INSERT INTO target SELECT * FROM source";
         // The copy is registered, and the commit fails between the other writes and its append.
         first.execute("BEGIN; INSERT INTO first_copy VALUES (1); INSERT INTO second_copy VALUES (1);" + copy);

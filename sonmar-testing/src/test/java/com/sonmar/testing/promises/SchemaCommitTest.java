@@ -57,6 +57,22 @@ class SchemaCommitTest extends TwoSessionFixture {
         second.assertFails("42703", "SELECT n FROM source");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT id, n FROM source",
+                "INSERT INTO source (id) VALUES (1) ON CONFLICT (id) DO UPDATE SET m = source.n"
+            })
+    void laterUpdateHidesNoWriteFromADroppedColumn(String read) throws SQLException {
+        first.execute("ALTER TABLE source ADD m bigint");
+        first.execute("INSERT INTO source VALUES (1, 10, 0)");
+        first.execute("BEGIN;" + read);
+        second.execute("INSERT INTO source VALUES (2, 20, 0)");
+        first.execute("UPDATE source SET m = 10 WHERE id = 1; ALTER TABLE source DROP n");
+        first.assertFails("40001", "COMMIT");
+        assertRows("source", "1:10:0 2:20:0");
+    }
+
     @Test
     void dropsAnUnusedColumnBesideAConcurrentWrite() throws SQLException {
         first.execute("ALTER TABLE source ADD unused bigint; INSERT INTO source VALUES (1, 10)");

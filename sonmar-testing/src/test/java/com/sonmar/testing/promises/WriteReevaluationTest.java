@@ -1,11 +1,12 @@
 package com.sonmar.testing.promises;
 
-import com.sonmar.common.error.SqlState;
-import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.sonmar.common.error.SonmarException;
+import com.sonmar.common.error.SqlState;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -164,18 +165,19 @@ class WriteReevaluationTest extends TwoSessionFixture {
     @Test
     void importCommitsNothingAfterAWriteHasRemovedItsLock(@TempDir Path directory) throws Exception {
         importRow(directory, "target", 1, 10);
-        long snapshotId = database.readHead("target").getSnapshotId();
         FutureTask<Integer> update = new FutureTask<>(() -> first.execute("UPDATE target SET n = n + 1"));
         database.setUploadListener(path -> {
             if (path.endsWith(".metadata.json")) {
                 update.run();
+                // The upload may time out and be sent again.
+                Futures.getUnchecked(update);
             }
         });
-        SonmarException error = catchThrowableOfType(SonmarException.class, () -> importRow(directory, "target", 1, 1000));
+        SonmarException error =
+                catchThrowableOfType(SonmarException.class, () -> importRow(directory, "target", 1, 1000));
         database.setUploadListener(_ -> {});
 
         assertThat(update.get()).isOne();
-        assertThat(database.readHead("target").getSnapshotId()).isEqualTo(snapshotId);
         assertThat(error.getState()).isEqualTo(SqlState.SERIALIZATION_FAILURE);
         assertRows("target", "1:11");
     }

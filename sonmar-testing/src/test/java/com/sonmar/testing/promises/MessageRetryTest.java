@@ -1,0 +1,78 @@
+package com.sonmar.testing.promises;
+
+import java.sql.SQLException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Retries of messages and transactions in which a write reads the table of another one. */
+class MessageRetryTest extends TwoSessionFixture {
+    private static final String SET_KEY = "SET sonmar.idempotency_key = 'key';";
+    private static final String COPY = SET_KEY + "INSERT INTO target SELECT id, n / 10 FROM source;";
+    private static final String CHARGE =
+            "UPDATE source SET n = source.n - target.n FROM target WHERE target.id = source.id";
+    private static final String READER = "DELETE FROM source WHERE id NOT IN (SELECT id FROM target);";
+    private static final String LOAD = SET_KEY + "INSERT INTO target VALUES (1, 1), (2, 1);";
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "DELETE FROM target;" + READER + LOAD,
+                "UPDATE target SET n = 0;" + READER + LOAD + "DELETE FROM target WHERE n = 0",
+                "UPDATE target SET n = 0;" + READER + "DELETE FROM target;" + LOAD
+            })
+    void retriedReloadKeepsItsRows(String message) throws SQLException {
+        first.execute("INSERT INTO target VALUES (1, 5), (9, 5)");
+        for (int attempt = 0; attempt < 3; attempt++) {
+            first.execute(message);
+            assertRows("target", "1:1 2:1");
+        }
+    }
+
+    @Test
+    void updateInALaterStageThanItsReloadIsAppliedOnce() throws SQLException {
+        for (int attempt = 0; attempt < 3; attempt++) {
+            first.execute("DELETE FROM target;" + LOAD + READER + "UPDATE target SET n = n + 1");
+            assertRows("target", "1:2 2:2");
+        }
+    }
+
+    @Test
+    void changeThatReadsTheCopyIsAppliedOnce() throws SQLException {
+        first.execute("INSERT INTO source VALUES (1, 100)");
+        for (int attempt = 0; attempt < 3; attempt++) {
+            first.execute(COPY + CHARGE);
+            assertRows("source", "1:90");
+        }
+    }
+
+    @Test
+    void retryOfAnInterruptedMoveChangesOnlyCopiedRows() throws SQLException {
+        first.execute("INSERT INTO source VALUES (1, 100)");
+        first.execute(COPY);
+        second.execute("UPDATE source SET n = 200");
+        first.assertFails("0A000", COPY + "DELETE FROM source WHERE id IN (SELECT id FROM target)");
+        assertRows("source", "1:200");
+
+        second.execute("UPDATE source SET n = 100");
+        first.execute(COPY + CHARGE);
+        assertRows("source", "1:90");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"DELETE FROM source", "TRUNCATE source"})
+    void retryRemovesNoRowThatItsSkippedUpdateHasNotRead(String removal) throws SQLException {
+        first.execute("INSERT INTO target VALUES (3, 0), (4, 0); INSERT INTO source VALUES (3, 10)");
+        String transaction = "BEGIN ISOLATION LEVEL REPEATABLE READ;"
+                + "UPDATE target SET n = target.n + source.n FROM source WHERE source.id = target.id;" + LOAD + removal
+                + "; COMMIT";
+        first.execute(transaction);
+        first.execute(transaction);
+        second.execute("INSERT INTO source VALUES (4, 5)");
+
+        first.assertFails("0A000", transaction);
+
+        assertRows("target", "1:1 2:1 3:10 4:0");
+        assertRows("source", "4:5");
+    }
+}
