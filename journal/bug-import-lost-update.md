@@ -6,6 +6,6 @@
 - **Fix:** A conditional append is first sent with the catalog version of its cut, so that any later barrier refuses it. If the table's snapshot has changed since, that counts as a conflict.
   Treating every barrier as one would let other tables' DDL starve a large statement.
   A write could also land between the import's check of the log and its barrier. The import of a keyed table now holds a [write lock](bug-table-rebuild-drops-concurrent-write.md) for
-  that time. If a writer removes the lock after 10 s, the import cannot be undone, and reports that.
+  that time. If a writer removes the lock after 10 s, the import [commits nothing](bug-import-commits-without-its-lock.md).
 - **Cost:** After a barrier, a part is sent twice. If tiering has committed too, its keys are read again.
 - **Test:** `WriteReevaluationTest.conflictsWithAnImport` and `conflictsWithAnImportThatIsCommitting`.

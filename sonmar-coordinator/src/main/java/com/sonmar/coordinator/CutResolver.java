@@ -18,6 +18,11 @@ public interface CutResolver {
     /** Pins an earlier cut. Throws SQLSTATE 72000 if it has expired and is not saved, and 22023 if this cluster cannot have issued it. */
     PinnedCut resolveCut(Cut cut);
 
+    /** Like {@link #resolveCut}, for a write. Its cut lasts for {@code cut.retention} from the end of its last pin, whatever its timestamp. */
+    default PinnedCut resolveRetainedCut(Cut cut) {
+        return resolveCut(cut);
+    }
+
     /** Returns the token that clients get for {@code cut}. */
     default String formatToken(Cut cut) {
         return cut.toToken();

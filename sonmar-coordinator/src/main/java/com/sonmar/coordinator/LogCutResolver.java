@@ -166,6 +166,18 @@ final class LogCutResolver implements CutResolver, AutoCloseable {
         }
     }
 
+    @Override
+    public PinnedCut resolveRetainedCut(Cut cut) {
+        try {
+            return resolveCut(cut);
+        } catch (SonmarException e) {
+            if (e.getState() != SqlState.SNAPSHOT_TOO_OLD || !pins.isConnected()) {
+                throw e;
+            }
+            return new OpenCut(cut, catalogStore.getVersion(cut.catalogVersion()), pins.acquire(cut.catalogVersion()));
+        }
+    }
+
     /** The pin is on a version that contains the saved cut, so a later drop does not affect a running query. */
     private Optional<PinnedCut> openSavedCut(Cut cut) {
         try (PinnedCut fresh = resolveFreshCut()) {

@@ -100,6 +100,16 @@ class LogCutResolverTest {
     }
 
     @Test
+    void retainedCutOutlastsItsTimestamp() {
+        Cut oldCut = takeFreshCut();
+        now = now.plus(RETENTION.multipliedBy(2));
+
+        try (PinnedCut retained = resolver.resolveRetainedCut(oldCut)) {
+            assertThat(retained.getCut()).isEqualTo(oldCut);
+        }
+    }
+
+    @Test
     void refusesPositionsThatTheLogLacks() {
         Cut cut = takeFreshCut();
         for (List<Long> positions : List.of(List.of(0L, 99L), List.of(0L))) {

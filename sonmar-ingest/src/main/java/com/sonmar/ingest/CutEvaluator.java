@@ -178,7 +178,7 @@ final class CutEvaluator implements AutoCloseable {
             } else {
                 pinnedCut = cut == null
                         ? context.cuts().resolveFreshCut()
-                        : context.cuts().resolveCut(cut);
+                        : context.cuts().resolveRetainedCut(cut);
             }
             cut = pinnedCut.getCut();
         }

@@ -215,7 +215,7 @@ final class RepeatableStatement implements RepeatableSource {
         if (cut == null || !Plans.containsNode(plan, PlanNode.Scan.class::isInstance)) {
             return true;
         }
-        try (PinnedCut pinned = context.cuts().resolveCut(cut)) {
+        try (PinnedCut pinned = context.cuts().resolveRetainedCut(cut)) {
             Predicate<TableDefinition> isChanged = scanned -> pinned.getCatalog()
                     .findTable(scanned.id())
                     .filter(entry -> entry.definition().hasSameLayout(scanned))

@@ -44,6 +44,7 @@ final class FakeCluster implements LogClient, CutResolver, QueryRunner {
 
     final InMemoryLogClient log = new InMemoryLogClient(SHARD_COUNT);
     volatile Function<AppendRequest, CompletableFuture<AppendResult>> appendHandler = log::append;
+    final AtomicLong oldCutPinCount = new AtomicLong();
     volatile boolean oldCutsExpired;
     volatile String expiredLogKey = "";
     private final AtomicLong clock = new AtomicLong();
@@ -149,6 +150,7 @@ final class FakeCluster implements LogClient, CutResolver, QueryRunner {
         if (oldCutsExpired) {
             throw SqlState.SNAPSHOT_TOO_OLD.toException("the cut has expired");
         }
+        oldCutPinCount.incrementAndGet();
         return new FakePin(cut, latestCatalog);
     }
 

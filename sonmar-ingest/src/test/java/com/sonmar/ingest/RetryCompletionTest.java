@@ -120,6 +120,18 @@ class RetryCompletionTest extends WriteFixture {
     }
 
     @Test
+    void commitPinsTheCutOfItsKeyAgain() {
+        gateway.execute(createLoad(COUNTERS, 20), NO_KEY);
+        try (WriteTransaction transaction = gateway.beginTransaction()) {
+            transaction.add(new WriteCommand.Insert(EVENTS, selectCounters(Expressions.TRUE, ID, N), null), WITH_KEY);
+            transaction.releaseCuts();
+            assertThat(cluster.oldCutPinCount).hasValue(0);
+            transaction.commitReportedCounts();
+        }
+        assertThat(cluster.oldCutPinCount).hasValue(1);
+    }
+
+    @Test
     void rolledBackAttemptDoesNotBindItsCut() {
         gateway.execute(createLoad(COUNTERS, 1), NO_KEY);
         try (WriteTransaction transaction = gateway.beginTransaction()) {

@@ -26,26 +26,30 @@ class OpenSqlBugTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a statement is planned before its key is looked up", withExceptions = SQLException.class)
-    void retryAfterRenameColumnReportsItsRowCount() throws SQLException {
-        String write = "SET sonmar.idempotency_key = 'order'; INSERT INTO orders (amount) VALUES (1)";
-        cluster.execute("CREATE TABLE orders (amount int)", write, "ALTER TABLE orders RENAME amount TO total", write);
-        assertThat(cluster.queryRows("TABLE orders")).hasSize(1);
+    @ExpectedToFail(value = "a late retry sends the same requests", withExceptions = AssertionError.class)
+    void repeatedTruncateAndLoadInSeparateSessionsKeepTheRows() throws SQLException {
+        cluster.execute("CREATE TABLE rates (id int)");
+        for (int attempt = 0; attempt < 2; attempt++) {
+            for (String sql :
+                    List.of("TRUNCATE rates", "SET sonmar.idempotency_key = 'rates'; INSERT INTO rates VALUES (1)")) {
+                try (SqlClient client = new SqlClient(cluster.openConnection())) {
+                    client.execute(sql);
+                }
+            }
+        }
+        assertThat(cluster.queryRows("TABLE rates")).hasSize(1);
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a write with a key that reads an earlier one's table commits that first",
-            withExceptions = AssertionError.class)
-    void failedMessageKeepsNoWriteThatAWriteWithAKeyRead() throws SQLException {
+    @ExpectedToFail(value = "only stored rows have hidden columns", withExceptions = AssertionError.class)
+    void failedMessageKeepsNoWriteWhoseOffsetsItRead() throws SQLException {
         cluster.execute(
                 "CREATE TABLE stock (id int PRIMARY KEY, n int)",
                 "CREATE TABLE shares (n int)",
                 "INSERT INTO stock VALUES (1, 1)");
         catchThrowableOfType(
                 SQLException.class,
-                () -> cluster.execute(
-                        "UPDATE stock SET n = 0; SET sonmar.idempotency_key = 'shares'; INSERT INTO shares SELECT 1 / n FROM stock"));
+                () -> cluster.execute("UPDATE stock SET n = 0; INSERT INTO shares SELECT _offset / n FROM stock"));
         assertThat(cluster.queryRows("SELECT n FROM stock")).containsExactly(List.of("1"));
     }
 

@@ -178,7 +178,7 @@ class WriteReevaluationTest extends TwoSessionFixture {
         database.setUploadListener(_ -> {});
 
         assertThat(update.get()).isOne();
-        assertThat(error.getState()).isEqualTo(SqlState.SERIALIZATION_FAILURE);
+        assertThat(error.getState()).isEqualTo(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE);
         assertRows("target", "1:11");
     }
 
