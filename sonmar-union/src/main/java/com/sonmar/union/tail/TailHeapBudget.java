@@ -5,6 +5,7 @@ import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.log.TableLogReader;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -99,10 +100,12 @@ final class TailHeapBudget {
         }
         record Candidate(ShardTail tail, long sizeInBytes) {}
         long recordedBytes = openBytes.get();
-        List<Candidate> candidates = tails.stream()
-                .map(tail -> new Candidate(tail, tail.getOpenBytes()))
-                .sorted(Comparator.comparingLong(Candidate::sizeInBytes))
-                .toList();
+        // A stream of the set itself assumes that its size stays constant.
+        List<Candidate> candidates = new ArrayList<>(tails)
+                .stream()
+                        .map(tail -> new Candidate(tail, tail.getOpenBytes()))
+                        .sorted(Comparator.comparingLong(Candidate::sizeInBytes))
+                        .toList();
         openBytes.addAndGet(
                 candidates.stream().mapToLong(Candidate::sizeInBytes).sum() - recordedBytes);
         long retainedBytes = 0;

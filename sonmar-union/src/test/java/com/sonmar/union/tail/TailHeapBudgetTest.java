@@ -1,6 +1,7 @@
 package com.sonmar.union.tail;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.EncodedBatch;
@@ -97,6 +98,21 @@ class TailHeapBudgetTest {
                     .forEach(run -> run.readRows(List.of(0, 1), batches::add));
             assertThat(toMap(batches)).isEqualTo(expectedRows.get(index));
         }
+    }
+
+    @Test
+    void enforcesTheLimitWhileTailsAreAdded() {
+        TailHeapBudget budget = new TailHeapBudget(0);
+        SpillableMemory memory = new SpillableMemory(1 << 26, spillDirectory);
+        List<ShardTail> tails = IntStream.rangeClosed(1, 2000)
+                .mapToObj(id -> new ShardTail(createTable(id, 1), 0, 0, new long[1], log, memory, budget))
+                .toList();
+
+        assertThatNoException()
+                .isThrownBy(() -> tails.parallelStream().forEach(tail -> {
+                    budget.recordChange(tail, 1);
+                    budget.enforceLimit();
+                }));
     }
 
     private static TableDefinition createTable(int id, int columnCount) {
