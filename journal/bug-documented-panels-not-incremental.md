@@ -1,6 +1,14 @@
-# Three panels that the manual calls incremental are computed again
+# Three panels that the manual calls incremental were computed again
 
-- **Found by:** an independent tester, which is a model.
-- **State:** open. No fix has been tried.
-- **Cause:** An idle view steps with a replaced content version; `bit_or` collects its rows on the gateway; a one-row `WITH` query is a join side in the view's key.
-- **Test:** `documented-panels-not-incremental.sh` in `OpenBugTest`, expected to fail.
+An independent tester, which is a model, saw it in `EXPLAIN ANALYZE`. No answer was wrong.
+
+| Panel | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| Idle during retention or an import | The background step asked for the changes of a replaced content version, and discarded the state. | It continues at the newest content version, unless the change touches its window. | `IdleViewTest` |
+| `bit_and`, `bit_or`, `bit_xor` | The gateway collected every row. | A view counts the distinct values, as for `mode`. `bit_xor` uses the counts' parity. | `RefreshCostTest.bitwiseAggregatesComeFromAView` |
+| A time bound in `WITH` or `VALUES` | The row was a join's build side, whose digest is in the view's key. | `ConstantJoins` inlines one constant row that has a date or timestamp. | `RefreshCostTest.joinedRowOfTimeBoundsIsAWindow` |
+
+- **Cost:** A bitwise aggregate's view has a group for each distinct value. Not measured.
+- **Open:** `string_agg`, `array_agg`, `jsonb_agg` and `jsonb_object_agg` without `DISTINCT` still scan. Their results depend on the rows' order, whose last key is
+  the row's identity, and a view has no identities. Counting distinct values would reorder the elements, so that a saved cut's answer would change.
+  `RefreshCostTest.orderDependentAggregateComesFromAView` is expected to fail.

@@ -1,6 +1,7 @@
 package com.sonmar.execution;
 
 import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.batch.VectorBuilder;
 import com.sonmar.common.type.DataType;
 import com.sonmar.execution.aggregate.CollectingAggregate;
@@ -60,7 +61,7 @@ final class CollectingAggregateExecutor {
     private PipelineRelation runPass(CollectingAggregate aggregate, AggregateCall call) {
         PlanNode selected = call.filter() == null ? input : new PlanNode.Filter(input, call.filter());
         List<Expression> expressions = Lists.concatenate(node.groupKeys(), call.arguments());
-        PlanNode unsorted = call.distinct() || aggregate == CollectingAggregate.MODE
+        PlanNode unsorted = call.distinct() || !aggregate.dependsOnRowOrder()
                 ? new PlanNode.Aggregate(
                         selected,
                         expressions,
@@ -89,9 +90,18 @@ final class CollectingAggregateExecutor {
             int[] groupRows = IntStream.range(start, group + 1 < starts.length ? starts[group + 1] : rows.rowCount())
                     .filter(row -> !call.distinct() || row == start || valueComparator.compareRows(row - 1, row) != 0)
                     .toArray();
+            if (aggregate == CollectingAggregate.BIT_XOR && !call.distinct()) {
+                groupRows = repeatRowsWithEvenCounts(
+                        groupRows, (LongVector) rows.columns().getLast());
+            }
             results.appendObject(aggregate.computeResult(arguments, groupRows));
         }
         return Batches.appendColumns(
                 Batches.sliceColumns(rows, 0, keyCount).select(starts, starts.length), Batch.of(results.build()));
+    }
+
+    private static int[] repeatRowsWithEvenCounts(int[] rows, LongVector counts) {
+        return IntStream.concat(IntStream.of(rows), IntStream.of(rows).filter(row -> counts.values()[row] % 2 == 0))
+                .toArray();
     }
 }

@@ -370,10 +370,11 @@ public final class PlanExecutor {
     private PlanNode foldConstants(PlanNode plan) {
         Iterator<Boolean> isFolded =
                 Stream.iterate(true, _ -> !(plan instanceof PlanNode.Apply)).iterator();
-        return Plans.rewriteNode(
+        PlanNode folded = Plans.rewriteNode(
                 plan,
                 input -> isFolded.next() ? foldConstants(input) : input,
                 expression -> ConstantFolder.fold(expression, context));
+        return folded instanceof PlanNode.Join join ? ConstantJoins.inlineTimeBounds(join, context) : folded;
     }
 
     private final class Subplans implements SubplanRunner {

@@ -75,7 +75,7 @@ public final class FragmentCache implements AutoCloseable {
                 (long) (RUNNING_FRACTION * budgetBytes), settings.get(ExecutionSettings.QUERY_MEMORY_LIMIT), null);
         scheduler = context.scheduler();
         stores = new SegmentStores(context, committedPositions);
-        views = new Views(peers, archive, (long) (MAX_VIEW_FRACTION * budgetBytes), threads);
+        views = new Views(peers, context.snapshots(), (long) (MAX_VIEW_FRACTION * budgetBytes), threads);
         cubes = new Cubes(new CubeContext(
                 context.snapshots(), committedPositions, scanner, peers, scheduler, context.memory(), threads));
         smallTables = new SmallTables(archive, tails, context.splits(), (long) (SMALL_TABLE_FRACTION * budgetBytes));

@@ -36,6 +36,14 @@ public enum CollectingAggregate {
         return AGGREGATES_BY_NAME.get(name);
     }
 
+    /** The other aggregates need only the distinct values and their counts, which a view can maintain. */
+    public boolean dependsOnRowOrder() {
+        return switch (this) {
+            case STRING_AGG, ARRAY_AGG, JSONB_AGG, JSONB_OBJECT_AGG -> true;
+            case BIT_AND, BIT_OR, BIT_XOR, MODE -> false;
+        };
+    }
+
     /** Returns the boxed result over {@code rows} of {@code arguments}. */
     public @Nullable Object computeResult(Batch arguments, int[] rows) {
         Vector values = arguments.getColumn(0);

@@ -2,7 +2,6 @@ package com.sonmar.incremental.view;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import com.sonmar.archive.Archive;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.codec.BatchCodec;
 import com.sonmar.common.concurrent.TaskGroup;
@@ -16,6 +15,8 @@ import com.sonmar.incremental.request.CacheRequest;
 import com.sonmar.incremental.request.CacheResult;
 import com.sonmar.incremental.request.ChangeWindow;
 import com.sonmar.incremental.request.Positions;
+import com.sonmar.incremental.request.TableCut;
+import com.sonmar.incremental.request.TableSnapshots;
 import com.sonmar.incremental.time.TimeRanges;
 import com.sonmar.metadata.Member;
 import java.time.Duration;
@@ -40,6 +41,7 @@ public final class Views {
     private static final int MAX_CHECKPOINT_BYTES = 16 << 20;
 
     private final CachePeers peers;
+    private final TableSnapshots snapshots;
     private final Executor threads;
     private final ViewRegistry registry;
     private final TableDemand demand = new TableDemand();
@@ -51,12 +53,13 @@ public final class Views {
             .expireAfterWrite(REJECTION_PERIOD)
             .build();
 
-    public Views(CachePeers peers, Archive archive, long maxStateBytes, Executor threads) {
+    public Views(CachePeers peers, TableSnapshots snapshots, long maxStateBytes, Executor threads) {
         this.peers = peers;
+        this.snapshots = snapshots;
         this.threads = threads;
         registry = new ViewRegistry(maxStateBytes);
         stepper = new ViewStepper(peers, maxStateBytes);
-        starter = new ViewStarter(registry, stepper, archive, demand);
+        starter = new ViewStarter(registry, stepper, snapshots.archive(), demand);
     }
 
     public CacheResult refreshView(CacheRequest.Refresh request) {
@@ -119,11 +122,15 @@ public final class Views {
 
     /** Adds the log's changes to the views over history that have not been refreshed for a while. Others are cheap to restart. */
     public void stepIdleViews(Supplier<Positions> committedPositions) {
+        stepIdleViews(committedPositions, MAX_STEP_INTERVAL);
+    }
+
+    void stepIdleViews(Supplier<Positions> committedPositions, Duration minIdleTime) {
         long nowNanos = System.nanoTime();
         List<IncrementalView> due = registry.listViews().stream()
                 .filter(view -> view.hasState()
                         && view.getUsage() == IncrementalView.Usage.REFRESHED
-                        && nowNanos - view.getLastStepNanos() > MAX_STEP_INTERVAL.toNanos())
+                        && nowNanos - view.getLastStepNanos() >= minIdleTime.toNanos())
                 .filter(view -> !view.getVersion().plan().findHistory().isEmpty())
                 .toList();
         if (!due.isEmpty()) {
@@ -133,24 +140,29 @@ public final class Views {
     }
 
     private CacheResult stepIdleView(IncrementalView view, Positions positions) {
-        CacheResult result = CacheResult.catchFailure(() -> view.accessState(() -> {
-            IncrementalView.Version current = view.getVersion();
-            return view.hasState()
-                    ? stepper.stepView(
-                            view,
-                            new IncrementalView.Version(
-                                    current.plan(),
-                                    current.cut()
-                                            .withPositions(
-                                                    positions.max(current.cut().positions()))),
-                            false)
-                    : CacheResult.of(CacheOutcome.COLD);
-        }));
+        CacheResult result = CacheResult.catchFailure(() -> view.accessState(
+                () -> view.hasState() ? advanceView(view, positions) : CacheResult.of(CacheOutcome.COLD)));
         if (result.getOutcome() == CacheOutcome.EVALUATION_ERROR) {
             rejectView(view, result.getOutcome());
         }
         scheduleCheckpoint(view);
         return result;
+    }
+
+    /** After an import or retention, only the table's newest content version has changes. */
+    private CacheResult advanceView(IncrementalView view, Positions positions) {
+        IncrementalView.Version current = view.getVersion();
+        IncrementalView.Version target = createVersion(current.plan(), current.cut(), positions);
+        CacheResult delta = stepper.computeDelta(current, target, false);
+        if (delta.hasOutput()) {
+            return stepper.applyDelta(view, view.getTable(), target, delta);
+        }
+        TableCut newest = snapshots.findNewestContent(current.cut()).orElse(current.cut());
+        return stepper.stepView(view, createVersion(current.plan(), newest, positions), false);
+    }
+
+    private static IncrementalView.Version createVersion(ViewPlan plan, TableCut cut, Positions minPositions) {
+        return new IncrementalView.Version(plan, cut.withPositions(minPositions.max(cut.positions())));
     }
 
     /** A state that cannot step, or has forgotten too much to give its result, is computed again once. */

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Panels that are more than a plain aggregation equal a scan, and their refreshes read or transfer few rows. */
 class RefreshCostTest {
@@ -100,6 +101,47 @@ class RefreshCostTest {
                 .allSatisfy(plan -> assertThat(sumMatches("Output: (\\d+) rows", plan))
                         .as(plan)
                         .isBetween(5L, 500L));
+    }
+
+    /** The expected values come from the parity and the extremes of each bit. */
+    @Test
+    void bitwiseAggregatesComeFromAView() throws SQLException {
+        createTables(true);
+        String panel =
+                "SELECT id %% 26, bit_and(quantity), bit_or(customer) FILTER (WHERE id < 99), bit_xor(store), bit_xor(DISTINCT store) FROM facts WHERE %s GROUP BY 1";
+
+        assertThat(refreshPanels(List.of(panel))).allSatisfy(RefreshCostTest::assertRefreshed);
+        String values =
+                "SELECT %s FROM (SELECT id %% 26 AS g, quantity %% 2 * (id %% 5 / 2 %% 2) AS v FROM facts) f GROUP BY g ORDER BY g";
+        assertThat(client.queryRows(values.formatted("bit_and(v), bit_or(v), bit_xor(v), bit_xor(DISTINCT v)")))
+                .isEqualTo(client.queryRows(values.formatted("min(v), max(v), sum(v) % 2, sum(DISTINCT v)")));
+    }
+
+    @Test
+    @ExpectedToFail(value = "a view's state has no row order", withExceptions = AssertionError.class)
+    void orderDependentAggregateComesFromAView() throws SQLException {
+        createTables(false);
+
+        assertThat(refreshPanels(List.of("SELECT jsonb_object_agg(kind, store) FROM facts WHERE %s")))
+                .allSatisfy(RefreshCostTest::assertRefreshed);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "WITH b AS (SELECT now() - interval '1 day' AS stop) SELECT count(*) FROM facts, b WHERE t < stop",
+                "WITH a AS (SELECT now() AS n), b AS (SELECT n - interval '1 day' AS stop FROM a) SELECT count(*) FROM b, facts WHERE t < stop",
+                "SELECT count(*) FROM facts JOIN (VALUES (now() - interval '100 years', now())) b (start, stop) ON t BETWEEN start AND stop"
+            })
+    void joinedRowOfTimeBoundsIsAWindow(String panel) throws SQLException {
+        createTables(false);
+        for (int round = 0; round < ROUND_COUNT; round++) {
+            assertThat(checker.checkRefresh(panel).rows())
+                    .containsExactly(List.of(Integer.toString(ROW_COUNT + round)));
+            insertFacts(ROW_COUNT + round, 1);
+        }
+
+        assertRefreshed(checker.explainRefresh(panel));
     }
 
     /** NULL times sort first, and some are in a file and some in the tail. */
@@ -214,6 +256,13 @@ class RefreshCostTest {
             checker.checkRefresh(sql);
         }
         return plans;
+    }
+
+    private static void assertRefreshed(String plan) {
+        assertThat(Pattern.compile("Cache: [^.]*").matcher(plan).results())
+                .as(plan)
+                .isNotEmpty()
+                .allMatch(line -> line.group().contains("a view was refreshed"));
     }
 
     private static String addWindow(String panel, int round) {

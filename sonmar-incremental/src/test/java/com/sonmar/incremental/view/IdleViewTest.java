@@ -1,0 +1,69 @@
+package com.sonmar.incremental.view;
+
+import static com.sonmar.incremental.TableFixture.NOW;
+import static com.sonmar.incremental.TableFixture.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.sonmar.incremental.LocalWorker;
+import com.sonmar.incremental.TableFixture;
+import com.sonmar.incremental.request.CacheOutcome;
+import com.sonmar.incremental.request.CacheRequest;
+import com.sonmar.incremental.request.CacheResult;
+import com.sonmar.incremental.time.TimeRanges;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class IdleViewTest {
+    private static final String PANEL = "SELECT count(*), sum(amount) FROM events WHERE t > now() - interval '5 days'";
+
+    private final Random random = new Random(1);
+
+    @ParameterizedTest
+    @CsvSource({"30, REFRESHED", "2, FROM_SEGMENTS"})
+    void importRestartsAnIdleViewOnlyWithinItsWindow(int importAgeDays, CacheOutcome expected, @TempDir Path directory)
+            throws IOException {
+        try (TableFixture tables = new TableFixture(directory, 1 << 28);
+                LocalWorker worker = new LocalWorker(tables)) {
+            Views views = new Views(worker, tables.getContext().snapshots(), 1 << 20, _ -> {});
+            tables.appendRows("events", drawRows(1), _ -> false);
+            checkRefresh(tables, views);
+            checkRefresh(tables, views);
+            IncrementalView.Version replaced =
+                    new IncrementalView.Version(tables.planView(PANEL, NOW), tables.getCut("events"));
+            tables.replaceEvents(TimeRanges.NONE, drawRows(importAgeDays));
+            tables.appendRows("events", drawRows(0), _ -> false);
+            ViewStepper stepper = new ViewStepper(worker, 1 << 20);
+            await().atMost(Duration.ofMinutes(1))
+                    .until(() -> stepper.requestDelta(replaced, List.of(), null, false)
+                                    .getOutcome()
+                            == CacheOutcome.CHANGES_UNAVAILABLE);
+
+            views.stepIdleViews(tables::getPositions, Duration.ZERO);
+
+            assertThat(checkRefresh(tables, views)).isEqualTo(expected);
+        }
+    }
+
+    private List<List<Object>> drawRows(int ageDays) {
+        return List.of(TableFixture.drawRow(random, 1, NOW - ageDays * 86_400 * SECOND));
+    }
+
+    private static CacheOutcome checkRefresh(TableFixture tables, Views views) {
+        List<CacheOutcome> outcomes = new ArrayList<>();
+        tables.checkQuery(PANEL, NOW, tables.getPositions(), (cut, fragment) -> {
+            CacheResult result =
+                    views.refreshView(new CacheRequest.Refresh(cut, fragment, CacheRequest.Effort.LOAD_ROWS, null));
+            outcomes.add(result.getOutcome());
+            return result.hasOutput() ? result.batches() : tables.scanTable(cut, fragment);
+        });
+        return outcomes.getLast();
+    }
+}
