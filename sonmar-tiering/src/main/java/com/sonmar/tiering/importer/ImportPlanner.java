@@ -5,10 +5,14 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
+import com.google.common.hash.Hashing;
+import com.google.common.io.MoreFiles;
 import com.sonmar.archive.ImportLedger;
 import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -176,7 +180,8 @@ final class ImportPlanner {
             List<ImportLedger.Source> versions = listVersions(file.getCanonicalPath(), file.getGivenPath());
             if (versions.isEmpty()
                     || knownFiles.containsKey(versions.getLast())
-                    || versions.contains(sourcesByFile.get(file))) {
+                    || versions.contains(sourcesByFile.get(file))
+                    || wasCopyOfUnchangedFile(file, versions.getLast())) {
                 continue;
             }
             if (policy == ChangedFilePolicy.REFUSE) {
@@ -186,6 +191,34 @@ final class ImportPlanner {
             }
             progress.accept("Replacing the earlier version of " + file.getPath());
             plan.replacedSources().add(versions.getLast());
+        }
+    }
+
+    /** Distinguishes a skipped copy from a rename, also if this import does not list the original. */
+    private boolean wasCopyOfUnchangedFile(SourceFile file, ImportLedger.Source source) {
+        Path path = file.getCanonicalPath();
+        return source.digest().equals(ledger.copies().get(path.toString()))
+                && !sourcesByGivenPath.containsEntry(file.getGivenPath(), source)
+                && Stream.concat(
+                                Stream.of(source.path()),
+                                Maps.filterValues(ledger.copies(), source.digest()::equals).keySet().stream())
+                        .map(Path::of)
+                        .filter(Files::isRegularFile)
+                        .anyMatch(other ->
+                                !SourcePaths.toCanonicalPath(other).equals(path) && mayHaveContent(other, source));
+    }
+
+    /** A source without an origin has no digest of its bytes alone, so its rows are kept. */
+    private static boolean mayHaveContent(Path path, ImportLedger.Source source) {
+        ImportLedger.Origin origin = source.origin();
+        try {
+            return origin == null
+                    || MoreFiles.asByteSource(path)
+                            .hash(Hashing.sha256())
+                            .toString()
+                            .equals(origin.byteDigest());
+        } catch (IOException e) {
+            throw SqlState.SYSTEM_ERROR.toException("cannot compare %s with its imported version: %s", path, e);
         }
     }
 

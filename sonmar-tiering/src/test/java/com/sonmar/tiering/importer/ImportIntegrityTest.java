@@ -236,6 +236,16 @@ class ImportIntegrityTest {
     }
 
     @Test
+    void replacingOnlyACopyKeepsTheRowsOfItsUnchangedOriginal() throws IOException {
+        TableDefinition table = fixture.createTable(List.of(ID), List.of(), null);
+        writeIds("a.parquet", 1);
+        writeIds("b.parquet", 1);
+        importDirectory(table);
+        createImporter(_ -> {}).importFiles(table.name(), List.of(writeIds("b.parquet", 2)), ChangedFilePolicy.REPLACE);
+        assertThat(readRows(table, 0)).containsExactlyInAnyOrder(List.of(1L), List.of(2L));
+    }
+
+    @Test
     void refusesAFileThatIsReplacedDuringTheImport() throws IOException {
         TableDefinition table = fixture.createTable(List.of(ID), List.of(0), null);
         Path file = writeIds("a.parquet", 1, 2);
