@@ -35,6 +35,15 @@ A write that depends on a write with a key is applied once too, and the evidence
   For that reason a table's first key covers nothing if no write without a key precedes it.
 - Refusing the first attempt: such transactions work.
 
+## Other leads
+
+| Lead | Result |
+| --- | --- |
+| A cancel reports `57014` for a statement whose group stores it | The wait now reports `40003` whenever it is interrupted. `StatementCombinerTest` fails without that. |
+| The catalog's `WriteLock` has no new metadata version | Kept: an upgrade stops all nodes, and earlier values are read unchanged. |
+| `CREATE TABLE AS` leaves the key set; NULL and `null` have one digest; a retry records "unknown"; concurrent statements share `random()` | From the code, all four are gone: `WriteStatements` takes the key, `StatementDigests` marks NULL, no outcome is recorded, and each statement has a nonce. |
+| A JDBC result with a fetch size after an error and `ROLLBACK TO` | Open, from the code: an error closes every portal, so the next fetch is `34000`. No row is skipped silently. |
+
 ## Costs
 
 None was measured. Each `UPDATE` and `DELETE` hashes its text. A reload with later writes has one more log append. The `DELETE` of a move has a registration.
