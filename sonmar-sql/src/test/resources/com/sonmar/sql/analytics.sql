@@ -71,3 +71,4 @@ SELECT * FROM events TABLESAMPLE bernoulli (101)
 WITH RECURSIVE r(n) AS (SELECT 1 UNION SELECT store_id FROM stores LEFT JOIN r ON n = store_id) TABLE r
 WITH RECURSIVE r(n) AS (SELECT 1 UNION SELECT store_id FROM stores WHERE store_id NOT IN (TABLE r)) TABLE r
 SELECT event_id, count(*) OVER (ORDER BY store_id RANGE BETWEEN 1 PRECEDING AND 9223372036854775807 FOLLOWING), count(*) OVER (ORDER BY store_id DESC RANGE 9223372036854775807 PRECEDING) FROM events
+SELECT a, b, c, corr(y, x)::real, covar_pop(y, x), covar_samp(y, x), regr_count(y, x), regr_avgx(y, x), regr_avgy(y, x), regr_sxx(y, x), regr_syy(y, x), regr_sxy(y, x), regr_slope(y, x), regr_intercept(y, x), regr_r2(y, x) FROM (SELECT a, b, c, CASE WHEN n = c THEN a ELSE 1 END AS x, CASE WHEN n = 1 THEN b ELSE 1 END AS y FROM unnest('{1,3,NaN,Infinity,-Infinity,NULL}'::float8[]) a, unnest('{1,3,NaN,Infinity,NULL}'::float8[]) b, generate_series(1, 2) c, generate_series(1, 2) n) t GROUP BY a, b, c

@@ -60,11 +60,4 @@ class OpenSqlBugTest {
         assertThat(cluster.queryRows("SELECT floor(extract(epoch FROM t) / 3600) * 3600 FROM events"))
                 .hasSize(1);
     }
-
-    @Test
-    @ExpectedToFail(value = "the exact sums have no NaN", withExceptions = SQLException.class)
-    void correlationWithNanIsNan() throws SQLException {
-        assertThat(cluster.queryRows("SELECT corr(x, y) FROM (VALUES (1::float8, 1::float8), ('NaN', 2)) t (x, y)"))
-                .containsExactly(List.of("NaN"));
-    }
 }

@@ -34,6 +34,7 @@ final class Regressions {
             "regr_intercept",
             "regr_r2");
     private static final Expression ZERO = new Constant(new Value(DataType.DOUBLE, 0.0));
+    private static final Expression INFINITY = new Constant(new Value(DataType.DOUBLE, Double.POSITIVE_INFINITY));
     private static final Expression ONE = new Constant(new Value(DataType.DOUBLE, 1.0));
 
     private final Coercions coercions;
@@ -41,6 +42,8 @@ final class Regressions {
     private final Expression dependent;
     private final Expression independent;
     private final Expression filter;
+    private final Expression dependentInput;
+    private final Expression independentInput;
 
     Regressions(
             Coercions coercions,
@@ -49,8 +52,10 @@ final class Regressions {
             Function<AggregateCall, Expression> toResult) {
         this.coercions = coercions;
         this.toResult = toResult;
-        dependent = toExact(coercions, arguments.getFirst());
-        independent = toExact(coercions, arguments.getLast());
+        dependentInput = toNumber(coercions, arguments.getFirst());
+        independentInput = toNumber(coercions, arguments.getLast());
+        dependent = toExact(dependentInput);
+        independent = toExact(independentInput);
         this.filter = Expressions.and(Stream.concat(
                         Stream.ofNullable(filter),
                         Stream.of(dependent, independent).map(value -> Expressions.not(new IsNull(value))))
@@ -65,37 +70,82 @@ final class Regressions {
         Expression count = toResult.apply(Grouping.countRows(filter));
         return switch (name) {
             case "regr_count" -> count;
-            case "regr_avgx" -> divide(sum(independent), count);
-            case "regr_avgy" -> divide(sum(dependent), count);
-            case "regr_sxx" -> divide(computeMoment(independent, independent), count);
-            case "regr_syy" -> divide(computeMoment(dependent, dependent), count);
-            case "regr_sxy" -> divide(computeMoment(independent, dependent), count);
+            case "regr_avgx" -> divide(sumAsDouble(independentInput), count);
+            case "regr_avgy" -> divide(sumAsDouble(dependentInput), count);
+            case "regr_sxx" -> divide(computeVariance(independentInput), count);
+            case "regr_syy" -> divide(computeVariance(dependentInput), count);
+            case "regr_sxy" -> divide(computeCovariance(), count);
             case "covar_pop" -> divide(createResult("regr_sxy"), count);
             case "covar_samp" -> divide(createResult("regr_sxy"), apply("-", count, ONE));
-            case "regr_slope" -> divide(computeMoment(independent, dependent), computeMoment(independent, independent));
+            case "regr_slope" -> divide(computeCovariance(), computeVariance(independentInput));
             case "regr_intercept" ->
                 divide(
-                        apply(
-                                "-",
-                                apply("*", sum(dependent), sum(apply("*", independent, independent))),
-                                apply("*", sum(independent), sum(apply("*", independent, dependent)))),
-                        computeMoment(independent, independent));
-            case "corr" ->
-                divide(
-                        computeMoment(independent, dependent),
-                        coercions.createCall("sqrt", List.of(toDouble(multiplyVariances()))));
+                        propagateNan(
+                                apply(
+                                        "-",
+                                        apply("*", sum(dependent), sum(apply("*", independent, independent))),
+                                        apply("*", sum(independent), sum(apply("*", independent, dependent)))),
+                                independentInput,
+                                dependentInput),
+                        computeVariance(independentInput));
+            case "corr" -> divide(computeCovariance(), coercions.createCall("sqrt", List.of(multiplyVariances())));
             default -> {
                 Expression covariance = computeMoment(independent, dependent);
                 Expression ratio = divide(apply("*", covariance, covariance), multiplyVariances());
-                yield RowSource.applyGuard(
-                        apply("<>", toDouble(computeMoment(independent, independent)), ZERO),
-                        new Coalesce(List.of(ratio, ONE)));
+                yield RowSource.applyGuard(hasVariance(independentInput), new Coalesce(List.of(ratio, ONE)));
             }
         };
     }
 
+    /** As in PostgreSQL, a variance of zero takes precedence over NaN: the result is then NULL. */
     private Expression multiplyVariances() {
-        return apply("*", computeMoment(independent, independent), computeMoment(dependent, dependent));
+        Expression product = apply("*", computeMoment(independent, independent), computeMoment(dependent, dependent));
+        return RowSource.applyGuard(
+                Expressions.and(List.of(hasVariance(independentInput), hasVariance(dependentInput))),
+                propagateNan(product, independentInput, dependentInput));
+    }
+
+    private Expression hasVariance(Expression input) {
+        return apply("<>", computeVariance(input), ZERO);
+    }
+
+    private Expression computeVariance(Expression input) {
+        return propagateNan(computeMoment(toExact(input), toExact(input)), input);
+    }
+
+    private Expression computeCovariance() {
+        return propagateNan(computeMoment(independent, dependent), independentInput, dependentInput);
+    }
+
+    /** Returns {@code value} as a double, or NaN if one of {@code inputs} is not finite in some row. */
+    private Expression propagateNan(Expression value, Expression... inputs) {
+        return coalesceDoubles(Stream.of(inputs).flatMap(this::sumNonFinite).map(sum -> apply("-", sum, sum)), value);
+    }
+
+    private Expression sumAsDouble(Expression input) {
+        return coalesceDoubles(sumNonFinite(input), sum(toExact(input)));
+    }
+
+    /** Returns the sum of the NaNs and infinities of {@code input}, if its type has any. */
+    private Stream<Expression> sumNonFinite(Expression input) {
+        return Numerics.isExact(input.type().kind())
+                ? Stream.empty()
+                : Stream.of(toResult.apply(new AggregateCall(
+                        "sum",
+                        List.of(input),
+                        false,
+                        Expressions.and(List.of(filter, isNonFinite(input))),
+                        DataType.DOUBLE)));
+    }
+
+    private static Expression coalesceDoubles(Stream<Expression> candidates, Expression otherwise) {
+        return new Coalesce(
+                Stream.concat(candidates, Stream.of(toDouble(otherwise))).toList());
+    }
+
+    /** NaN is greater than infinity. */
+    private Expression isNonFinite(Expression input) {
+        return apply(">=", coercions.createCall("abs", List.of(input)), INFINITY);
     }
 
     /** Returns the covariance times the square of the row count. */
@@ -123,11 +173,16 @@ final class Regressions {
         return Expressions.cast(value, DataType.DOUBLE);
     }
 
-    /** The text of a double has all its digits, whereas its cast to numeric keeps 15. */
-    private static Expression toExact(Coercions coercions, Expression value) {
-        Expression source = Numerics.isExact(value.type().kind())
-                ? value
-                : Expressions.cast(coercions.convert(value, DataType.DOUBLE), DataType.TEXT);
+    private static Expression toNumber(Coercions coercions, Expression value) {
+        return Numerics.isExact(value.type().kind()) ? value : coercions.convert(value, DataType.DOUBLE);
+    }
+
+    /** The text of a double has all its digits, whereas its cast to numeric keeps 15. NaN and infinities become 0. */
+    private Expression toExact(Expression input) {
+        Expression source = Numerics.isExact(input.type().kind())
+                ? input
+                : Expressions.cast(
+                        new Expression.Case(List.of(isNonFinite(input)), List.of(ZERO), input), DataType.TEXT);
         return Expressions.cast(source, DataType.NUMERIC);
     }
 }
