@@ -5,6 +5,6 @@
 - **Cause:** A replay replaced only the target's scan, so the subquery still read the row's old version.
 - **Fix:** Other scans of the table read the statement's cut with the changed rows replaced. If an `UPDATE` changes several rows, scans below an aggregate, a window or a limit
   are left alone, so that all its rows get one value of `(SELECT sum(share) ...)`. That still lost changes, and let two workers claim the same jobs through `id IN (SELECT ... LIMIT 10)`. Such a scan is now replaced too if it
-  reads a column that the statement assigns without computing from it directly, and always in a `DELETE`. A changed row can then get another aggregate than the others; an error was rejected, because the other shards are written by then.
+  reads a column that the statement assigns without computing it directly from its old value, and always in a `DELETE`. A changed row can then get another aggregate than the others; an error was rejected, because the other shards are written by then.
 - **Cost:** An anti join in each such scan of a replay.
-- **Test:** `WriteReevaluationTest.losesNoChangeOfARowThatItReadsThroughAnotherScan`, `changesNoRowThatHasLeftALimitedSubquery`.
+- **Test:** `WriteReevaluationTest.losesNoChangeOfARowThatItReadsThroughAnotherScan`, `changesNoRowThatHasLeftALimitedSubquery`, `losesNoChangeOfAColumnThatItAlsoCopies`.

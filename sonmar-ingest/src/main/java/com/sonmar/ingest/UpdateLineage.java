@@ -12,25 +12,26 @@ import java.util.List;
 /**
  * How an UPDATE uses the columns of its target row, by their index in the table. A column that it only keeps is in none of the sets.
  *
+ * @param overwrittenColumns those whose new value is not computed directly from their old one
  * @param inputColumns those from which it computes new values directly
  * @param conditionColumns those that its conditions and subqueries refer to
  */
-record UpdateLineage(BitSet assignedColumns, BitSet inputColumns, BitSet conditionColumns) {
+record UpdateLineage(BitSet overwrittenColumns, BitSet inputColumns, BitSet conditionColumns) {
     static UpdateLineage analyzePlan(PlanNode plan) {
         UpdateLineage lineage = new UpdateLineage(new BitSet(), new BitSet(), new BitSet());
         List<Expression> newRow = lineage.traceOutputs(plan);
         for (int column = 0; column < newRow.size(); column++) {
             if (!(newRow.get(column) instanceof Expression.ColumnReference kept && kept.index() == column)) {
-                lineage.assignedColumns.set(column);
-                lineage.inputColumns.or(Expressions.getReferencedColumns(newRow.get(column)));
+                BitSet inputs = Expressions.getReferencedColumns(newRow.get(column));
+                lineage.overwrittenColumns.set(column, !inputs.get(column));
+                lineage.inputColumns.or(inputs);
             }
         }
         return lineage;
     }
 
-    /** Returns whether {@code column} gets a new value, and no new value is computed directly from its old one. */
     boolean isOverwritten(int column) {
-        return assignedColumns.get(column) && !inputColumns.get(column);
+        return column >= 0 && overwrittenColumns.get(column);
     }
 
     List<Integer> listUsedColumns() {

@@ -212,7 +212,7 @@ class TransactionHistoryTest extends WriteFixture {
                 isRetry = hasIdempotencyKey && random.nextInt(3) > 0 && retryCount < MAX_RETRY_COUNT;
             } catch (SonmarException e) {
                 if (e.getState() == SqlState.FEATURE_NOT_SUPPORTED) {
-                    assertThat(isRetry && !repeatsCoveredRequest)
+                    assertThat(isRetry && !repeatsCoveredRequest && hasWriteBeforeItsRowsKey(request))
                             .as(e.getMessage())
                             .isTrue();
                     assertThat(e).hasMessageContaining("a preceding write without a key");
@@ -299,6 +299,19 @@ class TransactionHistoryTest extends WriteFixture {
             request.add(createStatement(kind, keys, hasIdempotencyKeys && (request.isEmpty() || kind == Kind.INSERT)));
         }
         return request;
+    }
+
+    /** Returns whether a statement without an idempotency key shares a row with a later one that has a key. */
+    private static boolean hasWriteBeforeItsRowsKey(List<Statement> request) {
+        List<Integer> writtenKeys = new ArrayList<>();
+        for (Statement statement : request) {
+            if (statement.idempotencyKey == null) {
+                writtenKeys.addAll(statement.keys);
+            } else if (!Collections.disjoint(writtenKeys, statement.keys)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private static boolean isCoveredByKey(List<Statement> request) {

@@ -150,6 +150,26 @@ class RepeatedImportTest {
     }
 
     @Test
+    void reloadKeepsEqualFilesApartAfterTheirPartitionColumnIsDropped() throws Exception {
+        createTable("");
+        cluster.execute("ALTER TABLE t ADD region text");
+        for (String partition : List.of("region=a", "region=b")) {
+            Files.createDirectory(directory.resolve(partition));
+            writeFile(partition + "/a.parquet", 100);
+        }
+        runImport(0, REFUSE);
+        cluster.execute("ALTER TABLE t DROP region");
+        for (int reload = 0; reload < 2; reload++) {
+            cluster.execute(
+                    "ALTER TABLE t SET (retention = '30 days')",
+                    "CALL sonmar.expire('t')",
+                    "ALTER TABLE t RESET (retention)");
+            runImport(0, REFUSE);
+            assertAges(100, 100);
+        }
+    }
+
+    @Test
     void replacementKeepsLoggedRowsOfTheSameArchiveFile() throws Exception {
         createTable("");
         writeFile("a.parquet", 5, 5);

@@ -71,6 +71,15 @@ class WriteReevaluationTest extends TwoSessionFixture {
     }
 
     @Test
+    void losesNoChangeOfAColumnThatItAlsoCopies() throws SQLException {
+        first.execute("ALTER TABLE target ADD previous bigint; INSERT INTO target VALUES (1, 10), (2, 20)");
+        first.execute("BEGIN; UPDATE target SET previous = n, n = (SELECT max(n) FROM target) + 1");
+        second.execute("UPDATE target SET n = 100 WHERE id = 1");
+        first.execute("COMMIT");
+        assertRows("target", "1:101:100 2:21:20");
+    }
+
+    @Test
     void givesAllRowsOneAggregateOfAnotherColumn() throws SQLException {
         first.execute("ALTER TABLE target ADD total bigint; INSERT INTO target VALUES (1, 10), (2, 20)");
         first.execute("BEGIN; UPDATE target SET total = (SELECT sum(n) FROM target)");

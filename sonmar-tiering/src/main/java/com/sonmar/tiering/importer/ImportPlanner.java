@@ -104,6 +104,7 @@ final class ImportPlanner {
                             source.rowCount(),
                             acceptsImports ? "removed by retention" : "updated, deleted or removed by retention"));
             if (acceptsImports && missingRowCount > expiredRowCount) {
+                file.getIdentity().adoptEntry(source);
                 plan.files().add(file);
                 plan.replacedSources().add(source);
             } else if (expiredRowCount > 0) {

@@ -34,8 +34,8 @@ final class SourceIdentity {
     private static final int MAX_CANDIDATE_COUNT = 200_000;
 
     private final MessageDigest byteHash;
-    private final String digest;
-    private final ImportLedger.Origin origin;
+    private volatile String digest;
+    private volatile ImportLedger.Origin origin;
     private final Map<String, String> directories;
     private final TableDefinition table;
     private final List<Integer> absentColumnIds;
@@ -76,6 +76,19 @@ final class SourceIdentity {
 
     ImportLedger.Origin getOrigin() {
         return origin;
+    }
+
+    /** Keeps the identity of {@code source} for a reload. After DROP COLUMN, the files of several entries may have one digest. */
+    synchronized void adoptEntry(ImportLedger.Source source) {
+        digest = source.digest();
+        if (source.origin() instanceof ImportLedger.Origin earlier) {
+            origin = new ImportLedger.Origin(
+                    origin.byteDigest(),
+                    origin.givenPath(),
+                    Stream.concat(earlier.directoryNames().stream(), origin.directoryNames().stream())
+                            .distinct()
+                            .toList());
+        }
     }
 
     /** Returns whether {@code source}, whose digest differs, is this file as it was imported before an ALTER TABLE. */
