@@ -47,3 +47,8 @@ gateways for the version was not built, since they may be unreachable too.
 - `Thread.yield` is not fair among virtual threads on JDK 25.0.3. With 2 carriers and 4 threads that yielded every 5 ms, 22 of 24
   new threads had not run after 700 ms; with `parkNanos(1)` instead, 12 of 24. Long computations on virtual threads can therefore
   stall a node whose carriers they all occupy.
+
+## A marker that nothing reads
+
+`StoreOwnershipTest.nodeIsUnhealthyOnlyWhileAMarkerIsMissing` failed once under load: a backup succeeded after the test had deleted the first listed marker.
+From the code, two threads of a new node can both write markers, and only one set is recorded. The test now deletes a recorded marker.

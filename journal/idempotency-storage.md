@@ -60,7 +60,12 @@ heaps and `cut.retention=30s`; each HTTP request had 100 rows for all 16 shards.
 | Key files for each request | | 567 bytes |
 
 The second run continued the first one's directory. Retries of all 75,000 earlier keys, and of 12,372 keys after a final restart,
-left exactly 120,000,000 rows. A whole hour at 2,000 requests a second was not run.
+left exactly 120,000,000 rows.
+
+A later run held 2,000 requests a second for 72 minutes, on a local cluster with `--heap 6GiB` and 32 shared cores. Each request had two rows and its own key.
+All 8,640,400 succeeded, as did 146,400 retries 3,590 s after their first attempts, and the table had exactly 17,280,800 distinct rows. No node exited.
+Thread counts were flat, and from minute 35 the resident memory of the sampled node of each role grew by at most 3%. The data directories (9.6 GB at minute 66)
+and a log node's open files grew throughout. Keys expire after 65 minutes, so the run was too short to show that those level off.
 
 With 128 MiB file systems that ZooKeeper shared, a 4 MiB reserve, 1 MiB segments and the tiering node paused, writes were refused
 after 36,078 requests with 15 MB free. They resumed 26 s after the tiering node did, at `tiering.offload-interval=20s`.

@@ -59,6 +59,8 @@ class StoreOwnershipTest {
     /** The progress register of a Kafka task. */
     private record Progress(long sequence, long recordCount, String pendingBatch, long unreadSinceMillis) {}
 
+    private record StoreRecord(String bucket, List<String> endpoints, List<String> markerKeys, String proposerName) {}
+
     @BeforeEach
     void startCluster(@TempDir Path directory) {
         cluster = InProcessCluster.start(directory, Map.of("log.shards", "1", "tiering.interval", "1h"));
@@ -163,8 +165,14 @@ class StoreOwnershipTest {
     void nodeIsUnhealthyOnlyWhileAMarkerIsMissing() {
         Node node = startTieringNode(Map.of());
         maintenance.backUpCluster();
-        String marker = store.list(store.toLocation(metadata.getClusterInfo().getObjectPrefix() + "/markers/"))
+        // Two threads that record the store at once leave markers that the record does not name.
+        String markerKey = metadata.getRegisterStore()
+                .readRegister("object-store", StoreRecord.class)
+                .orElseThrow()
+                .value()
+                .markerKeys()
                 .getFirst();
+        String marker = store.toLocation(markerKey);
 
         store.delete(marker);
         assertThatThrownBy(maintenance::backUpCluster).hasMessageContaining("marker object");
