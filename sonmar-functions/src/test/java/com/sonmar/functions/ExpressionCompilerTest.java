@@ -131,7 +131,7 @@ class ExpressionCompilerTest {
                 CONTEXT);
         assertThat(Expressions.anyMatch(
                         ((Expression.Cast) bucket).operand(),
-                        node -> node.type().getRepresentation() != Representation.LONG))
+                        node -> !node.equals(epoch) && node.type().getRepresentation() != Representation.LONG))
                 .isFalse();
     }
 

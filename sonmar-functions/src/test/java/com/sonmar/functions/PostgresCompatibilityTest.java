@@ -258,8 +258,7 @@ class PostgresCompatibilityTest {
                         name, List.of(texts, split(TEXT, "^w|[a-c]+$|\\yab|(b),*|a.*?,|[[:space:]]\\w|("))));
         Stream.of("lpad", "rpad")
                 .forEach(name -> compareCalls(name, List.of(texts, split(INTEGER, "-1|0|2|9"), texts)));
-        // PostgreSQL's right() overflows for the lowest integer, so it does not take the common samples.
-        compareCalls("right", List.of(texts, split(INTEGER, "-9|-1|0|2|9")));
+        compareCalls("right", List.of(texts, split(INTEGER, "-2147483648|-2147483647|-9|-1|0|2|9|2147483647")));
         compareCalls(
                 "format",
                 List.of(

@@ -52,12 +52,4 @@ class OpenSqlBugTest {
                 () -> cluster.execute("UPDATE stock SET n = 0; INSERT INTO shares SELECT _offset / n FROM stock"));
         assertThat(cluster.queryRows("SELECT n FROM stock")).containsExactly(List.of("1"));
     }
-
-    @Test
-    @ExpectedToFail(value = "the result has too few digits", withExceptions = SQLException.class)
-    void hourOfAFarDateIsComputed() throws SQLException {
-        cluster.execute("CREATE TABLE events (t timestamptz)", "INSERT INTO events VALUES ('56971-01-01 00:00+00')");
-        assertThat(cluster.queryRows("SELECT floor(extract(epoch FROM t) / 3600) * 3600 FROM events"))
-                .hasSize(1);
-    }
 }

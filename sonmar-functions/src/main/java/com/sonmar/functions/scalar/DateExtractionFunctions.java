@@ -58,9 +58,13 @@ final class DateExtractionFunctions {
     private static DataType getResultType(DateField field, DataType source) {
         return switch (field) {
             case EPOCH ->
-                source.equals(INTERVAL)
-                        ? NUMERIC
-                        : source.equals(DATE) ? DataType.ofNumeric(15, 0) : DataType.ofNumeric(18, 6);
+                switch (source.kind()) {
+                    case INTERVAL -> NUMERIC;
+                    case DATE -> DataType.ofNumeric(15, 0);
+                    case TIME -> DataType.ofNumeric(18, 6);
+                    // The microseconds of a timestamp after the year 33,658 have 19 digits.
+                    default -> DataType.ofNumeric(19, 6);
+                };
             case SECOND -> DataType.ofNumeric(8, 6);
             case MILLISECOND -> DataType.ofNumeric(8, 3);
             default -> DataType.ofNumeric(10, 0);
@@ -101,12 +105,11 @@ final class DateExtractionFunctions {
             return Kernels.mapRows(resultType, row -> extractFromInterval(field, row.getInterval(0)));
         }
         if (field == DateField.EPOCH) {
-            return type.equals(DATE)
-                    ? Kernels.mapLongs(day -> day * 86_400)
-                    : Kernels.withFallback(
-                            (arguments, _) ->
-                                    DecimalKernels.canHold(resultType, (LongVector) arguments[0]) ? arguments[0] : null,
-                            Kernels.mapLongs(micros -> Numerics.checkRange(micros, resultType)));
+            return switch (type.kind()) {
+                case DATE -> Kernels.mapLongs(day -> day * 86_400);
+                case TIME -> (arguments, _) -> arguments[0];
+                default -> (arguments, _) -> ((LongVector) arguments[0]).toWideNumeric(resultType.scale());
+            };
         }
         if (type.equals(DATE)) {
             return Kernels.mapLongs(

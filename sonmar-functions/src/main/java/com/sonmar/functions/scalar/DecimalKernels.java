@@ -165,6 +165,15 @@ public final class DecimalKernels {
                 : rounded.toWideNumeric((int) Math.max(0, scale));
     }
 
+    /** Divides the numbers of the exact type {@code source} by {@code divisor}, which is unscaled at that type's scale. */
+    static @Nullable Vector floorQuotients(Vector vector, DataType source, long divisor) {
+        return findUnboxed(vector, source) instanceof UnboxedDecimals decimals
+                        && decimals.fractions() == null
+                        && decimals.scale() == source.scale()
+                ? LongKernels.divideValues(decimals.unscaled(), divisor, RoundingMode.FLOOR)
+                : null;
+    }
+
     static @Nullable Vector convertToDoubles(Vector vector, DataType source) {
         return findUnboxed(vector, source) instanceof UnboxedDecimals decimals && decimals.fractions() == null
                 ? LongKernels.convertToDoubles(decimals.unscaled(), decimals.scale())

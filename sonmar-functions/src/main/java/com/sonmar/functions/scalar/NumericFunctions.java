@@ -49,7 +49,7 @@ public final class NumericFunctions {
                                 .setScale(Math.max(dividend.scale(), divisor.scale()))));
         registry.define(FLOOR_OF_QUOTIENT)
                 .withParameters(NUMERIC, NUMERIC)
-                .withTypeRule(types -> deriveBinary(types, NumericFunctions::deriveQuotientType))
+                .withTypeRule(NumericFunctions::deriveQuotientSignature)
                 .implement(
                         site -> isLong(site) ? floorQuotients(site) : combineDecimals(NumericFunctions::floorQuotient));
         registry.define("/")
@@ -229,12 +229,22 @@ public final class NumericFunctions {
         return Numerics.deriveType(getIntegerDigits(left, right) + scale + 1, scale);
     }
 
-    private static DataType deriveQuotientType(DataType dividend, DataType divisor) {
-        boolean canAlign = getIntegerDigits(dividend, divisor) + Math.max(dividend.scale(), divisor.scale())
-                <= DataType.MAX_LONG_PRECISION;
-        return canAlign
+    /** The dividend may be too wide for a long, as an epoch is, if it needs no alignment and the quotient fits. */
+    private static Signature deriveQuotientSignature(List<DataType> types) {
+        DataType dividend = Numerics.toNumericType(types.get(0));
+        DataType divisor = Numerics.toNumericType(types.get(1));
+        boolean canAlign = dividend.precision() > 0
+                && (dividend.scale() >= divisor.scale() || fitsLongAtScale(dividend, divisor.scale()))
+                && fitsLongAtScale(divisor, dividend.scale());
+        DataType result = canAlign
                 ? Numerics.deriveType(dividend.precision() - dividend.scale() + divisor.scale() + 1, 0)
                 : NUMERIC;
+        return new Signature(result.equals(NUMERIC) ? List.of(NUMERIC, NUMERIC) : List.of(dividend, divisor), result);
+    }
+
+    private static boolean fitsLongAtScale(DataType type, int scale) {
+        return type.getRepresentation() == Representation.LONG
+                && type.precision() + Math.max(scale - type.scale(), 0) <= DataType.MAX_LONG_PRECISION;
     }
 
     private static int getIntegerDigits(DataType left, DataType right) {
@@ -269,26 +279,37 @@ public final class NumericFunctions {
     private static Kernel floorQuotients(CallSite site) {
         long leftFactor = getAlignmentFactor(site, 0);
         long rightFactor = getAlignmentFactor(site, 1);
-        Kernel general = combineAligned(site, (dividend, divisor) -> {
-            long quotient = Math.floorDiv(dividend, IntegerFunctions.checkDivisor(divisor));
-            long distanceToNextMultiple = Math.abs((quotient + 1) * divisor - dividend);
-            if (distanceToNextMultiple > Math.abs(dividend) >> 46) {
-                return quotient;
-            }
-            return floorQuotient(
-                            BigDecimal.valueOf(
-                                    dividend / leftFactor, site.getType(0).scale()),
-                            BigDecimal.valueOf(
-                                    divisor / rightFactor, site.getType(1).scale()))
-                    .longValueExact();
-        });
+        Kernel general = site.getType(0).getRepresentation() != Representation.LONG
+                ? floorWideQuotients(site)
+                : combineAligned(site, (dividend, divisor) -> {
+                    long quotient = Math.floorDiv(dividend, IntegerFunctions.checkDivisor(divisor));
+                    long distanceToNextMultiple = Math.abs((quotient + 1) * divisor - dividend);
+                    if (distanceToNextMultiple > Math.abs(dividend) >> 46) {
+                        return quotient;
+                    }
+                    return floorQuotient(
+                                    BigDecimal.valueOf(
+                                            dividend / leftFactor,
+                                            site.getType(0).scale()),
+                                    BigDecimal.valueOf(
+                                            divisor / rightFactor,
+                                            site.getType(1).scale()))
+                            .longValueExact();
+                });
         // The dividends that divideValues accepts are below 10^16, so no quotient is rounded to an integer.
         return leftFactor == 1 && site.findConstant(1) instanceof Long divisor
                 ? Kernels.withFallback(
-                        (arguments, _) -> LongKernels.divideValues(
-                                (LongVector) arguments[0], divisor * rightFactor, RoundingMode.FLOOR),
+                        (arguments, _) ->
+                                DecimalKernels.floorQuotients(arguments[0], site.getType(0), divisor * rightFactor),
                         general)
                 : general;
+    }
+
+    private static Kernel floorWideQuotients(CallSite site) {
+        return Kernels.mapRows(
+                site.resultType(),
+                row -> floorQuotient(row.getDecimal(0), Numerics.toBigDecimal(site.getType(1), row.getLong(1)))
+                        .longValueExact());
     }
 
     private static Kernel combineDecimals(BinaryOperator<BigDecimal> operator) {

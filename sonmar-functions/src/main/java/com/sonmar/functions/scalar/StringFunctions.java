@@ -145,6 +145,7 @@ final class StringFunctions {
                                         end,
                                         row.getLong(1)
                                                 + (row.getLong(1) < 0 ? Utf8.countCharacters(data, start, end) : 0)))));
+        // PostgreSQL negates the count in 32 bits, so the lowest integer skips no character.
         registry.define("right")
                 .withParameters(TEXT, INTEGER)
                 .withResult(TEXT)
@@ -158,7 +159,7 @@ final class StringFunctions {
                                         start,
                                         end,
                                         (row.getLong(1) < 0 ? 0 : Utf8.countCharacters(data, start, end))
-                                                - row.getLong(1)),
+                                                - (int) row.getLong(1)),
                                 end)));
     }
 
