@@ -13,4 +13,4 @@ for all of a table's dashboards, which takes more than a minute at 1M events/s.
 A view whose times miss those ranges steps as usual. A new store or cube takes over its predecessor's other partitions and slices. An unknown hash means that all times
 have changed, so a released or restored snapshot is safe. On a keyed table, the inherited changes are invalid within the range, because their removals came from the old files.
 
-A view over all time still starts over, and so does everything after an import of rows without a time. Tests show what is kept; no latency was measured.
+A view over all time still starts over, and an import of rows without a time restarts the views of all times up to its latest. Tests show what is kept; no latency was measured.

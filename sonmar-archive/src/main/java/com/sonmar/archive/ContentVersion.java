@@ -2,14 +2,14 @@ package com.sonmar.archive;
 
 import com.google.common.base.Splitter;
 import com.google.common.hash.Hashing;
+import com.google.common.math.LongMath;
+import com.sonmar.common.schema.TableDefinition;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -21,6 +21,7 @@ public record ContentVersion(long id, List<Change> changes) {
     static final String CHANGES_PROPERTY = "sonmar.content-changes.v1";
 
     private static final int MAX_CHANGE_COUNT = 8;
+    private static final IntegerRange NULL_TIMES = new IntegerRange(Long.MIN_VALUE, Long.MIN_VALUE);
 
     /** Added or removed rows with times from {@code minTime} to {@code maxTime}, inclusive. {@code Long.MIN_VALUE} stands for NULL. */
     public record Change(long previousId, long minTime, long maxTime) {}
@@ -50,21 +51,37 @@ public record ContentVersion(long id, List<Change> changes) {
     }
 
     /** Returns the {@link #CHANGES_PROPERTY} of the snapshot that applies {@code next} to one with this version. */
-    String formatChangesAfter(SnapshotChange next) {
+    String formatChangesAfter(TableDefinition table, SnapshotChange next) {
         List<Change> all = new ArrayList<>(changes);
         if (next.isContentChange()) {
-            LongSummaryStatistics times = Stream.concat(
-                            next.addedFiles().stream().map(WrittenFile::file), next.removedFiles().stream())
-                    .flatMapToLong(file -> file.day() == null
-                            ? LongStream.of(Long.MIN_VALUE, Long.MAX_VALUE)
-                            : LongStream.of(
-                                    file.sortRange().min(), file.sortRange().max()))
-                    .summaryStatistics();
-            all.add(new Change(id, times.getMin(), times.getMax()));
+            IntegerRange times = findChangedTimes(table, next);
+            all.add(new Change(id, times.min(), times.max()));
         }
         return all.stream()
                 .skip(Math.max(0, all.size() - MAX_CHANGE_COUNT))
                 .map(change -> change.previousId + "," + change.minTime + "," + change.maxTime)
                 .collect(Collectors.joining(";"));
+    }
+
+    /** Returns a range that has the time of each row that {@code change} adds or removes. */
+    private static IntegerRange findChangedTimes(TableDefinition table, SnapshotChange change) {
+        if (!(table.timeColumn() instanceof Integer timeColumn)) {
+            return new IntegerRange(Long.MIN_VALUE, Long.MAX_VALUE);
+        }
+        IntegerRange times = Stream.concat(
+                        change.addedFiles().stream().map(WrittenFile::file), change.removedFiles().stream())
+                .map(ArchiveFile::sortRange)
+                .reduce(IntegerRange.EMPTY, IntegerRange::merge);
+        if (change instanceof SnapshotChange.Retention retention) {
+            // A file of several days is rewritten, but only its expired rows change.
+            return new IntegerRange(
+                    times.min(), Math.min(times.max(), LongMath.saturatedSubtract(retention.firstRetainedTime(), 1)));
+        }
+        boolean mayChangeNulls = table.columns().get(timeColumn).nullable()
+                && (change.removedFiles().stream().anyMatch(file -> file.day() == null)
+                        || change.addedFiles().stream()
+                                .anyMatch(added ->
+                                        added.statistics().get(timeColumn).nullCount() > 0));
+        return mayChangeNulls ? times.merge(NULL_TIMES) : times;
     }
 }

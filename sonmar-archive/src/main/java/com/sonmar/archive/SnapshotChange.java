@@ -53,8 +53,9 @@ public sealed interface SnapshotChange {
     /** Replaces files with others that have the same live rows. */
     record Compaction(List<ArchiveFile> removedFiles, List<WrittenFile> addedFiles) implements SnapshotChange {}
 
-    /** Replaces files with others that lack the expired rows. */
-    record Retention(List<ArchiveFile> removedFiles, List<WrittenFile> addedFiles) implements SnapshotChange {}
+    /** Replaces files with others that lack the rows whose time is before {@code firstRetainedTime}. */
+    record Retention(List<ArchiveFile> removedFiles, List<WrittenFile> addedFiles, long firstRetainedTime)
+            implements SnapshotChange {}
 
     /**
      * Adds the rows of {@code sources}, and replaces {@code removedFiles} with files that lack the rows of {@code replacedSources}.

@@ -72,7 +72,7 @@ final class SnapshotWriter {
         writeLedger(change).ifPresent(location -> summary.put(ArchiveSnapshot.LEDGER_PROPERTY, location));
         summary.put(
                 ContentVersion.CHANGES_PROPERTY,
-                parentSnapshot.getContentVersion().formatChangesAfter(change));
+                parentSnapshot.getContentVersion().formatChangesAfter(parent.definition(), change));
         Optional.ofNullable(change instanceof SnapshotChange.Tiering tiering ? tiering.coveredTime() : null)
                 .or(parentSnapshot::findCoveredTime)
                 .ifPresent(time -> summary.put(ArchiveSnapshot.COVERED_TIME_PROPERTY, time.toString()));

@@ -221,7 +221,7 @@ class ArchiveCommitterTest {
     }
 
     private SnapshotChange createRetention(TableEntry base) {
-        return new SnapshotChange.Retention(fixture.listFiles(base), List.of());
+        return new SnapshotChange.Retention(fixture.listFiles(base), List.of(), Long.MAX_VALUE);
     }
 
     /** Returns a committer whose first compare-and-set is handed to {@code fault} and reported as unknown. */

@@ -86,7 +86,7 @@ class FileGroupTest {
                     .toList();
             removedFiles.forEach(file -> expectedDays.remove(file.path()));
             expectedLiveCounts.keySet().retainAll(expectedDays.keySet());
-            return new SnapshotChange.Retention(removedFiles, addedFiles);
+            return new SnapshotChange.Retention(removedFiles, addedFiles, Long.MAX_VALUE);
         }
         Map<ArchiveFile, RoaringBitmap> deletedRows = new HashMap<>();
         for (ArchiveFile file : files) {

@@ -71,6 +71,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -205,7 +206,7 @@ public final class TableFixture implements AutoCloseable {
         List<ArchiveFile> removed = ArchivedTimes.planFiles(
                         archive.loadSnapshot(catalog.getTable("events")), removedTimes)
                 .files();
-        commitEvents(rows, files -> new SnapshotChange.Retention(removed, files));
+        commitEvents(rows, files -> new SnapshotChange.Import(List.of(), files, Set.of(), removed));
     }
 
     private void commitEvents(List<List<Object>> rows, Function<List<WrittenFile>, SnapshotChange> change) {

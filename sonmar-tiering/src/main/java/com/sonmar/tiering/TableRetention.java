@@ -93,7 +93,7 @@ public final class TableRetention {
                         addedFiles::addAll);
         return removedFiles.isEmpty()
                 ? Optional.empty()
-                : Optional.of(new SnapshotChange.Retention(removedFiles, addedFiles));
+                : Optional.of(new SnapshotChange.Retention(removedFiles, addedFiles, firstTime));
     }
 
     private List<WrittenFile> copyRetainedRows(
