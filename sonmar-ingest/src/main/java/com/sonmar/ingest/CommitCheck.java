@@ -45,7 +45,9 @@ final class CommitCheck {
             // Reading all the rows again would double the statement's cost.
             return;
         }
-        try (CutEvaluator cut = CutEvaluator.createRowReader(first.cut().getContext(), first.getTable())) {
+        WriteContext context = first.cut().getContext();
+        try (CutEvaluator cut = CutEvaluator.createRowReader(context, first.getTable());
+                WriteMemoryPool.Reservation memory = context.replayMemory().createReservation()) {
             Catalog catalog = cut.getPinnedCut().getCatalog();
             WriteContext.checkNotTruncated(catalog, first.getTable());
             // After ALTER TABLE the rows cannot be read as planned, but the append succeeds unless it has a conflict.
@@ -55,38 +57,53 @@ final class CommitCheck {
                 return;
             }
             List<PendingKey> keys = new ArrayList<>();
+            long changeBytes = 0;
             for (Supplier<List<PendingKey>> batch : run.listKeyBatches(predictions.keySet())) {
-                keys.addAll(batch.get());
-                if (keys.size() >= ConditionalAppender.MAX_KEYS_PER_READ) {
-                    checkKeys(run, cut, keys, predictions);
+                List<PendingKey> batchKeys = batch.get();
+                keys.addAll(batchKeys);
+                changeBytes += PendingKey.reserveChanges(batchKeys, memory);
+                if (keys.size() >= ConditionalAppender.MAX_KEYS_PER_READ
+                        || changeBytes >= ConditionalAppender.MAX_CHANGE_BYTES_PER_READ) {
+                    checkKeys(run, cut, keys, predictions, memory);
+                    memory.releaseAll();
                     keys.clear();
+                    changeBytes = 0;
                 }
             }
-            checkKeys(run, cut, keys, predictions);
+            checkKeys(run, cut, keys, predictions, memory);
         }
     }
 
     private void checkKeys(
-            ConditionalRun run, CutEvaluator cut, List<PendingKey> keys, Map<RowKey, Prediction> predictions) {
+            ConditionalRun run,
+            CutEvaluator cut,
+            List<PendingKey> keys,
+            Map<RowKey, Prediction> predictions,
+            WriteMemoryPool.Reservation memory) {
         ConditionalWrite first = run.getWrites().getFirst();
         BufferedRows buffered = first.buffered();
         RunReplay replay = new RunReplay(run.getWrites(), countChange);
-        Map<RowKey, RowReference> storedRows = replay.readRows(
-                cut, keys.stream().filter(key -> !key.hasKnownInput()).toList());
-        replay
-                .replayKeys(keys, key -> {
+        replay.replayKeys(
+                cut,
+                keys,
+                keys.stream().filter(key -> !key.hasKnownInput()).toList(),
+                (key, storedRow) -> {
                     BufferedRows.Version read = buffered.findVersionBefore(key, first.writeIndex());
                     if (read == null) {
-                        return storedRows.get(key);
+                        return storedRow;
                     }
                     Prediction prediction = predictions.get(key);
                     return prediction != null && prediction.writeIndex() >= read.writeIndex()
                             ? prediction.row()
                             : read.change().findNewRow();
-                })
-                .stream()
-                .filter(key -> buffered.hasKey(key.getKey()))
-                .forEach(key -> predictions.put(
-                        key.getKey(), new Prediction(run.getWrites().getLast().writeIndex(), key.findOutputRow())));
+                },
+                memory,
+                key -> {
+                    if (buffered.hasKey(key.getKey())) {
+                        predictions.put(
+                                key.getKey(),
+                                new Prediction(run.getWrites().getLast().writeIndex(), key.findOutputRow()));
+                    }
+                });
     }
 }

@@ -30,6 +30,10 @@ import org.jspecify.annotations.Nullable;
 final class ConditionalAppender {
     static final int MAX_KEYS_PER_READ = 32_768;
 
+    /** No further part is decoded for one read once the changes have this size. */
+    static final long MAX_CHANGE_BYTES_PER_READ =
+            Math.min(16 << 20, Runtime.getRuntime().maxMemory() / 48);
+
     private static final int SPLIT_FACTOR = 4;
     private static final Duration RESERVATION_MARGIN = Duration.ofMillis(50);
 
@@ -43,8 +47,8 @@ final class ConditionalAppender {
     private final Deque<KeyGroup> refused = new ArrayDeque<>();
 
     interface KeyEvaluator {
-        /** Sets the changes of {@code keys} to those for their rows at {@code freshCut}. */
-        void evaluateAgain(CutEvaluator freshCut, List<PendingKey> keys);
+        /** Sets the changes of {@code keys} to those for their rows at {@code freshCut}. {@code memory} lasts until they are sent. */
+        void evaluateAgain(CutEvaluator freshCut, List<PendingKey> keys, WriteMemoryPool.Reservation memory);
     }
 
     /** {@code keys} is called at most once, and only after a refusal, so that a large write stays compressed. */
@@ -70,12 +74,21 @@ final class ConditionalAppender {
 
     /** Returns the number of committed changes. */
     long appendUntilCommitted() {
+        try (WriteMemoryPool.Reservation memory = context.replayMemory().createReservation()) {
+            return appendUntilCommitted(memory);
+        }
+    }
+
+    private long appendUntilCommitted(WriteMemoryPool.Reservation memory) {
         long rowCount = 0;
         long progressNanos = System.nanoTime();
         for (int round = 1; ; round++) {
             PartAppender.Result result = PartAppender.appendAll(context, table, pending, outcome);
             rowCount += result.committedRowCount();
-            result.conflicts().forEach(append -> refused.add(requireNonNull(groupsByAppend.get(append))));
+            // A group that is refused again is decoded, so it precedes those that are still compressed.
+            result.conflicts()
+                    .reversed()
+                    .forEach(append -> refused.addFirst(requireNonNull(groupsByAppend.get(append))));
             if (refused.isEmpty()) {
                 return rowCount;
             }
@@ -89,19 +102,22 @@ final class ConditionalAppender {
             }
             pending.clear();
             groupsByAppend.clear();
-            evaluateRefusedKeys(round);
+            memory.releaseAll();
+            evaluateRefusedKeys(round, memory);
         }
     }
 
-    /** Removes groups from {@code refused}, up to a bounded number of keys, and adds their new parts. */
-    private void evaluateRefusedKeys(int round) {
+    /** Removes groups from {@code refused}, up to a bounded number of keys and bytes, and adds their new parts. */
+    private void evaluateRefusedKeys(int round, WriteMemoryPool.Reservation memory) {
         long startNanos = System.nanoTime();
         List<KeyGroup> groups = new ArrayList<>();
         List<PendingKey> allKeys = new ArrayList<>();
-        while (!refused.isEmpty() && allKeys.size() < MAX_KEYS_PER_READ) {
+        long changeBytes = 0;
+        while (!refused.isEmpty() && allKeys.size() < MAX_KEYS_PER_READ && changeBytes < MAX_CHANGE_BYTES_PER_READ) {
             KeyGroup group = refused.remove();
             List<PendingKey> keys = group.keys().get();
             allKeys.addAll(keys);
+            changeBytes += PendingKey.reserveChanges(keys, memory);
             for (List<PendingKey> subset : group.identity() != null || keys.isEmpty()
                     ? List.of(keys)
                     : Lists.partition(keys, Math.ceilDiv(keys.size(), SPLIT_FACTOR))) {
@@ -110,7 +126,7 @@ final class ConditionalAppender {
         }
         try (CutEvaluator cut = CutEvaluator.createRowReader(context, table)) {
             cut.checkTableLayout();
-            evaluator.evaluateAgain(cut, allKeys);
+            evaluator.evaluateAgain(cut, allKeys, memory);
             Duration reservationTimeout = RESERVATION_MARGIN
                     .plusNanos(2 * (System.nanoTime() - startNanos))
                     .multipliedBy(round);
@@ -124,9 +140,20 @@ final class ConditionalAppender {
         List<PendingKey> changedKeys = group.keys().get().stream()
                 .filter(key -> !key.getChanges().isEmpty())
                 .toList();
-        if (changedKeys.isEmpty() && group.identity() == null) {
+        if (group.identity() != null) {
+            addChangedKeys(group, changedKeys, version, reservation);
             return;
         }
+        // The rows may have grown since the part was built.
+        SizePartitioner.partitionElements(
+                changedKeys,
+                PartBuilder.CHUNK_BYTES,
+                PendingKey::getChangeBytes,
+                keys -> addChangedKeys(group, keys, version, reservation));
+    }
+
+    private void addChangedKeys(
+            KeyGroup group, List<PendingKey> changedKeys, ReadVersion version, KeyReservation reservation) {
         addAppend(
                 new PartAppender.Append(
                         createPart(table, group.shard(), changedKeys),

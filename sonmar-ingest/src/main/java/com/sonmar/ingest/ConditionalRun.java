@@ -130,11 +130,17 @@ final class ConditionalRun implements BufferedWrite {
 
     private List<Long> appendLocked(CountChange countChange, List<Part> parts) {
         RunReplay replay = new RunReplay(writes, countChange);
-        ConditionalAppender appender = new ConditionalAppender(context, table, first.outcome(), (freshCut, keys) -> {
-            checkLaterWritesNotStored(keys);
-            replay.replayKeys(keys, replay.readRows(freshCut, keys)::get)
-                    .forEach(key -> buffered.markKeyDiverged(key.getKey()));
-        });
+        ConditionalAppender appender =
+                new ConditionalAppender(context, table, first.outcome(), (freshCut, keys, memory) -> {
+                    checkLaterWritesNotStored(keys);
+                    replay.replayKeys(
+                            freshCut,
+                            keys,
+                            keys,
+                            (_, storedRow) -> storedRow,
+                            memory,
+                            key -> buffered.markKeyDiverged(key.getKey()));
+                });
         addKeys(appender);
         try {
             long committedCount = context.keyLocks().runLocked(table.id(), parts, appender::appendUntilCommitted);

@@ -3,11 +3,11 @@ package com.sonmar.ingest;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.execution.batch.Batches;
 import com.sonmar.ingest.format.InputRows;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,20 +47,25 @@ record ConditionalWrite(
     }
 
     /** Passes the validated changes of {@code keys} for the rows of {@code input} to {@code consumer}. */
-    void evaluateKeys(List<RowKey> keys, KeyedStatement.InputLookup input, BiConsumer<RowKey, KeyChange> consumer) {
+    void evaluateKeys(
+            List<RowKey> keys,
+            KeyedStatement.InputLookup input,
+            WriteMemoryPool.Reservation memory,
+            BiConsumer<RowKey, KeyChange> consumer) {
         RowValidator validator = new RowValidator(getTable());
-        List<InputRows> changes = readAtOwnCut(() -> {
-            List<InputRows> output = new ArrayList<>();
-            statement.evaluateKeys(cut, keys, input, rows -> output.add(validator.validate(rows)));
-            return output;
-        });
+        List<InputRows> changes = new ArrayList<>();
+        runAtOwnCut(() -> statement.evaluateKeys(cut, keys, input, rows -> {
+            // A part is a copy of its changes.
+            memory.reserve(2 * Batches.getFlatSizeInBytes(rows.rows()));
+            changes.add(validator.validate(rows));
+        }));
         changes.forEach(rows -> KeyChange.forEachChange(getTable(), rows, consumer));
     }
 
     /** Runs {@code reader}, which uses {@link #cut}. That may have expired while the transaction was idle. */
-    <T> T readAtOwnCut(Supplier<T> reader) {
+    void runAtOwnCut(Runnable reader) {
         try {
-            return reader.get();
+            reader.run();
         } catch (SonmarException e) {
             if (e.getState() != SqlState.SNAPSHOT_TOO_OLD) {
                 throw e;

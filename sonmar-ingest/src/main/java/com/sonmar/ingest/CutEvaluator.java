@@ -1,6 +1,5 @@
 package com.sonmar.ingest;
 
-import com.google.common.collect.Lists;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.BatchStream;
 import com.sonmar.common.error.SqlState;
@@ -8,22 +7,16 @@ import com.sonmar.common.schema.HiddenColumn;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.coordinator.PinnedCut;
 import com.sonmar.coordinator.QueryOptions;
+import com.sonmar.execution.batch.Projection;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.execution.plan.Plans;
-import com.sonmar.functions.evaluate.ExpressionCompiler;
 import com.sonmar.functions.expression.EvaluationContext;
 import com.sonmar.functions.expression.Expression;
 import com.sonmar.functions.resolve.FunctionResolver;
 import com.sonmar.union.Cut;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,7 +48,7 @@ final class CutEvaluator implements AutoCloseable {
         this.timeZone = timeZone;
     }
 
-    /** Returns an evaluator for {@link #readRows} at a fresh cut. */
+    /** Returns an evaluator for a {@link StoredRowReader} at a fresh cut. */
     static CutEvaluator createRowReader(WriteContext context, TableDefinition table) {
         return new CutEvaluator(context, table, "UTC", null, new RowListEvaluator());
     }
@@ -120,7 +113,7 @@ final class CutEvaluator implements AutoCloseable {
 
     void runPlan(PlanNode plan, Consumer<Batch> consumer) {
         if (isRowList(plan)) {
-            consumer.accept(evaluateRowList(plan));
+            evaluateRowList(plan, consumer);
             return;
         }
         PlanNode readable = transactionCut == null ? plan : adaptScans(plan);
@@ -132,34 +125,8 @@ final class CutEvaluator implements AutoCloseable {
         }
     }
 
-    /** Returns the rows that {@code keys} have. With {@code readsHiddenColumns}, each ends with {@link #HIDDEN_COLUMNS}. */
-    Map<RowKey, RowReference> readRows(List<RowKey> keys, boolean readsHiddenColumns) {
-        Map<RowKey, RowReference> rowsByKey = new HashMap<>();
-        List<Integer> columns = new ArrayList<>(
-                IntStream.range(0, table.columns().size()).boxed().toList());
-        if (readsHiddenColumns) {
-            columns.addAll(HIDDEN_COLUMNS);
-        }
-        for (List<RowKey> readKeys : Lists.partition(keys, ConditionalAppender.MAX_KEYS_PER_READ)) {
-            Set<RowKey> requestedKeys = new HashSet<>(readKeys);
-            runPlan(RowKey.restrictPlan(new PlanNode.Scan(table, columns), table.primaryKey(), readKeys), batch -> {
-                Batch rows =
-                        RowReference.filterRows(batch, row -> requestedKeys.contains(RowKey.of(table, batch, row)));
-                for (int row = 0; row < rows.rowCount(); row++) {
-                    rowsByKey.put(RowKey.of(table, rows, row), new RowReference(rows, row));
-                }
-            });
-        }
-        return rowsByKey;
-    }
-
     static Batch evaluateExpressions(List<Expression> expressions, Batch input, EvaluationContext evaluationContext) {
-        return new Batch(
-                expressions.stream()
-                        .map(expression -> ExpressionCompiler.compile(expression, evaluationContext)
-                                .evaluate(input))
-                        .toList(),
-                input.rowCount());
+        return new Projection(expressions, evaluationContext).evaluate(input);
     }
 
     /** Releases the pin. A later use pins the same cut again, unless it has expired. */
@@ -219,13 +186,14 @@ final class CutEvaluator implements AutoCloseable {
                         && project.expressions().stream().noneMatch(FunctionResolver::isVolatile));
     }
 
-    private Batch evaluateRowList(PlanNode plan) {
+    private void evaluateRowList(PlanNode plan, Consumer<Batch> consumer) {
         if (plan instanceof PlanNode.Project project) {
-            return evaluateExpressions(
+            Projection projection = new Projection(
                     project.expressions(),
-                    evaluateRowList(project.input()),
                     isConstant(plan) ? EvaluationContext.withoutCut(timeZone) : getEvaluationContext());
+            evaluateRowList(project.input(), rows -> projection.evaluate(rows, consumer));
+        } else {
+            rowLists.evaluateRows((PlanNode.Values) plan, timeZone, this::getEvaluationContext, consumer);
         }
-        return rowLists.evaluateRows((PlanNode.Values) plan, timeZone, this::getEvaluationContext);
     }
 }

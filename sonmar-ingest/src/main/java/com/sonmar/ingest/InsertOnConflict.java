@@ -11,6 +11,7 @@ import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.DataType;
 import com.sonmar.execution.RandomCalls;
+import com.sonmar.execution.batch.Projection;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.functions.evaluate.ExpressionCompiler;
 import com.sonmar.functions.expression.EvaluationContext;
@@ -23,6 +24,7 @@ import com.sonmar.log.entry.BucketRouter;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -84,42 +86,31 @@ final class InsertOnConflict implements KeyedStatement {
             }
         });
         for (List<RowKey> keys : Iterables.partition(proposedRows.keySet(), ConditionalAppender.MAX_KEYS_PER_READ)) {
-            Map<RowKey, RowReference> storedRows = cut.readRows(
-                    keys.stream().filter(key -> !buffered.hasKey(key)).toList(), false);
-            if (cut.isTransactionCut()) {
-                removeDeletedRows(cut, storedRows);
+            List<RowKey> readKeys = omitDeletedKeys(
+                    cut, keys.stream().filter(key -> !buffered.hasKey(key)).toList());
+            if (action instanceof ConflictAction.DoUpdate) {
+                evaluateStoredRows(cut, keys, readKeys, buffered, output);
+            } else {
+                Set<RowKey> storedKeys = new StoredRowReader(cut).findStoredKeys(readKeys);
+                evaluateKeys(
+                        cut,
+                        keys.stream().filter(key -> !storedKeys.contains(key)).toList(),
+                        buffered::findRow,
+                        output);
             }
-            evaluateKeys(cut, keys, key -> buffered.hasKey(key) ? buffered.findRow(key) : storedRows.get(key), output);
         }
     }
 
     @Override
     public void evaluateKeys(CutEvaluator cut, List<RowKey> keys, InputLookup input, Consumer<InputRows> output) {
-        Map<RowKey, RowReference> newRows = new HashMap<>();
-        List<RowReference> existing = new ArrayList<>();
-        List<RowReference> excluded = new ArrayList<>();
-        for (RowKey key : keys) {
-            RowReference current = input.apply(key);
-            List<RowReference> proposed = requireNonNull(proposedRows.get(key));
-            if (current != null) {
-                existing.addAll(Collections.nCopies(proposed.size(), current));
-                excluded.addAll(proposed);
-            } else if (proposed.size() > 1 && action instanceof ConflictAction.DoUpdate) {
-                throw toRepeatedKeyError(table, proposed.getFirst());
-            } else {
-                newRows.put(key, proposed.getFirst());
-            }
-        }
-        if (action instanceof ConflictAction.DoUpdate update && !existing.isEmpty()) {
-            Batch updated = applyUpdate(update, existing, excluded, cut.getEvaluationContext());
-            for (int row = 0; row < updated.rowCount(); row++) {
-                newRows.put(RowKey.of(table, updated, row), new RowReference(updated, row));
-            }
-        }
-        // Inserted and updated rows keep the statement's order.
-        List<RowReference> rows =
-                keys.stream().map(newRows::get).filter(Objects::nonNull).toList();
-        output.accept(new InputRows(RowReference.gatherRows(table.getColumnTypes(), rows), null));
+        SizePartitioner<RowReference> newRows = SizePartitioner.createForRows(
+                table, SizePartitioner.MAX_BATCH_BYTES, rows -> output.accept(new InputRows(rows, null)));
+        SizePartitioner.partitionElements(
+                keys,
+                SizePartitioner.MAX_BATCH_BYTES,
+                key -> getInputBytes(key, input),
+                batchKeys -> evaluateBatch(cut, batchKeys, input, newRows::addElement));
+        newRows.flushElements();
     }
 
     @Override
@@ -140,24 +131,95 @@ final class InsertOnConflict implements KeyedStatement {
     }
 
     /** A row of the transaction's cut may be gone by now. If the action skips its key, no append would notice that. */
-    private void removeDeletedRows(CutEvaluator cut, Map<RowKey, RowReference> storedRows) {
-        if (storedRows.isEmpty() || (action instanceof ConflictAction.DoUpdate update && update.condition() == null)) {
-            return;
+    private List<RowKey> omitDeletedKeys(CutEvaluator cut, List<RowKey> keys) {
+        if (!cut.isTransactionCut()
+                || (action instanceof ConflictAction.DoUpdate update && update.condition() == null)) {
+            return keys;
+        }
+        List<RowKey> storedKeys = List.copyOf(new StoredRowReader(cut).findStoredKeys(keys));
+        if (storedKeys.isEmpty()) {
+            return storedKeys;
         }
         try (CutEvaluator freshCut = CutEvaluator.createRowReader(cut.getContext(), table)) {
             freshCut.checkTableLayout();
-            storedRows
-                    .keySet()
-                    .retainAll(freshCut.readRows(List.copyOf(storedRows.keySet()), false)
-                            .keySet());
+            return List.copyOf(new StoredRowReader(freshCut).findStoredKeys(storedKeys));
         }
     }
 
-    private Batch applyUpdate(
+    /** Stored rows that exceed the reader's limit are evaluated in the scan's order, and their results put back in that of {@code keys}. */
+    private void evaluateStoredRows(
+            CutEvaluator cut,
+            List<RowKey> keys,
+            List<RowKey> readKeys,
+            BufferedRows buffered,
+            Consumer<InputRows> output) {
+        ReorderBuffer results = new ReorderBuffer(table, memory);
+        new StoredRowReader(cut)
+                .forEachRowBatch(
+                        keys,
+                        readKeys,
+                        false,
+                        memory,
+                        (batchKeys, rows) -> evaluateKeys(
+                                cut,
+                                batchKeys,
+                                key -> buffered.hasKey(key) ? buffered.findRow(key) : rows.get(key),
+                                batchKeys.size() == keys.size() ? output : results::addRows));
+        results.drainRows(keys, output);
+    }
+
+    private long getInputBytes(RowKey key, InputLookup input) {
+        long currentBytes = input.apply(key) instanceof RowReference current ? current.getSizeInBytes() : 0;
+        long byteCount = 0;
+        for (RowReference proposed : requireNonNull(proposedRows.get(key))) {
+            byteCount += currentBytes + proposed.getSizeInBytes();
+        }
+        return byteCount;
+    }
+
+    /** Outputs the inserted and the updated rows in the order of {@code keys}. */
+    private void evaluateBatch(CutEvaluator cut, List<RowKey> keys, InputLookup input, Consumer<RowReference> output) {
+        Map<RowKey, RowReference> insertedRows = new HashMap<>();
+        List<RowReference> existing = new ArrayList<>();
+        List<RowReference> excluded = new ArrayList<>();
+        for (RowKey key : keys) {
+            RowReference current = input.apply(key);
+            List<RowReference> proposed = requireNonNull(proposedRows.get(key));
+            if (current != null) {
+                existing.addAll(Collections.nCopies(proposed.size(), current));
+                excluded.addAll(proposed);
+            } else if (proposed.size() > 1 && action instanceof ConflictAction.DoUpdate) {
+                throw toRepeatedKeyError(table, proposed.getFirst());
+            } else {
+                insertedRows.put(key, proposed.getFirst());
+            }
+        }
+        Iterator<RowKey> remainingKeys = keys.iterator();
+        Consumer<RowKey> outputInsertedRow = key -> {
+            if (insertedRows.get(key) instanceof RowReference row) {
+                output.accept(row);
+            }
+        };
+        if (action instanceof ConflictAction.DoUpdate update && !existing.isEmpty()) {
+            applyUpdate(update, existing, excluded, cut.getEvaluationContext(), updated -> {
+                for (int row = 0; row < updated.rowCount(); row++) {
+                    RowKey updatedKey = RowKey.of(table, updated, row);
+                    for (RowKey key = remainingKeys.next(); !key.equals(updatedKey); key = remainingKeys.next()) {
+                        outputInsertedRow.accept(key);
+                    }
+                    output.accept(new RowReference(updated, row));
+                }
+            });
+        }
+        remainingKeys.forEachRemaining(outputInsertedRow);
+    }
+
+    private void applyUpdate(
             ConflictAction.DoUpdate unboundUpdate,
             List<RowReference> existing,
             List<RowReference> excluded,
-            EvaluationContext context) {
+            EvaluationContext context,
+            Consumer<Batch> output) {
         List<Vector> columns = new ArrayList<>(
                 RowReference.gatherRows(table.getColumnTypes(), existing).columns());
         columns.addAll(RowReference.gatherRows(table.getColumnTypes(), excluded).columns());
@@ -178,6 +240,6 @@ final class InsertOnConflict implements KeyedStatement {
                 throw toRepeatedKeyError(table, existing.get(row));
             }
         }
-        return CutEvaluator.evaluateExpressions(update.newRow(), pairs.select(selected, count), context);
+        new Projection(update.newRow(), context).evaluate(pairs.select(selected, count), output);
     }
 }

@@ -49,6 +49,7 @@ public final class LogWriteService implements WriteService {
                 new KeyLocks(),
                 new WriteLockWaiter(store, cuts),
                 new StatementCombiner(),
+                WriteMemoryPool.createForReplays(settings),
                 encoders,
                 settings.get(IngestSettings.CONFLICT_TIMEOUT));
         memory = new WriteMemoryPool(settings);

@@ -26,7 +26,7 @@ import java.util.stream.IntStream;
  */
 final class PartBuilder {
     /** A chunk exceeds this by at most one row, which keeps a part within {@link LogClient#MAX_PAYLOAD_BYTES}. */
-    private static final long CHUNK_BYTES = 7 << 20;
+    static final long CHUNK_BYTES = 7 << 20;
 
     private static final long MAX_COALESCED_CHUNK_BYTES = 128 << 10;
     private static final int MAX_ENCODING_CHUNK_COUNT = 4;

@@ -1,5 +1,6 @@
 package com.sonmar.ingest;
 
+import com.google.common.hash.HashCode;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -19,10 +20,26 @@ final class PendingKey {
     private boolean hasKnownInput;
     private @Nullable RowReference inputRow;
 
+    /** Replaces {@code inputRow} after {@link #releaseInput}. */
+    private @Nullable HashCode inputDigest;
+
     PendingKey(RowKey key, int shard, int firstWriteIndex) {
         this.key = key;
         this.shard = shard;
         this.firstWriteIndex = firstWriteIndex;
+    }
+
+    /** Reserves the decoded size of the changes of {@code keys}, and returns it. */
+    static long reserveChanges(List<PendingKey> keys, WriteMemoryPool.Reservation memory) {
+        long byteCount = keys.stream().mapToLong(PendingKey::getChangeBytes).sum();
+        memory.reserve(byteCount);
+        return byteCount;
+    }
+
+    long getChangeBytes() {
+        return changes.stream()
+                .mapToLong(change -> change.toReference().getSizeInBytes())
+                .sum();
     }
 
     RowKey getKey() {
@@ -64,10 +81,22 @@ final class PendingKey {
     void setInput(@Nullable RowReference row) {
         hasKnownInput = true;
         inputRow = row;
+        inputDigest = null;
+    }
+
+    /** Keeps only what {@link #hasInput} needs of the input row, so that its batch can be garbage-collected. */
+    void releaseInput() {
+        if (inputRow != null) {
+            inputDigest = inputRow.computeDigest();
+            inputRow = null;
+        }
     }
 
     /** Returns whether the evaluation is known to have started from a row with the values of {@code row}. */
     boolean hasInput(@Nullable RowReference row) {
+        if (inputDigest != null) {
+            return row != null && inputDigest.equals(row.computeDigest());
+        }
         return hasKnownInput && RowReference.haveEqualValues(inputRow, row);
     }
 
@@ -78,7 +107,7 @@ final class PendingKey {
         changes = List.of();
     }
 
-    /** Returns the row after the changes. Requires a change or a known input. */
+    /** Returns the row after the changes. Requires a change or a known input that is not released. */
     @Nullable
     RowReference findOutputRow() {
         return changes.isEmpty() ? inputRow : changes.getLast().findNewRow();

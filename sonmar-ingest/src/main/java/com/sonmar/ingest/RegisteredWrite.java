@@ -215,7 +215,7 @@ final class RegisteredWrite implements BufferedWrite {
         try (CutEvaluator cut = CutEvaluator.createRowReader(context, table)) {
             for (int index = 0; index < parts.size(); index++) {
                 List<RowKey> keys = remainder.partIndexes().contains(index) ? List.of() : listKeys(parts.get(index));
-                if (!cut.readRows(keys, false).keySet().containsAll(keys)) {
+                if (!new StoredRowReader(cut).findStoredKeys(keys).containsAll(keys)) {
                     throw SqlState.FEATURE_NOT_SUPPORTED.toException(
                             "an earlier attempt has stored the write with idempotency key \"%s\", and this session has repeated the DELETE before it, so table \"%s\" lacks its rows; load them with a new key, and put both statements in one transaction",
                             getClientKey(), table.name());

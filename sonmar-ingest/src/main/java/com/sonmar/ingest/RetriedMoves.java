@@ -1,5 +1,6 @@
 package com.sonmar.ingest;
 
+import com.google.common.hash.HashCode;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
@@ -8,10 +9,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.LongPredicate;
-import java.util.stream.IntStream;
 
 /** Refuses a retry that would change source rows which its skipped or deduplicated writes have not read. */
 final class RetriedMoves {
@@ -53,12 +52,12 @@ final class RetriedMoves {
                 List<RowKey> keys = new ArrayList<>();
                 KeyChange.forEachChange(table, part.getChanges(), (key, _) -> keys.add(key));
                 copied.checkTableLayout();
-                Map<RowKey, RowReference> copiedRows = copied.readRows(keys, false);
-                current.readRows(keys, false).forEach((key, row) -> {
-                    if (!(copiedRows.get(key) instanceof RowReference copiedRow && hasSameValues(row, copiedRow))) {
-                        throw createUncopiedRowsError(copy, table);
-                    }
-                });
+                Map<RowKey, HashCode> copiedDigests = readDigests(copied, keys);
+                if (!copiedDigests
+                        .entrySet()
+                        .containsAll(readDigests(current, keys).entrySet())) {
+                    throw createUncopiedRowsError(copy, table);
+                }
             }
         }
     }
@@ -69,10 +68,18 @@ final class RetriedMoves {
                 copy.getClientKey(), table.name());
     }
 
-    private static boolean hasSameValues(RowReference first, RowReference second) {
-        return IntStream.range(0, first.batch().columns().size())
-                .allMatch(column -> Objects.equals(
-                        first.batch().getColumn(column).getObject(first.row()),
-                        second.batch().getColumn(column).getObject(second.row())));
+    private static Map<RowKey, HashCode> readDigests(CutEvaluator cut, List<RowKey> keys) {
+        Map<RowKey, HashCode> digests = new HashMap<>();
+        try (WriteMemoryPool.Reservation memory =
+                cut.getContext().replayMemory().createReservation()) {
+            new StoredRowReader(cut)
+                    .forEachRowBatch(
+                            keys,
+                            keys,
+                            false,
+                            memory,
+                            (_, rows) -> rows.forEach((key, row) -> digests.put(key, row.computeDigest())));
+        }
+        return digests;
     }
 }

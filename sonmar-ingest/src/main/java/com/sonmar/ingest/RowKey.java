@@ -21,9 +21,15 @@ record RowKey(List<Object> values) {
 
     /** Returns the key of a row of {@code rows}, which has every column of the table. */
     static RowKey of(TableDefinition table, Batch rows, int row) {
+        return of(table, table.primaryKey(), rows, row);
+    }
+
+    /** {@code keyColumns} has the index of each primary key column in {@code rows}. */
+    static RowKey of(TableDefinition table, List<Integer> keyColumns, Batch rows, int row) {
         List<Object> values = new ArrayList<>(table.primaryKey().size());
-        for (int column : table.primaryKey()) {
-            Object value = requireNonNull(rows.getColumn(column).getObject(row));
+        for (int index = 0; index < keyColumns.size(); index++) {
+            int column = table.primaryKey().get(index);
+            Object value = requireNonNull(rows.getColumn(keyColumns.get(index)).getObject(row));
             // In an unconstrained numeric column, 1.0 and 1.00 are one key.
             values.add(
                     value instanceof BigDecimal number

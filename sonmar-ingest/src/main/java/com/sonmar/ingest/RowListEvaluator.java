@@ -3,6 +3,7 @@ package com.sonmar.ingest;
 import com.sonmar.common.batch.Batch;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.batch.VectorBuilder;
+import com.sonmar.common.type.ByteString;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.TypeKind;
 import com.sonmar.common.type.Value;
@@ -18,6 +19,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -30,22 +32,28 @@ final class RowListEvaluator {
 
     private record Conversion(DataType source, DataType target, CastContext context, String timeZone) {}
 
-    /** Calls {@code cutContext} only if a value depends on the cut. */
-    Batch evaluateRows(PlanNode.Values values, String timeZone, Supplier<EvaluationContext> cutContext) {
+    /** Outputs the rows in batches of bounded size. Calls {@code cutContext} only if a value depends on the cut. */
+    void evaluateRows(
+            PlanNode.Values values, String timeZone, Supplier<EvaluationContext> cutContext, Consumer<Batch> output) {
         EvaluationContext constantContext = EvaluationContext.withoutCut(timeZone);
+        List<List<Expression>> rows = values.rows();
         VectorBuilder[] builders = new VectorBuilder[values.types().size()];
-        Arrays.setAll(
-                builders,
-                column -> new VectorBuilder(
-                        values.types().get(column), values.rows().size()));
-        for (List<Expression> row : values.rows()) {
-            for (int column = 0; column < builders.length; column++) {
-                builders[column].appendObject(evaluateValue(row.get(column), constantContext, cutContext));
+        int maxRowCount = (int) (SizePartitioner.MAX_BATCH_BYTES / Long.BYTES / Math.max(builders.length, 1));
+        for (int start = 0, end = 0; start < rows.size(); start = end) {
+            int expectedRowCount = Math.min(rows.size() - start, maxRowCount);
+            Arrays.setAll(builders, column -> new VectorBuilder(values.types().get(column), expectedRowCount));
+            for (long byteCount = 0;
+                    end < start + expectedRowCount && byteCount < SizePartitioner.MAX_BATCH_BYTES;
+                    end++) {
+                for (int column = 0; column < builders.length; column++) {
+                    Object value = evaluateValue(rows.get(end).get(column), constantContext, cutContext);
+                    builders[column].appendObject(value);
+                    byteCount += value instanceof ByteString string ? string.bytes().length : 0;
+                }
             }
+            output.accept(
+                    new Batch(Arrays.stream(builders).map(VectorBuilder::build).toList(), end - start));
         }
-        return new Batch(
-                Arrays.stream(builders).map(VectorBuilder::build).toList(),
-                values.rows().size());
     }
 
     private @Nullable Object evaluateValue(

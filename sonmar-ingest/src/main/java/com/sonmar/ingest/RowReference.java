@@ -1,8 +1,13 @@
 package com.sonmar.ingest;
 
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.BinaryVector;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.batch.VectorBuilder;
+import com.sonmar.common.type.ByteString;
 import com.sonmar.common.type.DataType;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,6 +42,42 @@ record RowReference(Batch batch, int row) {
     /** Null stands for a key without a row. */
     static boolean haveEqualValues(@Nullable RowReference left, @Nullable RowReference right) {
         return left == null || right == null ? left == right : left.getValues().equals(right.getValues());
+    }
+
+    /** Returns an estimate of the size of a copy of the row. */
+    long getSizeInBytes() {
+        long byteCount = 0;
+        for (Vector column : batch.columns()) {
+            byteCount += RowValidator.getFixedBytes(column);
+            if (column instanceof BinaryVector values && !values.isNull(row)) {
+                byteCount += values.getEnd(row) - values.getStart(row);
+            }
+        }
+        return byteCount;
+    }
+
+    /** Returns a digest that is equal for rows that {@link #haveEqualValues}. */
+    HashCode computeDigest() {
+        Hasher hasher = Hashing.sha256().newHasher();
+        hashValue(hasher, getValues());
+        return hasher.hash();
+    }
+
+    private static void hashValue(Hasher hasher, @Nullable Object value) {
+        hasher.putBoolean(value == null);
+        switch (value) {
+            case null -> {}
+            case Long number -> hasher.putLong(number);
+            case ByteString string -> hasher.putInt(string.bytes().length).putBytes(string.bytes());
+            case List<?> elements -> {
+                hasher.putInt(elements.size());
+                elements.forEach(element -> hashValue(hasher, element));
+            }
+            default -> {
+                String text = value.toString();
+                hasher.putInt(text.length()).putUnencodedChars(text);
+            }
+        }
     }
 
     private List<@Nullable Object> getValues() {

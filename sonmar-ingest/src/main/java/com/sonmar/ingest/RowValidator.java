@@ -33,7 +33,7 @@ final class RowValidator {
         long[] sizes = new long[rows.rowCount()];
         long fixedBytes = FIXED_VALUE_BYTES;
         for (Vector column : rows.columns()) {
-            fixedBytes += column instanceof ObjectVector ? OBJECT_VALUE_BYTES : FIXED_VALUE_BYTES;
+            fixedBytes += getFixedBytes(column);
         }
         Arrays.fill(sizes, fixedBytes);
         for (Vector column : rows.columns()) {
@@ -50,6 +50,11 @@ final class RowValidator {
             }
         }
         return sizes;
+    }
+
+    /** Returns the size of a value of {@code column}, beside the bytes of a string. */
+    static int getFixedBytes(Vector column) {
+        return column instanceof ObjectVector ? OBJECT_VALUE_BYTES : FIXED_VALUE_BYTES;
     }
 
     long getRowCount() {

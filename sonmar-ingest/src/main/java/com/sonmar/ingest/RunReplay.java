@@ -2,6 +2,8 @@ package com.sonmar.ingest;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
@@ -12,6 +14,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -35,16 +39,59 @@ final class RunReplay {
         return Arrays.stream(rowCounts).boxed().toList();
     }
 
-    /** Reads the rows of {@code keys} with the columns that the writes need. */
-    Map<RowKey, RowReference> readRows(CutEvaluator cut, List<PendingKey> keys) {
-        return cut.readRows(
-                keys.stream().map(PendingKey::getKey).toList(),
-                writes.getFirst().statement().readsHiddenColumns());
+    /** Returns the current row of {@code key}, whose row at the cut is {@code storedRow} if it was read and has one. */
+    interface RowOverlay {
+        @Nullable
+        RowReference findRow(RowKey key, @Nullable RowReference storedRow);
     }
 
-    /** Brings {@code keys} up to date with {@code currentRows}, and returns those that were evaluated again. */
-    List<PendingKey> replayKeys(List<PendingKey> keys, KeyedStatement.InputLookup currentRows) {
-        readOriginalInputs(keys);
+    /**
+     * Brings {@code keys} up to date with their current rows.
+     *
+     * @param readKeys those of {@code keys} whose rows are read at {@code cut}
+     * @param memory holds the new changes from now on
+     * @param replayListener receives each key that was evaluated again, before its input is released
+     */
+    void replayKeys(
+            CutEvaluator cut,
+            List<PendingKey> keys,
+            List<PendingKey> readKeys,
+            RowOverlay overlay,
+            WriteMemoryPool.Reservation memory,
+            Consumer<PendingKey> replayListener) {
+        readOriginalInputs(keys, memory);
+        forEachRowBatch(cut, keys, readKeys, memory, (batchKeys, rows) -> {
+            replayBatch(batchKeys, key -> overlay.findRow(key, rows.get(key)), memory)
+                    .forEach(replayListener);
+        });
+    }
+
+    /** Passes each of {@code keys} to {@code consumer} once, with rows of bounded size, and then releases its input. */
+    private void forEachRowBatch(
+            CutEvaluator cut,
+            List<PendingKey> keys,
+            List<PendingKey> readKeys,
+            WriteMemoryPool.Reservation memory,
+            BiConsumer<List<PendingKey>, Map<RowKey, RowReference>> consumer) {
+        Map<RowKey, PendingKey> pendingByKey = Maps.uniqueIndex(keys, PendingKey::getKey);
+        new StoredRowReader(cut)
+                .forEachRowBatch(
+                        Lists.transform(keys, PendingKey::getKey),
+                        Lists.transform(readKeys, PendingKey::getKey),
+                        writes.getFirst().statement().readsHiddenColumns(),
+                        memory,
+                        (rowKeys, rows) -> {
+                            List<PendingKey> batchKeys = rowKeys.stream()
+                                    .map(key -> requireNonNull(pendingByKey.get(key)))
+                                    .toList();
+                            consumer.accept(batchKeys, rows);
+                            batchKeys.forEach(PendingKey::releaseInput);
+                        });
+    }
+
+    /** Returns those of {@code keys} that were evaluated again. */
+    private List<PendingKey> replayBatch(
+            List<PendingKey> keys, KeyedStatement.InputLookup currentRows, WriteMemoryPool.Reservation memory) {
         Map<RowKey, PendingKey> staleKeys = new LinkedHashMap<>();
         for (PendingKey key : keys) {
             if (!key.hasInput(currentRows.apply(key.getKey()))) {
@@ -61,7 +108,7 @@ final class RunReplay {
             addToRowCounts(key, -1);
             key.restartFrom(currentRows.apply(key.getKey()));
         }
-        writes.forEach(write -> replayWrite(write, staleKeys));
+        writes.forEach(write -> replayWrite(write, staleKeys, memory));
         replayedKeys.forEach(key -> addToRowCounts(key, 1));
         if (countChange != CountChange.ACCEPT
                 && !previousWriteIndexes.equals(
@@ -75,7 +122,7 @@ final class RunReplay {
      * A leader also refuses keys that have not changed, once it no longer remembers their cut. Their rows at that cut tell them
      * apart, which matters where another evaluation is expensive, can give another result or is an error.
      */
-    private void readOriginalInputs(List<PendingKey> keys) {
+    private void readOriginalInputs(List<PendingKey> keys, WriteMemoryPool.Reservation memory) {
         Map<Integer, List<PendingKey>> keysByWriteIndex = keys.stream()
                 .filter(key -> !key.hasKnownInput())
                 .collect(Collectors.groupingBy(PendingKey::getFirstWriteIndex));
@@ -83,13 +130,18 @@ final class RunReplay {
             ConditionalWrite write = writes.get(writeIndex - firstWriteIndex);
             if (countChange == CountChange.FAIL_IF_ROW_CHANGED
                     || !write.statement().readsOnlyOwnRows()) {
-                Map<RowKey, RowReference> rows = write.readAtOwnCut(() -> readRows(write.cut(), writtenKeys));
-                writtenKeys.forEach(key -> key.setInput(rows.get(key.getKey())));
+                write.runAtOwnCut(() -> forEachRowBatch(
+                        write.cut(),
+                        writtenKeys,
+                        writtenKeys,
+                        memory,
+                        (batchKeys, rows) -> batchKeys.forEach(key -> key.setInput(rows.get(key.getKey())))));
             }
         });
     }
 
-    private static void replayWrite(ConditionalWrite write, Map<RowKey, PendingKey> staleKeys) {
+    private static void replayWrite(
+            ConditionalWrite write, Map<RowKey, PendingKey> staleKeys, WriteMemoryPool.Reservation memory) {
         Set<RowKey> candidates = write.statement().findCandidateKeys();
         List<RowKey> keys = intersectKeys(staleKeys.keySet(), candidates).stream()
                 .filter(key -> requireNonNull(staleKeys.get(key)).getFirstWriteIndex() <= write.writeIndex())
@@ -98,6 +150,7 @@ final class RunReplay {
             write.evaluateKeys(
                     keys,
                     key -> requireNonNull(staleKeys.get(key)).findOutputRow(),
+                    memory,
                     (key, change) -> requireNonNull(staleKeys.get(key)).addChange(write.writeIndex(), change));
         }
     }

@@ -120,28 +120,34 @@ final class StatementCombiner {
             ConditionalWrite first = members.getFirst().write;
             WriteContext context = first.cut().getContext();
             ConditionalAppender appender = new ConditionalAppender(
-                    context, target.table(), outcome, (cut, keys) -> evaluateMembers(cut, keys.getFirst()));
+                    context,
+                    target.table(),
+                    outcome,
+                    (cut, keys, memory) -> evaluateMembers(cut, keys.getFirst(), memory));
             appender.addStaleKeys(target.shard(), () -> List.of(new PendingKey(target.key(), target.shard(), 0)));
             context.keyLocks().runLocked(target.table().id(), first.parts(), appender::appendUntilCommitted);
         }
 
-        private void evaluateMembers(CutEvaluator cut, PendingKey key) {
-            key.restartFrom(cut.readRows(List.of(target.key()), false).get(target.key()));
+        private void evaluateMembers(CutEvaluator cut, PendingKey key, WriteMemoryPool.Reservation memory) {
+            List<RowKey> keys = List.of(target.key());
+            new StoredRowReader(cut)
+                    .forEachRowBatch(keys, keys, false, memory, (_, rows) -> key.restartFrom(rows.get(target.key())));
             List<KeyChange> changes = new ArrayList<>();
             key.setChanges(changes);
             long byteCount = 0;
             for (includedCount = 0; includedCount < members.size() && byteCount < MAX_BYTES; ) {
-                for (KeyChange change : evaluateMember(members.get(includedCount++), key.findOutputRow())) {
+                for (KeyChange change : evaluateMember(members.get(includedCount++), key.findOutputRow(), memory)) {
                     byteCount += RowValidator.getRowSizes(change.batch())[change.row()];
                     changes.add(change);
                 }
             }
         }
 
-        private List<KeyChange> evaluateMember(Member member, @Nullable RowReference row) {
+        private List<KeyChange> evaluateMember(
+                Member member, @Nullable RowReference row, WriteMemoryPool.Reservation memory) {
             List<KeyChange> changes = new ArrayList<>();
             try {
-                member.write.evaluateKeys(List.of(target.key()), _ -> row, (_, change) -> changes.add(change));
+                member.write.evaluateKeys(List.of(target.key()), _ -> row, memory, (_, change) -> changes.add(change));
                 member.rowCount = changes.size();
                 member.failure = null;
                 return changes;

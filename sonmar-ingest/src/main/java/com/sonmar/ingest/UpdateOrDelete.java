@@ -7,14 +7,17 @@ import com.sonmar.common.batch.VectorBuilder;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Value;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.execution.plan.Plans;
 import com.sonmar.ingest.format.InputRows;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -71,15 +74,11 @@ final class UpdateOrDelete implements KeyedStatement {
                 rows.add(row);
             }
         }
-        if (rows.isEmpty()) {
-            return;
-        }
-        if (target.isRowFunction()) {
-            Batch result = target.applyRowFunction(rows, cut.getEvaluationContext());
-            output.accept(toChanges(deletes ? expandKeys(result) : result));
-        } else {
-            runSource(cut, target.replaceScan(rows, this::readsChangesInSummary), null, output);
-        }
+        SizePartitioner.partitionElements(
+                rows,
+                StoredRowReader.MAX_HELD_BYTES,
+                RowReference::getSizeInBytes,
+                batchRows -> evaluateRows(cut, batchRows, output));
     }
 
     @Override
@@ -105,6 +104,15 @@ final class UpdateOrDelete implements KeyedStatement {
         return changeCount == 1
                 || deletes
                 || scan.columns().stream().anyMatch(UpdateLineage.analyzePlan(source)::isOverwritten);
+    }
+
+    private void evaluateRows(CutEvaluator cut, List<RowReference> rows, Consumer<InputRows> output) {
+        if (target.isRowFunction()) {
+            Batch result = target.applyRowFunction(rows, cut.getEvaluationContext());
+            output.accept(toChanges(deletes ? expandKeys(result) : result));
+        } else {
+            runSource(cut, target.replaceScan(rows, this::readsChangesInSummary), null, output);
+        }
     }
 
     /** The plan prunes files but also evaluates the hidden rows. Only if it fails on a value does a slower one omit them. */
@@ -157,14 +165,18 @@ final class UpdateOrDelete implements KeyedStatement {
         return new InputRows(rows, deleteFlags);
     }
 
+    /** The other columns of one type share a vector, so that the result's memory does not grow with the table's width. */
     private Batch expandKeys(Batch keys) {
+        Map<DataType, Vector> nullsByType = new HashMap<>();
         List<Vector> columns = new ArrayList<>();
         for (int column = 0; column < table.columns().size(); column++) {
             int keyIndex = table.primaryKey().indexOf(column);
             columns.add(
                     keyIndex >= 0
                             ? keys.getColumn(keyIndex)
-                            : VectorBuilder.repeat(Value.ofNull(table.getColumnType(column)), keys.rowCount()));
+                            : nullsByType.computeIfAbsent(
+                                    table.getColumnType(column),
+                                    type -> VectorBuilder.repeat(Value.ofNull(type), keys.rowCount())));
         }
         return new Batch(columns, keys.rowCount());
     }

@@ -22,6 +22,7 @@ record WriteContext(
         KeyLocks keyLocks,
         WriteLockWaiter lockWaiter,
         StatementCombiner combiner,
+        WriteMemoryPool replayMemory,
         Executor encoders,
         Duration conflictTimeout) {
     /** Returns the definition of {@code table} in {@code catalog}, or throws if it was dropped. */

@@ -6,6 +6,7 @@ import com.sonmar.common.settings.Settings;
 import java.time.Duration;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,29 +27,50 @@ final class WriteMemoryPool {
     private @Nullable Reservation largeRequest;
 
     WriteMemoryPool(Settings settings) {
+        this(settings, 5, 2);
+    }
+
+    private WriteMemoryPool(Settings settings, int poolHeapDivisor, int requestHeapDivisor) {
         long heapBytes = Runtime.getRuntime().maxMemory();
-        poolBytes = Math.min(settings.get(IngestSettings.MEMORY), heapBytes / 5);
-        maxRequestBytes = Math.min(settings.get(IngestSettings.MAX_REQUEST_SIZE), heapBytes / 2);
+        poolBytes = Math.min(settings.get(IngestSettings.MEMORY), heapBytes / poolHeapDivisor);
+        maxRequestBytes = Math.min(settings.get(IngestSettings.MAX_REQUEST_SIZE), heapBytes / requestHeapDivisor);
         timeout = settings.get(IngestSettings.MEMORY_TIMEOUT);
     }
 
+    /**
+     * Returns a pool for the rows that are evaluated again after a conflict. That happens under {@link KeyLocks}, for which the
+     * holders of the first pool may be waiting.
+     */
+    static WriteMemoryPool createForReplays(Settings settings) {
+        return new WriteMemoryPool(settings, 16, 3);
+    }
+
     Reservation createReservation(WriteAdmission.Permit permit) {
-        return new Reservation(permit, null);
+        return new Reservation(permit::runMemoryWait, null);
+    }
+
+    /** Returns a reservation for a write that has no core's permit to give up while it waits. */
+    Reservation createReservation() {
+        return new Reservation(Runnable::run, null);
     }
 
     /** The memory of one request, or a part of it that can be released by itself. */
     final class Reservation implements AutoCloseable {
-        private final WriteAdmission.Permit permit;
+        private final Consumer<Runnable> waitRunner;
         private final @Nullable Reservation parent;
         private long heldBytes;
 
-        private Reservation(WriteAdmission.Permit permit, @Nullable Reservation parent) {
-            this.permit = permit;
+        private Reservation(Consumer<Runnable> waitRunner, @Nullable Reservation parent) {
+            this.waitRunner = waitRunner;
             this.parent = parent;
         }
 
         Reservation createChild() {
-            return new Reservation(permit, this);
+            return new Reservation(waitRunner, this);
+        }
+
+        long getSizeInBytes() {
+            return heldBytes;
         }
 
         /** Blocks until the memory is available. */
@@ -60,13 +82,13 @@ final class WriteMemoryPool {
             }
             if (bytes > maxRequestBytes - heldBytes) {
                 throw SqlState.PROGRAM_LIMIT_EXCEEDED.toException(
-                        "the write needs more than %d bytes of memory (%s, or half of the heap); split it into smaller writes",
+                        "the write needs more than %d bytes of memory (%s, or its share of the heap); split it into smaller writes",
                         maxRequestBytes, IngestSettings.MAX_REQUEST_SIZE.key());
             }
             lock.lock();
             try {
                 if (!tryReserve(bytes)) {
-                    permit.runMemoryWait(() -> waitForMemory(bytes));
+                    waitRunner.accept(() -> waitForMemory(bytes));
                 }
             } finally {
                 lock.unlock();
@@ -106,9 +128,13 @@ final class WriteMemoryPool {
             }
         }
 
+        void releaseAll() {
+            release(heldBytes);
+        }
+
         @Override
         public void close() {
-            release(heldBytes);
+            releaseAll();
         }
 
         private boolean tryReserve(long bytes) {

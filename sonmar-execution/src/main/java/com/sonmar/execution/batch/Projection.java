@@ -16,12 +16,24 @@ import java.util.function.Consumer;
 public final class Projection {
     private static final long MAX_OUTPUT_BYTES = 8 << 20;
 
+    /** Beyond this size of its computed columns, a batch is split before another one is computed. */
+    private static final long MAX_COMPUTED_BYTES = 4 << 20;
+
+    private static final long MAX_COMPUTED_ROW_BYTES = Runtime.getRuntime().maxMemory() / 8;
+
     private final List<Evaluator> evaluators;
+
+    /** Whether each column needs new arrays, as a constant or a NULL does too. */
+    private final boolean[] isComputed;
 
     public Projection(List<Expression> expressions, EvaluationContext context) {
         evaluators = expressions.stream()
                 .map(expression -> ExpressionCompiler.compile(expression, context))
                 .toList();
+        isComputed = new boolean[expressions.size()];
+        for (int index = 0; index < isComputed.length; index++) {
+            isComputed[index] = !(expressions.get(index) instanceof Expression.ColumnReference);
+        }
     }
 
     public Batch evaluate(Batch input) {
@@ -34,22 +46,43 @@ public final class Projection {
 
     /** Passes the results to {@code output}, in several batches if they are wide. */
     public void evaluate(Batch input, Consumer<Batch> output) {
-        Batch results;
-        try {
-            results = evaluate(input);
-        } catch (VectorTooLargeException e) {
-            if (input.rowCount() == 1) {
-                throw e;
-            }
-            Futures.checkInterrupted();
-            int half = input.rowCount() / 2;
-            evaluate(input.slice(0, half), output);
-            evaluate(input.slice(half, input.rowCount()), output);
+        int columnCount = evaluators.size();
+        List<Vector> columns = evaluateFittingColumns(input);
+        if (columns.size() < columnCount) {
+            // Half as many rows as would fit if the other columns were of the same size.
+            int maxRowCount = (int) Math.ceilDiv((long) input.rowCount() * (columns.size() + 1), 2 * columnCount + 1);
+            columns.clear();
+            Batches.splitByRowCount(input, maxRowCount).forEach(rows -> {
+                Futures.checkInterrupted();
+                evaluate(rows, output);
+            });
             return;
         }
-        Batches.splitBySize(results, MAX_OUTPUT_BYTES).forEach(rows -> {
-            Futures.checkInterrupted();
-            output.accept(rows);
-        });
+        Batches.splitBySize(new Batch(columns, input.rowCount()), MAX_OUTPUT_BYTES)
+                .forEach(rows -> {
+                    Futures.checkInterrupted();
+                    output.accept(rows);
+                });
+    }
+
+    /** Returns the first columns of the result. They are all of them unless {@code input} must be split. */
+    private List<Vector> evaluateFittingColumns(Batch input) {
+        boolean canSplit = input.rowCount() > 1;
+        List<Vector> columns = new ArrayList<>(evaluators.size());
+        long computedBytes = 0;
+        try {
+            for (int index = 0; index < evaluators.size(); index++) {
+                if (isComputed[index] && computedBytes > (canSplit ? MAX_COMPUTED_BYTES : MAX_COMPUTED_ROW_BYTES)) {
+                    throw new VectorTooLargeException();
+                }
+                columns.add(evaluators.get(index).evaluate(input));
+                computedBytes += isComputed[index] ? columns.getLast().getSizeInBytes() : 0;
+            }
+        } catch (VectorTooLargeException e) {
+            if (!canSplit) {
+                throw e;
+            }
+        }
+        return columns;
     }
 }

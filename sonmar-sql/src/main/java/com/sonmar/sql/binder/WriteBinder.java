@@ -3,6 +3,7 @@ package com.sonmar.sql.binder;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.Column;
 import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Value;
 import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.functions.expression.Expression;
@@ -34,6 +35,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Binds a statement that writes to one table. */
 final class WriteBinder {
+    /** If a VALUES list omits more values than this, a projection adds them, so that the plan's size follows that of the text. */
+    private static final long MAX_STORED_NULL_COUNT = 1 << 16;
+
     private final Environment environment;
     private final BindContext context;
     private final TableReference reference;
@@ -95,18 +99,34 @@ final class WriteBinder {
     /** Each value is converted to its column's type directly, and constant rows skip the optimizer. */
     private PlanNode bindValues(Environment valuesEnvironment, QueryBody.ValuesList values, List<Integer> columns) {
         ExpressionBinder binder = new ExpressionBinder(valuesEnvironment, Scope.EMPTY, Clause.VALUES);
-        List<Expression> nullRow = createNullRow();
+        List<Integer> givenColumns = columns.subList(0, values.rows().getFirst().size());
+        boolean storesNulls = (long) (table.columns().size() - givenColumns.size())
+                        * values.rows().size()
+                <= MAX_STORED_NULL_COUNT;
+        List<Expression> row = createNullRow();
         List<List<Expression>> rows = new ArrayList<>(values.rows().size());
         for (List<ExpressionNode> nodes : values.rows()) {
-            List<Expression> row = new ArrayList<>(nullRow);
             for (int index = 0; index < nodes.size(); index++) {
                 bindAssignedValue(binder, row, columns.get(index), nodes.get(index));
             }
-            rows.add(row);
+            rows.add(
+                    storesNulls
+                            ? new ArrayList<>(row)
+                            : givenColumns.stream().map(row::get).toList());
         }
-        return context.getPlaceholders().isEmpty()
-                ? new PlanNode.Values(table.getColumnTypes(), rows)
+        List<DataType> types = storesNulls
+                ? table.getColumnTypes()
+                : givenColumns.stream().map(table::getColumnType).toList();
+        PlanNode plan = context.getPlaceholders().isEmpty()
+                ? new PlanNode.Values(types, rows)
                 : new QueryBinder(valuesEnvironment).createRows(rows).toPlan();
+        if (storesNulls) {
+            return plan;
+        }
+        for (int index = 0; index < types.size(); index++) {
+            row.set(givenColumns.get(index), new Expression.ColumnReference(index, types.get(index)));
+        }
+        return new PlanNode.Project(plan, row);
     }
 
     private void checkValueCount(InsertNode insert, int valueCount, int columnCount) {
