@@ -64,7 +64,10 @@ final class ClientFactory {
         merged.put("auto.offset.reset", "none");
         merged.put("isolation.level", isolation.toString());
         merged.put("allow.auto.create.topics", false);
-        return createClient(() -> new KafkaConsumer<>(merged, deserializer, deserializer));
+        merged.put("group.protocol", "classic");
+        var consumer = createClient(() -> new KafkaConsumer<>(merged, deserializer, deserializer));
+        FetchInterceptor.installInterceptor(consumer);
+        return consumer;
     }
 
     private <T> T createClient(Supplier<T> constructor) {

@@ -77,6 +77,7 @@ record DecodedBatch(BatchLayout layout, List<InputRows> rows, List<InputRows> er
             @Override
             public @Nullable JsonParser openDocument(int index) throws IOException {
                 ConsumerRecord<byte[], byte[]> record = records.get(index);
+                RecordTruncator.checkNotTruncated(record);
                 if (events != null) {
                     return events.openRow(record.key(), record.value());
                 }

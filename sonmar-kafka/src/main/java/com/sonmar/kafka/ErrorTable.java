@@ -28,8 +28,8 @@ final class ErrorTable {
             new Column(7, "value", DataType.BYTEA, true));
 
     private static final int TIME_COLUMN = 2;
-    private static final int MAX_KEY_BYTES = 1 << 20;
-    private static final int MAX_VALUE_BYTES = 6 << 20;
+    static final int MAX_KEY_BYTES = 1 << 20;
+    static final int MAX_VALUE_BYTES = 6 << 20;
     private static final int MAX_REASON_LENGTH = 1000;
     /** The row number within a batch, which means nothing to a user. */
     private static final Pattern ROW_PREFIX = Pattern.compile("^row \\d+[,:] ");

@@ -2,10 +2,15 @@ package com.sonmar.testing.feeds;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.internals.RecordHeader;
 import org.junit.jupiter.api.Test;
 
 /** Records that are small in Kafka and large once they are decompressed or decoded fit in a gateway's heap. */
@@ -26,6 +31,47 @@ class KafkaMemoryTest extends KafkaFixture {
 
         waitForRecords("notes", 300);
         assertThat(queryText("SELECT count(*), count(DISTINCT id) FROM notes")).isEqualTo("300 300");
+    }
+
+    /** The record has about 10 kB in Kafka. Its headers share an array, so that this process need not hold them. */
+    @Test
+    void aRecordThatExceedsTheHeapIsRejected() throws Exception {
+        broker.createTopic("oversized", 1);
+        List<Header> headers = Collections.nCopies(600, new RecordHeader("padding", new byte[1 << 20]));
+        broker.sendValues("oversized", 0, "{\"id\": 1}");
+        try (var producer = broker.createProducer(
+                Map.of("compression.type", "zstd", "max.request.size", 700 << 20, "buffer.memory", 700 << 20))) {
+            producer.send(new ProducerRecord<>("oversized", 0, "key", "{\"id\": 2}", headers))
+                    .get();
+        }
+        broker.sendValues("oversized", 0, "{\"id\": 3}");
+        cluster.execute("CREATE TABLE oversized (id bigint)");
+        createSource("oversized", "");
+
+        waitForRecords("oversized", 3);
+        assertThat(queryText("SELECT id FROM oversized ORDER BY id")).isEqualTo("1; 3");
+        assertThat(queryText("SELECT kafka_offset, sqlstate, key = 'key' FROM oversized_errors"))
+                .isEqualTo("1 54000 t");
+    }
+
+    @Test
+    void anUncompressedBatchBeyondAQuarterOfTheHeapIsReported() throws Exception {
+        broker.getAdmin()
+                .createTopics(List.of(new NewTopic("uncompressed", 1, (short) 1)
+                        .configs(Map.of("max.message.bytes", "300000000", "compression.type", "uncompressed"))))
+                .all()
+                .get();
+        List<Header> headers = Collections.nCopies(150, new RecordHeader("padding", new byte[1 << 20]));
+        try (var producer = broker.createProducer(Map.of("max.request.size", 200 << 20, "buffer.memory", 200 << 20))) {
+            producer.send(new ProducerRecord<>("uncompressed", 0, "key", "{}", headers))
+                    .get();
+        }
+        cluster.execute("CREATE TABLE uncompressed (id bigint)");
+        createSource("uncompressed", "");
+
+        waitUntilTrue(
+                "SELECT count(*) = 1 FROM sonmar.kafka_tasks WHERE error LIKE '%a quarter of the gateway''s heap'");
+        cluster.execute("DROP KAFKA SOURCE uncompressed");
     }
 
     /** Almost all records lack the required ID, so only the gateways hold their rows. */

@@ -1,0 +1,145 @@
+package com.sonmar.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.io.ByteStreams;
+import com.sonmar.common.error.SqlState;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.HashSet;
+import java.util.Set;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.internals.RecordHeader;
+import org.apache.kafka.common.record.internal.DefaultRecord;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.MutableRecordBatch;
+import org.apache.kafka.common.record.internal.Records;
+import org.apache.kafka.common.utils.BufferSupplier;
+import org.apache.kafka.common.utils.ByteBufferOutputStream;
+import org.apache.kafka.common.utils.ByteUtils;
+import org.apache.kafka.common.utils.Crc32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Replaces each oversized record of a fetch by the prefixes of its key and value, and a header that marks it. It decompresses a
+ * batch as a stream, whereas the consumer allocates each record's declared size. Not thread-safe.
+ */
+final class RecordTruncator {
+    /** Every attempt of a batch must reject the same records, so this does not depend on the heap. */
+    static final int MAX_RECORD_BYTES = 64 << 20;
+
+    private static final String SIZE_HEADER = "sonmar.truncated-record-size";
+
+    private final BufferSupplier buffers = BufferSupplier.create();
+
+    /** Throws SQLSTATE 54000 if {@code record} replaces an oversized one. */
+    static void checkNotTruncated(ConsumerRecord<byte[], byte[]> record) {
+        if (record.headers().lastHeader(SIZE_HEADER) instanceof Header header && header.value() != null) {
+            throw SqlState.PROGRAM_LIMIT_EXCEEDED.toException(
+                    "the record has %.20s bytes; the limit is %d", new String(header.value(), UTF_8), MAX_RECORD_BYTES);
+        }
+    }
+
+    /** Returns {@code records} itself if none of them is oversized. */
+    MemoryRecords truncateRecords(MemoryRecords records) {
+        try {
+            Set<Long> oversizedBatchOffsets = new HashSet<>();
+            for (MutableRecordBatch batch : records.batches()) {
+                if (batch instanceof DefaultRecordBatch candidate && hasOversizedRecord(candidate)) {
+                    oversizedBatchOffsets.add(batch.lastOffset());
+                }
+            }
+            if (oversizedBatchOffsets.isEmpty()) {
+                return records;
+            }
+            ByteBufferOutputStream output = new ByteBufferOutputStream(DefaultRecordBatch.RECORD_BATCH_OVERHEAD);
+            int position = 0;
+            for (MutableRecordBatch batch : records.batches()) {
+                if (oversizedBatchOffsets.contains(batch.lastOffset())) {
+                    output.write(rewriteBatch(
+                            (DefaultRecordBatch) batch,
+                            records.buffer().slice().slice(position, DefaultRecordBatch.RECORD_BATCH_OVERHEAD)));
+                } else {
+                    batch.writeTo(output);
+                }
+                position += batch.sizeInBytes();
+            }
+            return MemoryRecords.readableRecords(output.buffer().flip());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** The consumer reports a batch with a wrong checksum before it decompresses it. */
+    private boolean hasOversizedRecord(DefaultRecordBatch batch) throws IOException {
+        if (!(batch.isCompressed() || batch.sizeInBytes() > MAX_RECORD_BYTES) || !batch.isValid()) {
+            return false;
+        }
+        try (InputStream input = batch.recordInputStream(buffers)) {
+            for (int index = batch.countOrNull(); index > 0; index--) {
+                int recordBytes = ByteUtils.readVarint(input);
+                if (recordBytes > MAX_RECORD_BYTES) {
+                    return true;
+                }
+                input.skipNBytes(recordBytes);
+            }
+        }
+        return false;
+    }
+
+    /** The {@code header} of {@code batch} changes only in its length and checksum. */
+    private ByteBuffer rewriteBatch(DefaultRecordBatch batch, ByteBuffer header) throws IOException {
+        ByteBufferOutputStream output = new ByteBufferOutputStream(DefaultRecordBatch.RECORD_BATCH_OVERHEAD);
+        output.write(header);
+        try (InputStream input = batch.recordInputStream(buffers);
+                DataOutputStream compressor = new DataOutputStream(
+                        Compression.of(batch.compressionType()).build().wrapForOutput(output, batch.magic()))) {
+            for (int index = batch.countOrNull(); index > 0; index--) {
+                int recordBytes = ByteUtils.readVarint(input);
+                InputStream record = ByteStreams.limit(input, recordBytes);
+                if (recordBytes > MAX_RECORD_BYTES) {
+                    writeTruncatedRecord(record, recordBytes, compressor);
+                } else {
+                    ByteUtils.writeVarint(recordBytes, compressor);
+                    record.transferTo(compressor);
+                }
+            }
+        }
+        ByteBuffer result = output.buffer().flip();
+        int checksumEnd = DefaultRecordBatch.CRC_OFFSET + Integer.BYTES;
+        result.putInt(Records.SIZE_OFFSET, result.limit() - Records.LOG_OVERHEAD);
+        return result.putInt(
+                DefaultRecordBatch.CRC_OFFSET, (int) Crc32C.compute(result, checksumEnd, result.limit() - checksumEnd));
+    }
+
+    /** Each prefix has one byte more than the error table stores, so that it reports the truncation. */
+    private static void writeTruncatedRecord(InputStream record, int recordBytes, DataOutputStream output)
+            throws IOException {
+        // The attributes are unused.
+        record.skipNBytes(1);
+        long timestampDelta = ByteUtils.readVarlong(record);
+        int offsetDelta = ByteUtils.readVarint(record);
+        ByteBuffer key = readPrefix(record, ErrorTable.MAX_KEY_BYTES + 1);
+        ByteBuffer value = readPrefix(record, ErrorTable.MAX_VALUE_BYTES + 1);
+        ByteStreams.exhaust(record);
+        Header marker =
+                new RecordHeader(SIZE_HEADER, Integer.toString(recordBytes).getBytes(UTF_8));
+        DefaultRecord.writeTo(output, offsetDelta, timestampDelta, key, value, new Header[] {marker});
+    }
+
+    private static @Nullable ByteBuffer readPrefix(InputStream record, int maxLength) throws IOException {
+        int length = ByteUtils.readVarint(record);
+        if (length < 0) {
+            return null;
+        }
+        byte[] prefix = record.readNBytes(Math.min(length, maxLength));
+        record.skipNBytes(length - prefix.length);
+        return ByteBuffer.wrap(prefix);
+    }
+}
