@@ -14,7 +14,7 @@ unknown outcome. So each read also fetches `sonmar.cut_offsets` at its token, an
 time, so a cluster that is consistently stale or forgetful does not pass.
 
 **No search for a linearization.** Each order version names its write and has an offset, so a key can be checked with
-pairwise rules. One hole remains: after a delete of unknown outcome, the key's absence is always legal.
+pairwise rules. A delete of unknown outcome may explain one disappearance of its key, at any later time.
 
 **Counters are bounded from the previous read too.** Bounds from the start widen with every unknown increment. Half of
 the counters get only retried increments, which keeps their upper bound tight.

@@ -97,3 +97,4 @@ SELECT extract(timezone_h FROM event_time), extract(timezone_m FROM event_time) 
 SELECT row_to_json(s), to_jsonb(s.*), to_json(t) FROM stores s (a), (TABLE holidays) t (b) WHERE a > 1
 SELECT a @> ARRAY[b], a <@ ARRAY[b, '2'], a && ARRAY[b], array_position(a, b), array_positions(a, b), array_remove(a, b), array_replace(a, b, '0'), width_bucket(b, a) FROM (SELECT ARRAY['2'::jsonb, '10.0'] a, '10'::jsonb b) t
 SELECT n, n IN (16777216::real, 1::real), n::numeric NOT IN (16777216::real, 1), n::real IN (16777217, 1) FROM generate_series(16777216, 16777217) n
+SELECT floor(extract(epoch FROM t) / 3600) * 3600, extract(epoch FROM t) FROM (VALUES ('56971-01-01 00:30+00'::timestamptz), ('2024-01-01 00:30+00')) v(t)
