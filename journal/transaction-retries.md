@@ -42,7 +42,7 @@ A write that depends on a write with a key is applied once too, and the evidence
 | A cancel reports `57014` for a statement whose group stores it | The wait now reports `40003` whenever it is interrupted. `StatementCombinerTest` fails without that. |
 | The catalog's `WriteLock` has no new metadata version | Kept: an upgrade stops all nodes, and earlier values are read unchanged. |
 | `CREATE TABLE AS` leaves the key set; NULL and `null` have one digest; a retry records "unknown"; concurrent statements share `random()` | From the code, all four are gone: `WriteStatements` takes the key, `StatementDigests` marks NULL, no outcome is recorded, and each statement has a nonce. |
-| A JDBC result with a fetch size after an error and `ROLLBACK TO` | Open, from the code: an error closes every portal, so the next fetch is `34000`. No row is skipped silently. |
+| A JDBC result with a fetch size after an error and `ROLLBACK TO` | Reproduced, and [fixed](bug-rollback-to-savepoint-closes-wrong-portals.md). |
 
 ## Costs
 

@@ -11,10 +11,12 @@ final class Portal implements AutoCloseable {
     private final Prepared prepared;
     private final List<Value> parameters;
     private final Formats resultFormats;
+    private final long savepointId;
     private @Nullable RowSender rowSender;
     private boolean started;
 
-    Portal(Prepared prepared, List<Value> parameters, Formats resultFormats) {
+    Portal(Prepared prepared, List<Value> parameters, Formats resultFormats, long savepointId) {
+        this.savepointId = savepointId;
         this.prepared = prepared;
         this.parameters = parameters;
         this.resultFormats = resultFormats;
@@ -22,6 +24,11 @@ final class Portal implements AutoCloseable {
 
     Prepared getPrepared() {
         return prepared;
+    }
+
+    /** Returns the {@linkplain Session#getSavepointId innermost savepoint} when the portal was opened. */
+    long getSavepointId() {
+        return savepointId;
     }
 
     Formats getResultFormats() {

@@ -1,5 +1,6 @@
 package com.sonmar.pgwire;
 
+import com.google.common.collect.Maps;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.type.DataType;
@@ -115,7 +116,8 @@ final class QueryHandler implements AutoCloseable {
             throw SqlState.PROGRAM_LIMIT_EXCEEDED.toException(
                     "a session can have at most %d open portals", MAX_PORTAL_COUNT);
         }
-        if (portals.putIfAbsent(portalName, new Portal(prepared, parameters, resultFormats)) != null) {
+        if (portals.putIfAbsent(portalName, new Portal(prepared, parameters, resultFormats, session.getSavepointId()))
+                != null) {
             throw SqlState.DUPLICATE_CURSOR.toException("portal \"%s\" already exists", portalName);
         }
         writer.writeEmptyMessage('2');
@@ -144,6 +146,19 @@ final class QueryHandler implements AutoCloseable {
         int maxRows = body.readInt();
         body.requireEnd();
         Portal portal = getPortal(name);
+        if (portal.getRowSender() != null) {
+            session.checkNotFailed();
+        }
+        try {
+            runPortal(name, portal, maxRows);
+        } catch (RuntimeException | StackOverflowError e) {
+            // Its client discards the rows of a failed Execute, so another one would skip them.
+            closePortal(name);
+            throw e;
+        }
+    }
+
+    private void runPortal(String name, Portal portal, int maxRows) {
         SessionStatement statement = portal.getPrepared().statement();
         if (statement == null) {
             writer.writeEmptyMessage('I');
@@ -192,7 +207,7 @@ final class QueryHandler implements AutoCloseable {
         writer.discardHeldOutput();
         heldStatementNames.forEach(statements::removeStatement);
         heldStatementNames.clear();
-        closePortals();
+        closePortalsSince(session.getSavepointId());
         session.abort(error);
     }
 
@@ -227,6 +242,8 @@ final class QueryHandler implements AutoCloseable {
         }
         if (wasInBlock && session.getTransactionStatus() == TransactionStatus.IDLE) {
             closePortals();
+        } else if (statement.rollsBackToSavepoint()) {
+            closePortalsSince(session.getSavepointId());
         }
         return result;
     }
@@ -269,7 +286,12 @@ final class QueryHandler implements AutoCloseable {
     }
 
     private void closePortals() {
-        portals.values().forEach(Portal::close);
-        portals.clear();
+        closePortalsSince(0);
+    }
+
+    private void closePortalsSince(long savepointId) {
+        List.copyOf(Maps.filterValues(portals, portal -> portal.getSavepointId() >= savepointId)
+                        .keySet())
+                .forEach(this::closePortal);
     }
 }

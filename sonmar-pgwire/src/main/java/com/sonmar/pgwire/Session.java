@@ -34,6 +34,12 @@ public interface Session extends AutoCloseable {
     /** Reacts to an error: discards buffered writes and marks a transaction block as failed. */
     void abort(SonmarException error);
 
+    /** Returns the ID of the transaction's innermost savepoint, or 0 if it has none. A later savepoint has a higher ID. */
+    long getSavepointId();
+
+    /** Throws SQLSTATE 25P02 if the transaction block has failed. */
+    void checkNotFailed();
+
     /** Called before each socket read: later statements may have been sent after this call. */
     void onInputExhausted();
 

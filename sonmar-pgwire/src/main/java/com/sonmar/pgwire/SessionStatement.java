@@ -26,6 +26,11 @@ public interface SessionStatement {
         return false;
     }
 
+    /** Returns whether the statement is ROLLBACK TO, which closes the portals that were opened since its savepoint. */
+    default boolean rollsBackToSavepoint() {
+        return false;
+    }
+
     StatementResult execute(List<Value> parameters);
 
     /** A statement's parameter types and result columns; {@code columns} is null if it has no result set. */

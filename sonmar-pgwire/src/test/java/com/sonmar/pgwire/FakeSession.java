@@ -124,6 +124,14 @@ final class FakeSession implements Session {
     }
 
     @Override
+    public long getSavepointId() {
+        return 0;
+    }
+
+    @Override
+    public void checkNotFailed() {}
+
+    @Override
     public void onInputExhausted() {}
 
     @Override

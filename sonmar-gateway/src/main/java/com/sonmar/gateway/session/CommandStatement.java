@@ -49,6 +49,11 @@ record CommandStatement(GatewaySession session, Command command, String sql) imp
     }
 
     @Override
+    public boolean rollsBackToSavepoint() {
+        return command instanceof Command.RollbackToSavepoint;
+    }
+
+    @Override
     public StatementResult execute(List<Value> parameters) {
         return session.executeLogged(sql, this::executeCommand);
     }

@@ -111,6 +111,9 @@ final class Cursors {
         BatchStream batches = new BatchStream() {
             @Override
             public @Nullable Batch readNext() {
+                if (!cursor.equals(cursorsByName.get(name))) {
+                    throw SqlState.INVALID_CURSOR_NAME.toException("cursor \"%s\" was closed during this FETCH", name);
+                }
                 if (cursor.fetchCount != fetchNumber) {
                     throw SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.toException(
                             "a later FETCH has moved cursor \"%s\" past the remaining rows of this one", name);

@@ -156,6 +156,11 @@ public final class GatewaySession implements Session {
     }
 
     @Override
+    public long getSavepointId() {
+        return transaction.getSavepointId();
+    }
+
+    @Override
     public void onInputExhausted() {
         statementMemory.releaseMemory();
         loadTicket.endQuery();
@@ -292,7 +297,8 @@ public final class GatewaySession implements Session {
         return transaction;
     }
 
-    void checkNotFailed() {
+    @Override
+    public void checkNotFailed() {
         if (transaction.getStatus() == TransactionStatus.FAILED) {
             throw SqlState.IN_FAILED_SQL_TRANSACTION.toException(
                     "current transaction is aborted, commands ignored until end of transaction block");

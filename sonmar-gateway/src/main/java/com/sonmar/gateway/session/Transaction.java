@@ -54,6 +54,7 @@ final class Transaction {
 
     private @Nullable WriteTransaction writes;
     private long provisionalRowCount;
+    private long savepointCount;
 
     /** The number of the write group's tags that the client has received. */
     private int reportedTagCount;
@@ -62,6 +63,7 @@ final class Transaction {
     private boolean hasRunQuery;
 
     private record Savepoint(
+            long id,
             String name,
             int writeMarker,
             int statementCount,
@@ -128,9 +130,14 @@ final class Transaction {
         return cursors;
     }
 
+    long getSavepointId() {
+        return savepoints.isEmpty() ? 0 : savepoints.getLast().id();
+    }
+
     void createSavepoint(String name) {
         checkInBlock("SAVEPOINT");
         savepoints.add(new Savepoint(
+                ++savepointCount,
                 name,
                 writes == null ? 0 : writes.createSavepoint(),
                 tagPrefixes.size(),

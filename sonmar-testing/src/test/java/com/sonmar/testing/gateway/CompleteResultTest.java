@@ -1,12 +1,14 @@
 package com.sonmar.testing.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import com.sonmar.metadata.Role;
 import com.sonmar.testing.SqlClient;
 import com.sonmar.testing.TestCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
@@ -57,6 +59,62 @@ class CompleteResultTest {
             client.assertFails("22012", "SELECT 1 / 0");
             assertThat(client.queryValue("FETCH 1 FROM numbers")).isEqualTo("50001");
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void rollbackToASavepointClosesOnlyTheResultsThatWereOpenedSince(boolean hasError) throws SQLException {
+        String table = "results_" + hasError;
+        cluster.execute("CREATE TABLE %s AS SELECT generate_series(1, 100000) AS n".formatted(table));
+        try (SqlClient client = new SqlClient(cluster.openConnection())) {
+            client.connection().setAutoCommit(false);
+            ResultSet earlier = openResult(client, "SELECT n FROM %s ORDER BY n".formatted(table));
+            client.execute("SAVEPOINT first");
+            ResultSet later = openResult(client, "TABLE " + table);
+            if (hasError) {
+                client.assertFails("22012", "SELECT 1 / 0");
+            }
+            client.execute("ROLLBACK TO first");
+            assertThat(catchThrowableOfType(SQLException.class, later::next).getSQLState())
+                    .isEqualTo("34000");
+            client.execute("ROLLBACK TO first");
+            for (int expected = 2; expected <= 100_000; expected++) {
+                assertThat(earlier.next()).isTrue();
+                assertThat(earlier.getInt(1)).isEqualTo(expected);
+                earlier.setFetchSize(10_000);
+            }
+            assertThat(earlier.next()).isFalse();
+        }
+    }
+
+    @Test
+    void resultGivesNoRowInAFailedTransactionOrAfterItsOwnError() throws SQLException {
+        try (SqlClient client = new SqlClient(cluster.openConnection())) {
+            client.connection().setAutoCommit(false);
+            ResultSet valid = openResult(client, "SELECT generate_series(1, 10)");
+            client.execute("DECLARE numbers CURSOR FOR SELECT generate_series(1, 100000)");
+            ResultSet fetched = openResult(client, "FETCH ALL FROM numbers");
+            client.execute("CLOSE numbers; SAVEPOINT first");
+            fetched.setFetchSize(100_000);
+            assertThat(catchThrowableOfType(SQLException.class, fetched::next).getSQLState())
+                    .isEqualTo("34000");
+            assertThat(catchThrowableOfType(SQLException.class, valid::next).getSQLState())
+                    .isEqualTo("25P02");
+            client.execute("ROLLBACK TO first");
+            assertThat(valid.next()).isTrue();
+            assertThat(valid.getInt(1)).isEqualTo(2);
+            assertThat(catchThrowableOfType(SQLException.class, fetched::next).getMessage())
+                    .contains("portal");
+        }
+    }
+
+    /** Returns a result at its first row, whose next row needs another Execute message. The connection closes it. */
+    private static ResultSet openResult(SqlClient client, String sql) throws SQLException {
+        Statement statement = client.connection().createStatement();
+        statement.setFetchSize(1);
+        ResultSet result = statement.executeQuery(sql);
+        assertThat(result.next()).isTrue();
+        return result;
     }
 
     @ParameterizedTest
