@@ -8,7 +8,9 @@
   counter could be stored although the counter's statement is then evaluated again. So the commit runs it again on the stored rows, and an error there is `40003`. Refusing it would break messages that work, and
   storing the first result would need `40001` on every contended counter. Such messages now cost two evaluations.
 - **With a key,** a first attempt is evaluated in the same way, and a retry at its first attempt's cut.
-- **Still open:** The group commits first before a write that reads hidden columns, which the log has yet to assign, and beyond the limits that bound the heap. It also commits between such a write and `COPY`:
-  the row counts must be sent before `COPY` starts, and on a busy table the second evaluation would contradict them after all rows are stored.
-- **Cost:** All writes of such a message count towards one `ingest.max-request-size`.
-- **Test:** `WriteGroupTest.failedWriteDiscardsTheEarlierOnes` and `copyCommitsWithTheEarlierWrites`.
+- **Writes that still ended the group:** those that read hidden columns, followed 100,000 rows, or came as `COPY` or as the 10,000th after a write that reads the group's tables.
+  `OverlaidScan` now streams the buffered parts, so its operators spill, and estimates `_offset` for the first evaluation. `RetainedCommand` counts deferred plans towards the request's size,
+  and keeps a compressed copy of the input of `COPY`.
+- **Cost:** All writes of such a message count towards one `ingest.max-request-size`. Row counts are sent before `COPY` starts, so the message ends in `40003` if a second
+  evaluation contradicts one, as on a busy table or with a random filter. An `EXECUTE` whose argument reads a table of the group gives `0A000`; PostgreSQL refuses every subquery there.
+- **Test:** `WriteGroupTest`, such as `failedWriteDiscardsTheEarlierOnes`, `failedMessageKeepsNoWriteWhoseOffsetsItRead` and `copyCommitsWithAnEarlierWriteThatReadsTheGroupsRows`.

@@ -1,16 +1,25 @@
 package com.sonmar.execution;
 
 import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.BatchStream;
 import com.sonmar.common.batch.LongVector;
 import com.sonmar.common.batch.Vector;
 import com.sonmar.common.type.DataType;
+import com.sonmar.execution.batch.Batches;
 import com.sonmar.execution.plan.PlanNode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** Lets a plan read rows that its caller holds. Such a plan runs only in this process. */
 public final class GivenRows {
     private GivenRows() {}
+
+    /** Returns a leaf that outputs the {@code rowCount} rows of a stream, which it may open several times. */
+    public static PlanNode createLeaf(Supplier<BatchStream> rows, List<DataType> types, long rowCount) {
+        Source.Local source = new Source.Local(() -> rows.get().flatMap(Batches::splitRows), types.size(), rowCount);
+        return new PlanNode.Evaluated(PipelineRelation.of(Pipeline.createLocal(source, types)));
+    }
 
     /**
      * Returns a leaf that outputs {@code rows}.

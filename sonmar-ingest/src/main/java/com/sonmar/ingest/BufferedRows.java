@@ -1,9 +1,6 @@
 package com.sonmar.ingest;
 
-import com.sonmar.common.batch.Batch;
 import com.sonmar.common.schema.TableDefinition;
-import com.sonmar.execution.GivenRows;
-import com.sonmar.execution.plan.PlanNode;
 import com.sonmar.log.entry.RowChanges;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -12,11 +9,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,10 +23,12 @@ final class BufferedRows {
     private final TableDefinition table;
     private final WriteMemoryPool.Reservation memory;
     private final Map<RowKey, Version> versionsByKey = new LinkedHashMap<>();
+    private final NavigableMap<Integer, BufferedWrite> writes = new TreeMap<>();
     private final NavigableMap<Integer, BufferedWrite> unindexedWrites = new TreeMap<>();
     private final NavigableMap<Integer, IndexedWrite> indexedWrites = new TreeMap<>();
     private final NavigableMap<Integer, RegisteredWrite> idempotentWrites = new TreeMap<>();
     private final Set<RowKey> divergedKeys = new HashSet<>();
+    private List<DeferredKey> deferredKeys = List.of();
 
     record Version(
             int writeIndex, KeyChange change, @Nullable Version previous) {}
@@ -50,6 +46,7 @@ final class BufferedRows {
     }
 
     void addWrite(int writeIndex, BufferedWrite write) {
+        writes.put(writeIndex, write);
         unindexedWrites.put(writeIndex, write);
         if (write instanceof RegisteredWrite registered) {
             idempotentWrites.put(writeIndex, registered);
@@ -61,8 +58,17 @@ final class BufferedRows {
         return idempotentWrites.tailMap(writeIndex, false).values();
     }
 
+    /** Returns the keys of the table's writes in later stages of the commit. */
+    List<DeferredKey> getDeferredKeys() {
+        return deferredKeys;
+    }
+
+    void setDeferredKeys(List<DeferredKey> keys) {
+        deferredKeys = keys;
+    }
+
     boolean hasWrites() {
-        return !unindexedWrites.isEmpty() || !indexedWrites.isEmpty();
+        return !writes.isEmpty();
     }
 
     /** Makes the rows of all added writes visible to the other methods. */
@@ -85,30 +91,15 @@ final class BufferedRows {
 
     /** Discards the writes from {@code writeIndex} on, and releases the memory of their versions. */
     void rollBackTo(int writeIndex) {
+        writes.tailMap(writeIndex).clear();
         unindexedWrites.tailMap(writeIndex).clear();
         idempotentWrites.tailMap(writeIndex).clear();
         removeVersions(writeIndex);
     }
 
-    /** Returns a plan for the rows that {@code scan} would read after the commit. The writes to a keyed table must be indexed. */
-    PlanNode overlayScan(PlanNode.Scan scan) {
-        List<RowReference> rows = new ArrayList<>();
-        if (table.isKeyed()) {
-            getKeys().stream().map(this::findRow).filter(Objects::nonNull).forEach(rows::add);
-        } else {
-            unindexedWrites.values().stream()
-                    .flatMap(write -> write.getParts().stream())
-                    .forEach(part -> {
-                        Batch batch = part.getChanges().rows();
-                        IntStream.range(0, batch.rowCount()).forEach(row -> rows.add(new RowReference(batch, row)));
-                    });
-        }
-        return new PlanNode.UnionAll(List.of(
-                table.isKeyed() ? TargetScan.omitKeys(scan, getKeys()) : scan,
-                GivenRows.createLeaf(
-                        TargetScan.gatherScanColumns(scan, rows),
-                        scan.getOutputTypes(),
-                        LongStream.range(0, rows.size()).toArray())));
+    /** Returns a view of the writes before {@code writeIndex}, in order. */
+    Collection<BufferedWrite> listWritesBefore(int writeIndex) {
+        return writes.headMap(writeIndex).values();
     }
 
     /** Returns the keys that the transaction has written or deleted. */

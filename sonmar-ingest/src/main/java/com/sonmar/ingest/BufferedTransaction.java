@@ -3,6 +3,8 @@ package com.sonmar.ingest;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Table;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
@@ -50,6 +52,12 @@ final class BufferedTransaction implements WriteTransaction {
     /** The tables of the writes that earlier stages have stored or skipped. */
     private final Set<Long> storedTableIds = new HashSet<>();
 
+    /** By write index, the idempotency keys of writes to keyed tables of which no part was stored when they were added. */
+    private final NavigableMap<Integer, DeferredKey> unstoredKeys = new TreeMap<>();
+
+    /** By table ID and client's key, those of {@code unstoredKeys} whose writes are deferred, and not added again yet. */
+    private final Table<Long, String, DeferredKey> deferredKeys = HashBasedTable.create();
+
     private final RowListEvaluator rowLists = new RowListEvaluator();
     private boolean usable = true;
     private boolean isCommitted;
@@ -95,6 +103,7 @@ final class BufferedTransaction implements WriteTransaction {
         dependsOnTransactionCut |=
                 transactionCut != null && !command.listSourceTables().isEmpty();
         int writeIndex = writes.size();
+        boolean followsBufferedWrites = hasWrites(command.table().id());
         try {
             long rowCount = command.readsTargetRows()
                             && copyIndexesByTableId.get(command.table().id()) instanceof Integer copyIndex
@@ -111,6 +120,10 @@ final class BufferedTransaction implements WriteTransaction {
                     copyIndexesByTableId.putIfAbsent(source.id(), writeIndex);
                 }
             }
+            if (options.idempotencyKey() instanceof String key
+                    && command.table().isKeyed()) {
+                recordKey(writeIndex, command.table(), key, followsBufferedWrites);
+            }
             lastStatementCut = cut;
             usable = true;
             return rowCount;
@@ -125,12 +138,19 @@ final class BufferedTransaction implements WriteTransaction {
 
     @Override
     public long addPreview(WriteCommand command, WriteOptions options) {
+        // The writes that it reads must get no further rows.
+        createSavepoint();
         isPreview = true;
         try {
             return add(command, options);
         } finally {
             isPreview = false;
         }
+    }
+
+    @Override
+    public RetainedCommand retainCommand(WriteCommand command) {
+        return new RetainedCommand(command, totalMemory);
     }
 
     @Override
@@ -147,7 +167,7 @@ final class BufferedTransaction implements WriteTransaction {
             for (int writeIndex : skippedIndexes) {
                 if (writeIndex < appendedWriteCount) {
                     throw SqlState.STATEMENT_COMPLETION_UNKNOWN.toException(
-                            "another attempt of this message has run at the same time; run it with new idempotency keys");
+                            "another attempt of this message has run at the same time; retry it");
                 }
                 writes.set(writeIndex, new SkippedWrite(((ConditionalWrite) writes.get(writeIndex)).getRowCount()));
                 hasSkippedWrites = true;
@@ -188,7 +208,17 @@ final class BufferedTransaction implements WriteTransaction {
     }
 
     @Override
+    public void deferWritesAfter(int savepoint) {
+        unstoredKeys
+                .tailMap(savepoint)
+                .values()
+                .forEach(key -> deferredKeys.put(key.table().id(), key.clientKey(), key));
+        rollBackTo(savepoint);
+    }
+
+    @Override
     public void rollBackTo(int savepoint) {
+        unstoredKeys.tailMap(savepoint).clear();
         writes.subList(savepoint, writes.size()).clear();
         coverageByTableId.values().forEach(coverage -> coverage.rollBackTo(savepoint));
         copyIndexesByTableId.values().removeIf(writeIndex -> writeIndex >= savepoint);
@@ -302,6 +332,10 @@ final class BufferedTransaction implements WriteTransaction {
         rowsByTableId.values().forEach(BufferedRows::markIdempotentWritesDiverged);
         List<BufferedWrite> pending = writes.subList(appendedWriteCount, writes.size());
         waitForWindow(pending);
+        rowsByTableId.forEach((tableId, rows) -> {
+            rows.setDeferredKeys(List.copyOf(deferredKeys.row(tableId).values()));
+            rows.getDeferredKeys().forEach(DeferredKey::checkNotStored);
+        });
         pending.forEach(BufferedWrite::registerKey);
         List<BufferedWrite> merged = ConditionalRun.mergeWrites(pending);
         if (countChange != BufferedWrite.CountChange.ACCEPT && (isPartial || countEntries(merged) > 1)) {
@@ -386,7 +420,8 @@ final class BufferedTransaction implements WriteTransaction {
                 StatementRows.replaceSourceScans(
                         StatementRows.bindNonce(command, UUID::randomUUID),
                         scan -> hasWrites(scan.table().id())
-                                ? indexBufferedRows(scan.table()).overlayScan(scan)
+                                ? OverlaidScan.createPlan(
+                                        scan, getReadableRows(scan.table()).listWritesBefore(writes.size()), cut)
                                 : scan),
                 cut);
     }
@@ -451,7 +486,8 @@ final class BufferedTransaction implements WriteTransaction {
         PartBuilder builder = context.createPartBuilder(table, null, memory);
         cut.checkTableLayout();
         RowValidator validator = new RowValidator(table);
-        BufferedRows buffered = indexBufferedRows(table);
+        BufferedRows buffered = getReadableRows(table);
+        buffered.indexWrites();
         keyed.evaluateAll(cut, buffered, rows -> builder.add(validator.validate(rows)));
         List<Part> parts = builder.finish();
         memory.reserve(ConditionalWrite.ESTIMATED_BYTES);
@@ -467,6 +503,16 @@ final class BufferedTransaction implements WriteTransaction {
     private void addWrite(TableDefinition table, BufferedWrite write) {
         getBufferedRows(table).addWrite(writes.size(), write);
         writes.add(write);
+    }
+
+    /** Records the key of the last write. If it was deferred, the writes to skip were chosen before its parts were stored. */
+    private void recordKey(int writeIndex, TableDefinition table, String key, boolean followsBufferedWrites) {
+        boolean wasDeferred = deferredKeys.remove(table.id(), key) != null;
+        if (!(writes.getLast() instanceof RegisteredWrite write && write.hasStoredPart())) {
+            unstoredKeys.put(writeIndex, new DeferredKey(context, table, key, outcome));
+        } else if (wasDeferred && followsBufferedWrites) {
+            throw outcome.createOverlapError(key);
+        }
     }
 
     private boolean isWritten(TableDefinition table) {
@@ -492,14 +538,11 @@ final class BufferedTransaction implements WriteTransaction {
         return rows;
     }
 
-    private BufferedRows indexBufferedRows(TableDefinition table) {
+    private BufferedRows getReadableRows(TableDefinition table) {
         BufferedRows rows = getBufferedRows(table);
         if (!rows.getTable().hasSameLayout(table)) {
             throw SqlState.SERIALIZATION_FAILURE.toException(
                     "relation \"%s\" was altered after this transaction wrote to it", table.name());
-        }
-        if (table.isKeyed()) {
-            rows.indexWrites();
         }
         return rows;
     }

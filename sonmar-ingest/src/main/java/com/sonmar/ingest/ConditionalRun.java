@@ -99,6 +99,7 @@ final class ConditionalRun implements BufferedWrite {
                 && first.request() == null
                 && first.getRowCount() == 1
                 && buffered.listIdempotentWritesAfter(first.writeIndex()).isEmpty()
+                && buffered.getDeferredKeys().isEmpty()
                 && first.statement().readsOnlyOwnRows()
                 && findExaminedKeys(buffered.getDivergedKeys()).isEmpty()) {
             PendingKey key = collectKeys(first, parts.getFirst()).getFirst();
@@ -153,6 +154,7 @@ final class ConditionalRun implements BufferedWrite {
 
     /** The conflict may be with a row that another attempt has stored for a later write, which this attempt would then skip. */
     private void checkLaterWritesNotStored(List<PendingKey> keys) {
+        buffered.getDeferredKeys().forEach(DeferredKey::checkNotStored);
         Collection<RegisteredWrite> laterWrites = buffered.listIdempotentWritesAfter(first.writeIndex());
         if (!laterWrites.isEmpty()) {
             Set<RowKey> rowKeys = keys.stream().map(PendingKey::getKey).collect(Collectors.toSet());

@@ -88,9 +88,20 @@ final class IdempotentRequest {
         identityByPartIndex = identities::get;
     }
 
-    /** Returns the log key of the registration that the last call of {@link #findRegistration} or {@link #register} reached. */
-    String getLogKey() {
-        return logKey;
+    /**
+     * Returns the identity of each part of the registration that {@link #findRegistration} or {@link #register} has reached last.
+     *
+     * @param followsTruncate whether this attempt's transaction truncates {@code table} first
+     */
+    List<IdempotentPart> createIdentities(
+            KeyRegistration registration, List<Integer> shards, TableDefinition table, boolean followsTruncate) {
+        String scope = followsTruncate || registration.attempt().followsTruncate()
+                ? "truncate:" + table.truncateVersion() + ":" + logKey
+                : logKey;
+        List<Long> minPositions = registration.getMinPositions(shards);
+        return IntStream.range(0, shards.size())
+                .mapToObj(index -> new IdempotentPart(scope, index).withMinPosition(minPositions.get(index)))
+                .toList();
     }
 
     /** Returns the registration of an earlier attempt, or null if there is none. It writes nothing. */

@@ -198,7 +198,7 @@ final class RegisteredWrite implements BufferedWrite {
         PartLayout layout = registered.attempt().layout();
         if ((layout == null || findStoredParts(registered, layout).stream().anyMatch(OptionalLong::isPresent))
                 && writesAnyKey(keys)) {
-            throw createOverlapError();
+            throw outcome.createOverlapError(getClientKey());
         }
     }
 
@@ -249,7 +249,7 @@ final class RegisteredWrite implements BufferedWrite {
             if (!isRegistered) {
                 remainder = evaluateRemainder(registration);
                 if (hasDependentWrites) {
-                    throw createOverlapError();
+                    throw outcome.createOverlapError(getClientKey());
                 }
             }
         }
@@ -311,8 +311,8 @@ final class RegisteredWrite implements BufferedWrite {
             return 0;
         }
         TableDefinition committed = followsTruncate ? table.withTruncateVersion(readTruncateVersion()) : table;
-        List<IdempotentPart> identities = createIdentities(
-                registered, evaluation.parts().stream().map(Part::shard).toList(), committed);
+        List<IdempotentPart> identities = request.createIdentities(
+                registered, evaluation.parts().stream().map(Part::shard).toList(), committed, followsTruncate);
         request.setPartIdentities(
                 remainder.partIndexes().stream().map(identities::get).toList());
         Function<List<Part>, BufferedWrite> conditionalWrites = evaluation.conditionalWrites();
@@ -326,7 +326,7 @@ final class RegisteredWrite implements BufferedWrite {
                         context,
                         committed,
                         PartAppender.Append.createAll(remainder.getParts(), request, null),
-                        isScopedByTruncate(registered),
+                        followsTruncate || registered.attempt().followsTruncate(),
                         outcome)
                 .committedRowCount();
     }
@@ -335,21 +335,6 @@ final class RegisteredWrite implements BufferedWrite {
         try (PinnedCut cut = context.cuts().resolveFreshCut()) {
             return WriteContext.getCurrentDefinition(cut.getCatalog(), table).truncateVersion();
         }
-    }
-
-    private boolean isScopedByTruncate(KeyRegistration registered) {
-        return followsTruncate || registered.attempt().followsTruncate();
-    }
-
-    private List<IdempotentPart> createIdentities(
-            KeyRegistration registered, List<Integer> shards, TableDefinition committed) {
-        String scope = isScopedByTruncate(registered)
-                ? "truncate:" + committed.truncateVersion() + ":" + request.getLogKey()
-                : request.getLogKey();
-        List<Long> minPositions = registered.getMinPositions(shards);
-        return IntStream.range(0, shards.size())
-                .mapToObj(index -> new IdempotentPart(scope, index).withMinPosition(minPositions.get(index)))
-                .toList();
     }
 
     private KeyRegistration createRegistration() {
@@ -405,14 +390,8 @@ final class RegisteredWrite implements BufferedWrite {
     }
 
     private List<OptionalLong> findStoredParts(KeyRegistration registered, PartLayout layout) {
-        return request.findParts(layout.shards(), createIdentities(registered, layout.shards(), table));
-    }
-
-    private SonmarException createOverlapError() {
-        outcome.markPossiblyWritten();
-        return SqlState.STATEMENT_COMPLETION_UNKNOWN.toException(
-                "another attempt with idempotency key \"%s\" has run at the same time; retry the transaction",
-                getClientKey());
+        return request.findParts(
+                layout.shards(), request.createIdentities(registered, layout.shards(), table, followsTruncate));
     }
 
     private Remainder evaluateRetry(KeyRegistration earlier) {

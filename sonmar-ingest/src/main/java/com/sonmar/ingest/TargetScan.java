@@ -72,7 +72,7 @@ record TargetScan(PlanNode plan, PlanNode.Scan scan) {
     /** Returns the plan with a scan that omits {@code keys}. No expression is evaluated on their rows, so no predicate prunes files. */
     PlanNode excludeKeys(Collection<RowKey> keys) {
         List<Expression> columns = Plans.getColumns(scan);
-        PlanNode joined = joinKeys(JoinType.LEFT, scan, keys);
+        PlanNode joined = joinKeys(JoinType.LEFT, scan, createKeyLeaf(scan.table(), keys));
         Expression isKept = new Expression.IsNull(Plans.getColumns(joined).get(columns.size()));
         // The guard keeps the plan's predicates above the join.
         List<Expression> guarded = Plans.rewriteAll(
@@ -140,7 +140,7 @@ record TargetScan(PlanNode plan, PlanNode.Scan scan) {
             List<RowKey> keys = rows.stream()
                     .map(row -> RowKey.of(table, row.batch(), row.row()))
                     .toList();
-            return new PlanNode.UnionAll(List.of(omitKeys(other, keys), createLeaf(other, rows)));
+            return new PlanNode.UnionAll(List.of(omitKeys(other, createKeyLeaf(table, keys)), createLeaf(other, rows)));
         }
         boolean isSummary =
                 node instanceof PlanNode.Aggregate || node instanceof PlanNode.Window || node instanceof PlanNode.Limit;
@@ -148,15 +148,20 @@ record TargetScan(PlanNode plan, PlanNode.Scan scan) {
                 node, input -> replaceVersions(input, rows, isReplacedInSummary, isInSummary || isSummary));
     }
 
-    /** Returns the output of {@code scan} without the rows of {@code keys}. */
-    static PlanNode omitKeys(PlanNode.Scan scan, Collection<RowKey> keys) {
-        List<Integer> columnsAndKey = Stream.concat(
-                        scan.columns().stream(),
-                        scan.table().primaryKey().stream()
-                                .filter(column -> !scan.columns().contains(column)))
-                .toList();
-        return new PlanNode.Project(
-                joinKeys(JoinType.ANTI, new PlanNode.Scan(scan.table(), columnsAndKey), keys), Plans.getColumns(scan));
+    /** Returns the output of {@code scan} without the rows whose primary keys {@code keys} outputs. */
+    static PlanNode omitKeys(PlanNode.Scan scan, PlanNode keys) {
+        return new PlanNode.Project(joinKeys(JoinType.ANTI, addKeyColumns(scan), keys), Plans.getColumns(scan));
+    }
+
+    /** Returns a scan of the columns of {@code scan}, and then of the others of the primary key. */
+    static PlanNode.Scan addKeyColumns(PlanNode.Scan scan) {
+        return new PlanNode.Scan(
+                scan.table(),
+                Stream.concat(
+                                scan.columns().stream(),
+                                scan.table().primaryKey().stream()
+                                        .filter(column -> !scan.columns().contains(column)))
+                        .toList());
     }
 
     /** The rows' keys identify them for {@code random()}. */
@@ -168,27 +173,31 @@ record TargetScan(PlanNode plan, PlanNode.Scan scan) {
                 BucketRouter.getKeyHashes(table, RowReference.gatherRows(table.getColumnTypes(), rows)));
     }
 
-    /** Joins {@code left}, which reads the primary key, with {@code keys}. */
-    private static PlanNode joinKeys(JoinType joinType, PlanNode.Scan left, Collection<RowKey> keys) {
-        TableDefinition table = left.table();
+    private static PlanNode createKeyLeaf(TableDefinition table, Collection<RowKey> keys) {
         List<DataType> keyTypes =
                 table.primaryKey().stream().map(table::getColumnType).toList();
-        List<Expression> columns = Plans.getColumns(left);
         List<Vector> keyVectors = new ArrayList<>();
-        List<Expression> equalities = new ArrayList<>();
         for (int index = 0; index < keyTypes.size(); index++) {
             VectorBuilder builder = new VectorBuilder(keyTypes.get(index), keys.size());
             for (RowKey key : keys) {
                 builder.appendObject(key.values().get(index));
             }
             keyVectors.add(builder.build());
-            equalities.add(Expressions.compare(
-                    "=",
-                    columns.get(left.columns().indexOf(table.primaryKey().get(index))),
-                    new Expression.ColumnReference(columns.size() + index, keyTypes.get(index))));
         }
-        PlanNode right = GivenRows.createLeaf(new Batch(keyVectors, keys.size()), keyTypes, new long[keys.size()]);
-        return new PlanNode.Join(joinType, left, right, Expressions.and(equalities));
+        return GivenRows.createLeaf(new Batch(keyVectors, keys.size()), keyTypes, new long[keys.size()]);
+    }
+
+    /** Joins {@code left}, which reads the primary key, with {@code keys}. */
+    private static PlanNode joinKeys(JoinType joinType, PlanNode.Scan left, PlanNode keys) {
+        List<Integer> primaryKey = left.table().primaryKey();
+        List<Expression> columns = Plans.getColumns(left);
+        List<Expression> equalities = new ArrayList<>();
+        for (int index = 0; index < primaryKey.size(); index++) {
+            Expression column = columns.get(left.columns().indexOf(primaryKey.get(index)));
+            equalities.add(Expressions.compare(
+                    "=", column, new Expression.ColumnReference(columns.size() + index, column.type())));
+        }
+        return new PlanNode.Join(joinType, left, keys, Expressions.and(equalities));
     }
 
     private static PlanNode replaceFirstLeaf(PlanNode node, PlanNode replacement) {

@@ -37,6 +37,14 @@ public final class WriteOutcome {
         return possiblyWritten;
     }
 
+    /** Returns the error for an attempt that another one with {@code clientKey} has overtaken. */
+    SonmarException createOverlapError(String clientKey) {
+        markPossiblyWritten();
+        return SqlState.STATEMENT_COMPLETION_UNKNOWN.toException(
+                "another attempt with idempotency key \"%s\" has run at the same time; retry the transaction",
+                clientKey);
+    }
+
     /** Returns the error for the client. */
     SonmarException translateFailure(Throwable failure) {
         SonmarException error = SonmarException.from(failure);

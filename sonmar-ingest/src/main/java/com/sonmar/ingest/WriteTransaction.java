@@ -25,10 +25,13 @@ public interface WriteTransaction extends AutoCloseable {
     long add(WriteCommand command, WriteOptions options, @Nullable Supplier<PinnedCut> transactionCut);
 
     /**
-     * Like {@link #add}, for a write whose scans, which have no hidden columns, all see the buffered rows.
+     * Like {@link #add}, for a write whose scans all see the buffered rows.
      * A conflict could change those rows, so the write must be rolled back before the commit.
      */
     long addPreview(WriteCommand command, WriteOptions options);
+
+    /** Returns a form of {@code command} that can be added twice. It counts towards the transaction's memory until the end. */
+    RetainedCommand retainCommand(WriteCommand command);
 
     /** Adds an UPDATE or DELETE that {@link #skipAppliedWrites} had selected before it was rolled back. */
     void addSkipped(WriteCommand command, WriteOptions options, long rowCount);
@@ -60,6 +63,12 @@ public interface WriteTransaction extends AutoCloseable {
 
     /** Discards the writes after {@code savepoint}, also one whose {@link #add} failed, and accepts writes again. */
     void rollBackTo(int savepoint);
+
+    /**
+     * Like {@link #rollBackTo}, for writes that will be added again in later stages. Until then no write is appended to a table for
+     * which another attempt has begun to store one of them; the error is SQLSTATE 40003.
+     */
+    void deferWritesAfter(int savepoint);
 
     /**
      * Appends the writes and returns the final row count of each, which differs from the provisional one if a

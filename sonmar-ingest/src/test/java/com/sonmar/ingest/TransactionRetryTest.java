@@ -111,6 +111,30 @@ class TransactionRetryTest extends WriteFixture {
     }
 
     @Test
+    void earlierStageDeletesNoRowThatAnotherAttemptStoresDuringItsAppend() {
+        try (WriteTransaction transaction = gateway.beginTransaction()) {
+            transaction.add(DELETE_ALL, createOptions("delete", null));
+            int savepoint = transaction.createSavepoint();
+            addLoad(transaction);
+            transaction.deferWritesAfter(savepoint);
+            runBeforeNextAppend(() -> commitTransaction(this::addReload));
+            assertFails(SqlState.STATEMENT_COMPLETION_UNKNOWN, () -> transaction.commitStage(false))
+                    .hasMessageContaining("at the same time");
+        }
+        assertThat(readCounters().values()).hasSize(LOADED_ROW_COUNT).containsOnly(0L);
+    }
+
+    @Test
+    void deferredDeleteIsNotAppendedAfterAnotherAttemptHasStoredItsLoad() {
+        try (WriteTransaction transaction = gateway.beginTransaction()) {
+            addReload(transaction);
+            transaction.deferWritesAfter(0);
+            commitTransaction(this::addReload);
+            assertFails(SqlState.STATEMENT_COMPLETION_UNKNOWN, () -> addReload(transaction));
+        }
+    }
+
+    @Test
     void moveThatAnotherAttemptOvertakesDeletesNoNewerRow() {
         try (WriteTransaction first = gateway.beginTransaction();
                 WriteTransaction second = gateway.beginTransaction()) {

@@ -1,7 +1,6 @@
 package com.sonmar.testing;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import com.sonmar.metadata.Role;
 import java.sql.SQLException;
@@ -38,18 +37,5 @@ class OpenSqlBugTest {
             }
         }
         assertThat(cluster.queryRows("TABLE rates")).hasSize(1);
-    }
-
-    @Test
-    @ExpectedToFail(value = "only stored rows have hidden columns", withExceptions = AssertionError.class)
-    void failedMessageKeepsNoWriteWhoseOffsetsItRead() throws SQLException {
-        cluster.execute(
-                "CREATE TABLE stock (id int PRIMARY KEY, n int)",
-                "CREATE TABLE shares (n int)",
-                "INSERT INTO stock VALUES (1, 1)");
-        catchThrowableOfType(
-                SQLException.class,
-                () -> cluster.execute("UPDATE stock SET n = 0; INSERT INTO shares SELECT _offset / n FROM stock"));
-        assertThat(cluster.queryRows("SELECT n FROM stock")).containsExactly(List.of("1"));
     }
 }

@@ -2,6 +2,7 @@ package com.sonmar.gateway.session;
 
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
+import com.sonmar.ingest.RetainedCommand;
 import com.sonmar.ingest.WriteCommand;
 import com.sonmar.ingest.WriteOptions;
 import com.sonmar.ingest.WriteOutcome;
@@ -19,11 +20,11 @@ final class DeferredWrites {
     private final List<Write> writes = new ArrayList<>();
     private int startMarker;
 
-    /** @param savepoint the marker before an UPDATE or DELETE; -1 for an INSERT, which may share the preceding one's log entries */
-    private record Write(WriteCommand command, WriteOptions options, long provisionalRowCount, int savepoint) {}
+    /** @param savepoint the marker before the write; -1 for an INSERT, which may share the preceding one's log entries */
+    private record Write(RetainedCommand command, WriteOptions options, long provisionalRowCount, int savepoint) {}
 
-    int getCount() {
-        return writes.size();
+    boolean hasWrites() {
+        return !writes.isEmpty();
     }
 
     /** Adds a write of the group to {@code transaction}, and returns its provisional row count. */
@@ -36,8 +37,11 @@ final class DeferredWrites {
             startMarker = transaction.createSavepoint();
         }
         int savepoint = command instanceof WriteCommand.Insert ? -1 : transaction.createSavepoint();
-        long rowCount = isReader ? transaction.addPreview(command, options) : transaction.add(command, options);
-        writes.add(new Write(command, options, rowCount, savepoint));
+        RetainedCommand retained = transaction.retainCommand(command);
+        long rowCount = isReader
+                ? transaction.addPreview(retained.getCommand(), options)
+                : transaction.add(retained.getCommand(), options);
+        writes.add(new Write(retained, options, rowCount, savepoint));
         return rowCount;
     }
 
@@ -47,19 +51,20 @@ final class DeferredWrites {
             return reportedCount == 0 ? transaction.commit() : transaction.commitReportedCounts();
         }
         Set<Integer> skippedSavepoints = transaction.skipAppliedWrites(_ -> false);
-        transaction.rollBackTo(startMarker);
+        transaction.deferWritesAfter(startMarker);
         List<Long> rowCounts = new ArrayList<>(transaction.commitStage(reportedCount > 0));
         int startIndex = rowCounts.size();
         try {
             for (Write write : writes) {
+                WriteCommand command = write.command().replayCommand();
                 if (skippedSavepoints.contains(write.savepoint())) {
-                    transaction.addSkipped(write.command(), write.options(), write.provisionalRowCount());
+                    transaction.addSkipped(command, write.options(), write.provisionalRowCount());
                     continue;
                 }
-                if (readsBufferedRows(transaction, write.command(), write.options())) {
+                if (readsBufferedRows(transaction, command, write.options())) {
                     rowCounts.addAll(transaction.commitStage(false));
                 }
-                transaction.add(write.command(), write.options());
+                transaction.add(command, write.options());
             }
             rowCounts.addAll(transaction.commit());
             for (int index = startIndex; index < reportedCount; index++) {

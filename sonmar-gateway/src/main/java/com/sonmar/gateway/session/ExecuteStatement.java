@@ -20,16 +20,9 @@ record ExecuteStatement(GatewaySession session, Command.Execute command) impleme
         return new Description(declaredTypes, getPrepared().description().columns());
     }
 
-    /** Its arguments are evaluated by a query, which must see the earlier writes. */
     @Override
     public boolean canJoinWriteGroup() {
-        PreparedStatements.Prepared prepared = getPrepared();
-        List<DataType> types = prepared.description().parameterTypes();
-        return loadStatement(prepared) instanceof PlannedStatement write
-                && write.canJoinWriteGroup()
-                && (types.isEmpty()
-                        || types.size() != command.arguments().size()
-                        || createArgumentQuery(types).listBufferedScans().isEmpty());
+        return loadStatement(getPrepared()) instanceof PlannedStatement write && write.canJoinWriteGroup();
     }
 
     @Override

@@ -30,7 +30,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A statement that resolves its cut first, and is then planned against that cut's catalog, on every execution. */
@@ -74,12 +73,10 @@ final class PlannedStatement implements SessionStatement {
         }
     }
 
-    /** The input of COPY can be read only once, so it cannot be {@linkplain DeferredWrites deferred}. */
     @Override
     public boolean canJoinWriteGroup() {
         return switch (statement.kind()) {
-            case COPY_FROM -> !session.getTransaction().hasDeferredWrites();
-            case INSERT, UPDATE, DELETE -> canJoinAsWrite();
+            case INSERT, UPDATE, DELETE, COPY_FROM -> true;
             default -> false;
         };
     }
@@ -87,30 +84,6 @@ final class PlannedStatement implements SessionStatement {
     @Override
     public boolean readsCopyData() {
         return statement.kind() == Kind.COPY_FROM;
-    }
-
-    /** Only stored rows have hidden columns. */
-    private boolean canJoinAsWrite() {
-        Transaction transaction = session.getTransaction();
-        List<PlanNode.Scan> scans = listBufferedScans();
-        return scans.stream().flatMap(scan -> scan.columns().stream()).allMatch(column -> column >= 0)
-                && transaction.canExtendWriteGroup(!scans.isEmpty());
-    }
-
-    /** Returns the statement's scans of tables with buffered writes, apart from that of its target. */
-    List<PlanNode.Scan> listBufferedScans() {
-        Stream<PlanNode.Scan> scans = switch (planStatement(session.getCuts().getSharedCut())) {
-            case BoundStatement.Query query -> Plans.listScans(query.plan()).stream();
-            case BoundStatement.Insert insert -> Plans.listScans(insert.source()).stream();
-            case BoundStatement.Update update ->
-                Plans.listScans(update.source()).stream().skip(1);
-            case BoundStatement.Delete delete ->
-                Plans.listScans(delete.source()).stream().skip(1);
-            default -> Stream.empty();
-        };
-        return scans.filter(
-                        scan -> session.getTransaction().hasWrites(scan.table().id()))
-                .toList();
     }
 
     @Override

@@ -34,9 +34,6 @@ import org.jspecify.annotations.Nullable;
  * before it sends their tags; BEGIN adopts that group and ROLLBACK discards it, as in PostgreSQL.
  */
 final class Transaction {
-    private static final int MAX_DEFERRED_WRITE_COUNT = 10_000;
-    private static final int MAX_PREVIEWED_ROW_COUNT = 100_000;
-
     private final SessionServices services;
     private final SessionVariables variables;
     private final SessionCuts cuts;
@@ -104,13 +101,7 @@ final class Transaction {
     }
 
     boolean hasDeferredWrites() {
-        return deferredWrites.getCount() > 0;
-    }
-
-    /** Returns whether the write group can take another write. Its deferred plans, and the rows that they read, stay on the heap. */
-    boolean canExtendWriteGroup(boolean readsBufferedRows) {
-        return deferredWrites.getCount() < MAX_DEFERRED_WRITE_COUNT
-                && (!readsBufferedRows || provisionalRowCount <= MAX_PREVIEWED_ROW_COUNT);
+        return deferredWrites.hasWrites();
     }
 
     boolean hasWrites(long tableId) {

@@ -3,14 +3,18 @@ package com.sonmar.testing.gateway;
 import static com.sonmar.testing.gateway.WireClient.createMessage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.google.common.primitives.Bytes;
 import com.sonmar.metadata.Role;
 import com.sonmar.testing.TestCluster;
 import java.io.IOException;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -69,7 +73,10 @@ class WriteGroupTest {
                 "INSERT INTO prices SELECT 5, sum(price) FROM prices; INSERT INTO prices SELECT 6, nullif(sum(price), 20) FROM prices",
                 "INSERT INTO prices SELECT 5, 0 FROM prices; SET TimeZone = 'UTC'; INSERT INTO prices VALUES (6, NULL)",
                 "INSERT INTO prices VALUES (5, 0); UPDATE prices SET price = (SELECT nullif(max(id), 5) FROM prices)",
-                "INSERT INTO new_prices VALUES (2, 7); INSERT INTO prices SELECT 5, nullif(sum(id), 3) FROM new_prices"
+                "INSERT INTO new_prices VALUES (2, 7); INSERT INTO prices SELECT 5, nullif(sum(id), 3) FROM new_prices",
+                "INSERT INTO prices SELECT 5, 1 FROM prices; INSERT INTO prices SELECT 6, max(price) FROM prices; INSERT INTO prices SELECT 7, nullif(count(*), 3) FROM prices",
+                "INSERT INTO prices VALUES (5, 0); INSERT INTO prices SELECT 6, nullif(count(_offset + _bucket), 2) FROM prices",
+                "INSERT INTO prices SELECT 10 + n % 200000, n FROM generate_series(1, 300000) n; INSERT INTO prices SELECT 5, nullif(count(*), 200001) FROM prices"
             })
     void failedWriteDiscardsTheEarlierOnes(String write) throws Exception {
         client.sendBytes(createMessage('Q', DELETE + ";" + write));
@@ -123,6 +130,87 @@ class WriteGroupTest {
         client.sendBytes(Bytes.concat(
                 createMessage('d', (Object) (isValid ? "3,30\n" : "3,\n").getBytes(UTF_8)), createMessage('c')));
         assertOutcome(isValid);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void copyCommitsWithAnEarlierWriteThatReadsTheGroupsRows(boolean isValid) throws Exception {
+        client.sendBytes(createMessage('Q', DELETE + """
+                ; UPDATE prices SET price = (SELECT count(*) FROM prices);
+                COPY prices FROM STDIN (FORMAT csv);
+                DELETE FROM prices WHERE id > (SELECT count(*) - 49999 FROM prices)"""));
+        assertThat(readText('C')).startsWith("DELETE 1");
+        assertThat(readText('C')).startsWith("UPDATE 1");
+        client.readUntil('G');
+        String rows = IntStream.range(3, 50_003).mapToObj(id -> id + ",1\n").collect(Collectors.joining());
+        client.sendBytes(Bytes.concat(
+                createMessage('d', (Object) (rows + (isValid ? "50003,1\n" : "50003,\n")).getBytes(UTF_8)),
+                createMessage('c')));
+        assertOutcome(isValid);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void manyWritesCommitWithAnEarlierOneThatReadsTheGroupsRows(boolean isValid) throws Exception {
+        client.sendBytes(createMessage(
+                'Q',
+                DELETE + "; INSERT INTO prices SELECT 3, count(*) FROM prices;"
+                        + "INSERT INTO prices VALUES (3, 1);".repeat(11_000)
+                        + "INSERT INTO prices VALUES (3, %s)".formatted(isValid ? "30" : "NULL")));
+        assertOutcome(isValid);
+    }
+
+    @Test
+    void failedMessageKeepsNoWriteWhoseOffsetsItRead() throws Exception {
+        client.sendBytes(createMessage(
+                'Q', "UPDATE prices SET price = 0; INSERT INTO new_prices SELECT _offset / price FROM prices"));
+        assertThat(readText('E')).contains("22012");
+        assertThat(cluster.queryRows("SELECT sum(price) FROM prices")).containsExactly(List.of("30"));
+    }
+
+    @Test
+    void writeReadsTheOffsetsOfTheGroupsRows() throws Exception {
+        cluster.execute("CREATE TABLE visits (id int) WITH (buckets = 1)", "INSERT INTO visits VALUES (1)");
+        client.sendBytes(createMessage('Q', DELETE + """
+                ; INSERT INTO visits VALUES (2), (3);
+                INSERT INTO prices SELECT sum(_offset), 1 / (count(DISTINCT _offset) - 2) FROM visits"""));
+        assertOutcome(true);
+    }
+
+    @Test
+    void executeWhoseArgumentReadsTheGroupsRowsRefusesTheGroup() throws Exception {
+        client.sendBytes(createMessage('Q', DELETE + "; EXECUTE add((SELECT nullif(count(*), 1) FROM prices))"));
+        assertThat(readText('E')).contains("0A000");
+        assertThat(cluster.queryRows("SELECT id FROM prices")).hasSize(2);
+    }
+
+    /** The first attempt is a pipeline whose Sync is late, so it has evaluated all its writes when the second one commits. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void overtakenAttemptDeletesNoLoadedRow(boolean isDeleteDeferred) throws Exception {
+        String reader = "INSERT INTO new_prices SELECT id, price FROM prices WHERE price < 0";
+        String name = "attempt-" + isDeleteDeferred;
+        List<String> statements = new ArrayList<>(List.of(
+                "DELETE FROM prices",
+                reader,
+                "SET sonmar.idempotency_key = '%s'".formatted(name),
+                "INSERT INTO prices VALUES (1, 11), (3, 33)",
+                "SET application_name = '%s'".formatted(name)));
+        if (isDeleteDeferred) {
+            statements.addAll(0, List.of("UPDATE prices SET price = 0 WHERE id = 9", reader));
+        }
+        for (String statement : statements) {
+            client.sendBytes(createExecution(statement));
+        }
+        await().until(() -> !cluster.queryRows(
+                        "SELECT 1 FROM pg_stat_activity WHERE query LIKE 'SET application_name%" + name + "%'")
+                .isEmpty());
+        cluster.execute(String.join(";", statements));
+        client.sendBytes(createMessage('S'));
+        assertThat(readText('E')).contains("40003");
+        assertOutcome(true);
+        cluster.execute(String.join(";", statements));
+        assertThat(cluster.queryRows("SELECT sum(price) FROM prices")).containsExactly(List.of("44"));
     }
 
     /** The row descriptions between the two writes exceed the output that a connection holds back. */
