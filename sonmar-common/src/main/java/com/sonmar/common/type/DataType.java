@@ -1,5 +1,6 @@
 package com.sonmar.common.type;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -8,9 +9,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param precision the digits of {@code numeric(p,s)} or the length of {@code varchar(n)}; 0 if unconstrained
  * @param elementType present for arrays only
+ * @param refusesRounding whether a {@code numeric} whose scale was derived, and not declared, refuses a value with more decimals
  */
 public record DataType(
-        TypeKind kind, int precision, int scale, @Nullable DataType elementType) {
+        TypeKind kind,
+        int precision,
+        int scale,
+        @Nullable DataType elementType,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean refusesRounding) {
     public static final int MAX_LONG_PRECISION = 18;
 
     public static final DataType BOOLEAN = of(TypeKind.BOOLEAN);
@@ -33,6 +39,10 @@ public record DataType(
     public static final DataType JSON = of(TypeKind.JSON);
     public static final DataType OID = of(TypeKind.OID);
     public static final DataType UNKNOWN = of(TypeKind.UNKNOWN);
+
+    public DataType(TypeKind kind, int precision, int scale, @Nullable DataType elementType) {
+        this(kind, precision, scale, elementType, false);
+    }
 
     public static DataType of(TypeKind kind) {
         return new DataType(kind, 0, 0, null);

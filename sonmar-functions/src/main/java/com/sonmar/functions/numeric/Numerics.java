@@ -95,6 +95,11 @@ public final class Numerics {
             return normalize(number);
         }
         BigDecimal rounded = number.setScale(type.scale(), RoundingMode.HALF_UP);
+        if (type.refusesRounding() && rounded.compareTo(number) != 0) {
+            throw SqlState.NUMERIC_VALUE_OUT_OF_RANGE.toException(
+                    "value %.100s has more decimals than the type %s that CREATE TABLE AS derived; round it, or declare the column's type",
+                    number, type);
+        }
         if (type.kind() == TypeKind.NUMERIC && rounded.precision() > type.precision()) {
             throw createOverflowError(type);
         }

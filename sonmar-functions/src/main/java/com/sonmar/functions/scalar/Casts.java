@@ -170,6 +170,9 @@ public final class Casts {
             return Kernels.IDENTITY;
         }
         Kernel general = convertEachNumber(source, target);
+        if (target.refusesRounding()) {
+            return general;
+        }
         return switch (target.kind()) {
             case REAL -> general;
             case DOUBLE ->

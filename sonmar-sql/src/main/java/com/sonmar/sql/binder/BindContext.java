@@ -12,8 +12,10 @@ import com.sonmar.sql.statement.DataStatement;
 import com.sonmar.sql.statement.TableLookup;
 import com.sonmar.sql.syntax.ExpressionNode.Literal;
 import com.sonmar.sql.syntax.FromItem.TableReference;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The state that all binders of one statement share. */
@@ -30,6 +32,7 @@ final class BindContext {
     private final Placeholders placeholders = new Placeholders();
 
     private final RelationFactory relations = new RelationFactory();
+    private final Set<DataType> castTypes = new HashSet<>();
     private int idCount;
     private int depth;
     private int copiedNodeCount;
@@ -59,6 +62,11 @@ final class BindContext {
 
     HintedUnions getHintedUnions() {
         return hintedUnions;
+    }
+
+    /** Returns the types that the statement's casts name, to which the binder adds. */
+    Set<DataType> getCastTypes() {
+        return castTypes;
     }
 
     ParameterTable getParameters() {

@@ -6,6 +6,9 @@ import com.sonmar.common.schema.TableDefinition;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.TypeKind;
 import com.sonmar.execution.plan.PlanNode;
+import com.sonmar.execution.plan.Plans;
+import com.sonmar.functions.expression.Expression;
+import com.sonmar.functions.expression.Expressions;
 import com.sonmar.functions.format.TypeOids;
 import com.sonmar.sql.statement.BoundStatement;
 import com.sonmar.sql.syntax.Identifier;
@@ -30,6 +33,10 @@ final class CreateTableBinder {
 
     private static final int MAX_COLUMN_COUNT = 1600;
     private static final int MAX_NUMERIC_PRECISION = 38;
+
+    /** The scale of a column whose decimals depend on the data. It holds a quotient from 1e-8 to 1e14 exactly. */
+    private static final int QUOTIENT_SCALE = 24;
+
     /** The field of an ingested row that marks a delete. */
     private static final String OPERATION_FIELD = "_op";
 
@@ -53,34 +60,54 @@ final class CreateTableBinder {
         this.node = node;
     }
 
-    /** A query's {@code numeric} without a precision, such as a sum, is stored with the scale of each value. */
-    static BoundStatement bindWithQuery(StatementNode.CreateTableAsNode node, BoundStatement.Query query) {
+    /**
+     * A {@code numeric} whose precision comes from neither a source column nor one of {@code castTypes}, such as a sum, gets the largest
+     * precision and the scale of its expression. Iceberg needs both.
+     */
+    static BoundStatement bindWithQuery(
+            StatementNode.CreateTableAsNode node, BoundStatement.Query query, Set<DataType> castTypes) {
         if (node.columnNames().size() > query.columns().size()) {
             throw SqlState.SYNTAX_ERROR.toException("too many column names were specified");
         }
+        Set<DataType> declaredTypes = new HashSet<>(castTypes);
+        Plans.listScans(query.plan()).forEach(scan -> declaredTypes.addAll(scan.getOutputTypes()));
+        declaredTypes.remove(DataType.NUMERIC);
+        List<Integer> scales = NumericScales.deriveScales(query.plan());
+        List<DataType> planTypes = query.plan().getOutputTypes();
         List<ColumnDefinition> columns = new ArrayList<>();
-        for (BoundStatement.OutputColumn output : query.columns()) {
-            Identifier name = columns.size() < node.columnNames().size()
-                    ? node.columnNames().get(columns.size())
+        List<Expression> values = new ArrayList<>();
+        for (int index = 0; index < query.columns().size(); index++) {
+            BoundStatement.OutputColumn output = query.columns().get(index);
+            Identifier name = index < node.columnNames().size()
+                    ? node.columnNames().get(index)
                     : new Identifier(0, output.name());
-            if (!output.type().equals(DataType.NUMERIC)) {
-                checkColumnType(name, output.type());
-            }
-            columns.add(new ColumnDefinition(name, output.type(), false));
+            DataType type = output.type().kind() == TypeKind.NUMERIC && !declaredTypes.contains(output.type())
+                    ? createDerivedType(scales.get(index))
+                    : output.type();
+            checkColumnType(name, type);
+            columns.add(new ColumnDefinition(name, type, false));
+            values.add(Expressions.cast(new Expression.ColumnReference(index, planTypes.get(index)), type));
         }
         TableDefinition table = new CreateTableBinder(
                         new CreateTableNode(node.name(), node.ifNotExists(), columns, List.of(), node.options()))
                 .defineTable();
+        PlanNode rows = node.withData()
+                ? new PlanNode.Project(query.plan(), values)
+                : new PlanNode.Values(table.getColumnTypes(), List.of());
         return new BoundStatement.CreateTable(
                 table,
                 node.ifNotExists(),
-                node.withData()
-                        ? query
-                        : new BoundStatement.Query(
-                                new PlanNode.Values(table.getColumnTypes(), List.of()),
-                                query.columns(),
-                                query.parameters(),
-                                null));
+                new BoundStatement.Query(
+                        rows, query.columns(), query.parameters(), node.withData() ? query.cutHint() : null));
+    }
+
+    private static DataType createDerivedType(int scale) {
+        return new DataType(
+                TypeKind.NUMERIC,
+                MAX_NUMERIC_PRECISION,
+                scale > MAX_NUMERIC_PRECISION ? QUOTIENT_SCALE : scale,
+                null,
+                true);
     }
 
     TableDefinition bind() {
@@ -181,7 +208,7 @@ final class CreateTableBinder {
                 throw createDuplicateColumnError(name);
             }
             DataType type = node.columns().get(column).type();
-            if (INEXACT_KINDS.contains(type.kind()) || type.equals(DataType.NUMERIC)) {
+            if (INEXACT_KINDS.contains(type.kind())) {
                 throw SqlException.forUnsupported(
                         name.offset(), "column \"" + name.name() + "\" of type " + type + " in the " + keyName);
             }

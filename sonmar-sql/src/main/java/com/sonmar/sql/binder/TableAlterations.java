@@ -140,7 +140,7 @@ public final class TableAlterations {
                         target.kind() == TypeKind.NUMERIC
                                 && target.scale() == source.scale()
                                 && source.precision() > 0
-                                && target.precision() > source.precision();
+                                && target.precision() >= source.precision();
                     case TEXT, VARCHAR ->
                         target.equals(DataType.TEXT)
                                 || target.equals(DataType.VARCHAR)

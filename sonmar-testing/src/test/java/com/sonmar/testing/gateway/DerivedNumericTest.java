@@ -1,0 +1,122 @@
+package com.sonmar.testing.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.sonmar.testing.SqlClient;
+import com.sonmar.testing.TestCluster;
+import java.io.StringReader;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
+
+/** A {@code numeric} column of CREATE TABLE AS is an Iceberg decimal that holds each value exactly. */
+class DerivedNumericTest {
+    private static TestCluster cluster;
+    private static SqlClient client;
+
+    @BeforeAll
+    static void startCluster() throws SQLException {
+        cluster = TestCluster.start(_ -> {});
+        client = new SqlClient(cluster.openConnection());
+        client.execute("CREATE TABLE sales (id bigint, amount numeric(10,2), rate numeric(30,5))");
+        client.execute("INSERT INTO sales VALUES (1, 9.25, 0.00001), (2, -10.01, 1.23456)");
+    }
+
+    @AfterAll
+    static void stopCluster() throws SQLException {
+        try (var _ = cluster) {
+            client.close();
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            2 | SELECT sum(amount) FROM sales GROUP BY id HAVING count(*) > 0 ORDER BY id LIMIT 5
+            0 | SELECT sum(id) FROM sales
+            2 | SELECT amount * 2 FROM sales
+            7 | SELECT sum(a.amount * b.rate) FROM sales a JOIN sales b USING (id)
+            3 | SELECT round(avg(amount), 3) FROM sales
+            2 | SELECT coalesce((SELECT sum(amount) FROM sales b WHERE b.id = a.id), 0) FROM sales a
+            5 | SELECT sum(rate - 1.5) OVER (ORDER BY id) FROM sales
+            2 | SELECT sum(CASE WHEN id = 1 THEN amount END) FROM sales GROUP BY ROLLUP (id)
+            2 | SELECT sum(amount) FROM sales UNION SELECT 1.25
+            1 | VALUES (1.5), (NULL)
+            """)
+    void archivesTheValuesOfTheQueryAsDecimals(int expectedScale, String query) throws Exception {
+        createTotals(query, expectedScale);
+
+        assertThat(client.queryRows("TABLE totals")).containsExactlyInAnyOrderElementsOf(client.queryRows(query));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"avg(amount)", "sum(amount / 3)", "max(rate) / 30000", "round(max(rate), count(*)::int)"})
+    void archivesAQuotientWithoutRounding(String expression) throws Exception {
+        String query = "SELECT " + expression + " FROM sales";
+        createTotals(query, 24);
+
+        assertThat(client.queryValue("SELECT total = (" + query + ") FROM totals"))
+                .isEqualTo("t");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"max(rate) / 7e12", "avg(amount) * 1e15", "1e-39"})
+    void refusesAValueThatItsColumnCannotHold(String expression) {
+        client.assertFails("22003", "CREATE TABLE refused AS SELECT " + expression + " FROM sales");
+        client.assertFails("42P01", "TABLE refused");
+    }
+
+    @Test
+    void keepsOnlyADeclaredPrecision() throws SQLException {
+        client.execute(
+                "CREATE TABLE mixed AS SELECT amount, NULL::numeric(7,1) AS declared, 0.0 AS literal FROM sales WITH NO DATA");
+        client.execute("INSERT INTO mixed VALUES (1.234, 1.25, 100.5)");
+        client.assertFails("22003", "INSERT INTO mixed (literal) VALUES (0.25)");
+
+        assertThat(client.queryRows("TABLE mixed")).containsExactly(List.of("1.23", "1.3", "100.5"));
+    }
+
+    @Test
+    void roundsNoLaterValueUntilTheTypeIsDeclared() throws SQLException {
+        client.execute("CREATE TABLE later AS SELECT sum(amount) AS total FROM sales");
+        client.assertFails("22003", "INSERT INTO later VALUES (1.234)");
+        client.assertFails("22003", "INSERT INTO later VALUES ('1.234')");
+        client.assertFails("22003", "INSERT INTO later SELECT amount * 0.1 FROM sales");
+        assertThatThrownBy(() -> client.connection()
+                        .unwrap(PGConnection.class)
+                        .getCopyAPI()
+                        .copyIn("COPY later FROM STDIN", new StringReader("1.234\n")))
+                .hasMessageContaining("more decimals");
+        assertThat(
+                        client.queryRows(
+                                "SELECT coalesce(total, '1.234'), total IN ('1.234', 5.678), greatest(total, '1.234') FROM later"))
+                .containsExactly(List.of("-0.76", "f", "1.234"));
+        client.execute("INSERT INTO later VALUES (1.500)");
+        client.execute("ALTER TABLE later ALTER total TYPE numeric(38,2)");
+        client.execute("INSERT INTO later VALUES (1.234)");
+
+        assertThat(client.queryValue("SELECT string_agg(total::text, ' ' ORDER BY total) FROM later"))
+                .isEqualTo("-0.76 1.23 1.50");
+    }
+
+    private static void createTotals(String query, int expectedScale) throws Exception {
+        client.execute("DROP TABLE IF EXISTS totals");
+        client.execute("CREATE TABLE totals (total) AS " + query);
+        client.execute("CALL sonmar.tier('totals')");
+
+        String metadata = cluster.sendGet(TestCluster.FIRST_GATEWAY, "/iceberg/v1/namespaces/public/tables/totals")
+                .body();
+        assertThat(new ObjectMapper()
+                        .readTree(metadata)
+                        .at("/metadata/schemas/0/fields/0/type")
+                        .asText())
+                .isEqualTo("decimal(38, " + expectedScale + ")");
+    }
+}
