@@ -6,4 +6,4 @@
 - **Fix:** A pause changes the catalog and then rewrites each task's register. An attempt reads its register and then the catalog. So it either sees the pause or loses its next compare-and-set.
 - **Rejected:** A flag in the register is a second copy of `paused`, which a crash can leave different from the first.
 - **Cost:** A pause writes each register, and each attempt of a task makes one linearizable read.
-- **Test:** `KafkaFencingTest.offsetsAreFinalWhenAPauseReturns` runs the move under load, but missed the race on the old code in both runs. `aPauseCompletesTheBatchOfAGatewayThatHangs` fails on the old code; it covers the wait, and not the rewrite of the register.
+- **Test:** `SourcePauseTest` fails without the rewrite of the register. `KafkaFencingTest.aPauseCompletesTheBatchOfAGatewayThatHangs` fails without the wait. `offsetsAreFinalWhenAPauseReturns` runs the move under load, but missed the race on the old code in both runs.

@@ -5,7 +5,7 @@ import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.Column;
 import java.util.Set;
 
-/** Rejects a NULL that Debezium's PostgreSQL connector may have put in place of a value, if the event shows the setting that allows it. */
+/** Rejects a NULL that may stand for a value, and a value that may stand for a NULL, if the event shows the setting that allows it. */
 final class AmbiguousNulls {
     /** The types of {@code decimal.handling.mode=precise}. */
     private static final Set<String> DECIMAL_TYPES =
@@ -33,6 +33,19 @@ final class AmbiguousNulls {
             throw SqlState.NULL_VALUE_NOT_ALLOWED.toException(
                     "column \"%s\": the NULL may stand for an unchanged value; set REPLICA IDENTITY FULL on the source table",
                     column.name());
+        }
+    }
+
+    /** Debezium leaves {@code source.snapshot} NULL outside a snapshot, so its default appears only if the converter replaces NULLs. */
+    static boolean replacesNulls(JsonNode event) {
+        return "false".equals(event.path("source").path("snapshot").textValue());
+    }
+
+    static void checkDefault(Column column, JsonNode schema, JsonNode value) {
+        if (schema.path("optional").asBoolean() && value.equals(schema.get("default"))) {
+            throw SqlState.NULL_VALUE_NOT_ALLOWED.toException(
+                    "column \"%s\": its default %.100s may stand for NULL; set value.converter.replace.null.with.default=false, and take a new snapshot",
+                    column.name(), value);
         }
     }
 

@@ -141,11 +141,15 @@ final class DebeziumEvents {
     }
 
     private void checkNulls(JsonNode event, JsonNode imageSchema) {
+        boolean replacesNulls = AmbiguousNulls.replacesNulls(event);
         for (JsonNode fieldSchema : imageSchema.path("fields")) {
             String name = fieldSchema.path("field").asText();
-            Column column = event.path("after").path(name).isNull() ? findColumn(name) : null;
-            if (column != null) {
+            JsonNode value = event.path("after").path(name);
+            Column column = value.isNull() || replacesNulls ? findColumn(name) : null;
+            if (column != null && value.isNull()) {
                 AmbiguousNulls.checkNull(column, fieldSchema, event);
+            } else if (column != null) {
+                AmbiguousNulls.checkDefault(column, fieldSchema, value);
             }
         }
     }

@@ -86,7 +86,13 @@ final class LateChangeFilter {
         /** A delete event directly precedes its tombstone, so compaction has not removed that of any of these. */
         private final Set<RowChange> tombstonesWithoutGap = new HashSet<>();
 
+        /** The tombstones that were visited since {@link #visitedEvent}. */
+        private final List<RowChange> adjacentTombstones = new ArrayList<>();
+
         private @Nullable RowChange visitedChange;
+
+        /** The last visited change of the current partition that has a position. */
+        private @Nullable RowChange visitedEvent;
 
         BatchChanges(List<ConsumerRecord<byte[], byte[]>> records, TableDefinition table) {
             this.records = records;
@@ -122,6 +128,7 @@ final class LateChangeFilter {
                                 events,
                                 () -> requireNonNull(logStartOffsets.get().get(partition)),
                                 this::visitChange);
+                visitEvent(null);
             }
         }
 
@@ -160,6 +167,20 @@ final class LateChangeFilter {
             if (finder != null) {
                 finder.addChange(change);
             }
+            if (visitedChange != null) {
+                adjacentTombstones.add(change);
+            } else if (change.position() != null) {
+                visitEvent(change);
+            }
+        }
+
+        /** {@code event} is null at the end of a partition's scan. */
+        private void visitEvent(@Nullable RowChange event) {
+            for (RowChange tombstone : adjacentTombstones) {
+                requireNonNull(findersByKey.get(tombstone.keyHash())).setNeighbors(tombstone, event, visitedEvent);
+            }
+            adjacentTombstones.clear();
+            visitedEvent = event;
         }
 
         private RowChange findLatest(HashCode key, ConsumerRecord<byte[], byte[]> record) {

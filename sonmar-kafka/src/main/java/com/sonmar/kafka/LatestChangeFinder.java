@@ -15,6 +15,26 @@ final class LatestChangeFinder {
     private final Map<Integer, RowChange> tombstonesByPartition = new HashMap<>(2);
     private @Nullable RowChange newestDelete;
 
+    /** The nearest events of any key that have a position, before and after a tombstone in its partition. */
+    private @Nullable Map<RowChange, Neighbors> neighborsByTombstone;
+
+    private record Neighbors(
+            @Nullable RowChange previous, @Nullable RowChange next) {
+        /** Returns whether the positions around a tombstone contradict its {@code order} relative to {@code event}. */
+        boolean contradictsOrder(int order, RowChange event) {
+            return order < 0
+                    ? previous != null && event.isOlderThanPrevious(previous)
+                    : next != null && next.isOlderThanPrevious(event);
+        }
+    }
+
+    void setNeighbors(RowChange tombstone, @Nullable RowChange previous, @Nullable RowChange next) {
+        if (neighborsByTombstone == null) {
+            neighborsByTombstone = new HashMap<>(2);
+        }
+        neighborsByTombstone.put(tombstone, new Neighbors(previous, next));
+    }
+
     /** Takes each partition's changes in descending order of offset. */
     void addChange(RowChange change) {
         if (change.kind() == RowChange.Kind.TOMBSTONE) {
@@ -86,6 +106,10 @@ final class LatestChangeFinder {
             return 1;
         }
         int order = tombstone.compareTimestamp(latestEvent);
+        Neighbors neighbors = neighborsByTombstone == null ? null : neighborsByTombstone.get(tombstone);
+        if (neighbors != null && neighbors.contradictsOrder(order, latestEvent) && mayLackDelete.test(tombstone)) {
+            return 0;
+        }
         if (order < 0 || mayLackDelete.test(tombstone)) {
             return order;
         }

@@ -21,6 +21,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.jspecify.annotations.Nullable;
@@ -160,11 +161,16 @@ final class SourceTask implements Runnable {
         TaskId.listTasks(id.source()).stream().filter(TaskId::isObsolete).forEach(task -> takeOverTask(task, readers));
         CompactionGuard guard = readers.guard();
         if (guard.getUnreadSinceMillis() == null && appendedSequence == 0 && guard.isCompacted()) {
-            BatchLayout layout = BatchLayout.create(services.readFreshCatalog(), id.source());
-            new StaleRowCheck(readers.inspector(), readers.ranges(), layout.table())
-                    .checkTopic(guard.getRetentionMillis());
+            checkStaleRows(readers);
+            register.storeProgress(findProgress().orElseThrow().withStaleRowCheck(true));
         }
         copyRecords(readers);
+    }
+
+    private void checkStaleRows(TaskReaders readers) {
+        BatchLayout layout = BatchLayout.create(services.readFreshCatalog(), id.source());
+        new StaleRowCheck(readers.inspector(), readers.ranges(), layout.table())
+                .checkTopic(readers.guard().getRetentionMillis());
     }
 
     private void takeOverTask(TaskId task, TaskReaders readers) {
@@ -186,11 +192,21 @@ final class SourceTask implements Runnable {
         reader.seekPositions(progress.getPositions());
         int fixedRowBytes =
                 BatchLayout.create(services.catalogs().getCached(), id.source()).getFixedRowBytes();
+        Map<Integer, Long> firstLoadEnds = progress.needsStaleRowCheck()
+                ? readers.inspector()
+                        .readOffsets(readers.inspector().describeTopic().partitionCount(), OffsetSpec.latest())
+                : Map.of();
         try (ExecutorService appendThread = Executors.newSingleThreadExecutor(
                 Thread.ofPlatform().name("kafka-append").daemon().factory())) {
             Future<?> append = CompletableFuture.completedFuture(true);
             long timeUpdateNanos = System.nanoTime();
             while (stopSignal.getCount() > 0) {
+                if (progress.needsStaleRowCheck() && progress.coversOffsets(firstLoadEnds)) {
+                    // A tombstone that the first check counted on may have expired before the load reached it.
+                    Futures.getResult(append);
+                    checkStaleRows(readers);
+                    progress = progress.withStaleRowCheck(false);
+                }
                 List<ConsumerRecord<byte[], byte[]>> records = reader.readBatch(fixedRowBytes);
                 if (records.isEmpty()) {
                     Map<Integer, OffsetAndMetadata> positions = advanceGuard(readers, progress, records);

@@ -16,7 +16,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.internals.BuiltInPartitioner;
 
 /**
- * Checks a compacted Debezium topic before it is loaded from its start. A tombstone removes only records with its own partition and
+ * Checks a compacted Debezium topic before and after it is loaded from its start. A tombstone removes only records with its own partition and
  * key bytes. So if a key has moved or its schema has changed, an earlier record outlives the tombstone, and would revive the row.
  */
 final class StaleRowCheck {

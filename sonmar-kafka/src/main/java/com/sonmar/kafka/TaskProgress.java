@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param unreadSinceMillis the time from which Kafka must retain tombstones for the task; null if it needs none yet
  * @param layoutName the register with the {@link BatchLayout} of the last batch
  * @param stopReason why the task must never continue at {@code offsets}, even if Kafka has them again; otherwise null
+ * @param needsStaleRowCheck whether the first load of a compacted topic has begun, and the {@link StaleRowCheck} at its end is due
  */
 public record TaskProgress(
         int formatVersion,
@@ -36,7 +37,8 @@ public record TaskProgress(
         @Nullable String error,
         @Nullable Long unreadSinceMillis,
         @Nullable String layoutName,
-        @Nullable String stopReason) {
+        @Nullable String stopReason,
+        boolean needsStaleRowCheck) {
     private static final int FORMAT_VERSION = 2;
     private static final int MAX_ERROR_LENGTH = 1000;
 
@@ -73,7 +75,8 @@ public record TaskProgress(
                 null,
                 null,
                 null,
-                null);
+                null,
+                false);
     }
 
     /** Before format version 2, only its size in Kafka limited a batch. */
@@ -84,6 +87,10 @@ public record TaskProgress(
     /** Returns the lag including the pending batch, so that 0 means that queries see every record that was fetched. */
     public @Nullable Long computeTotalLag() {
         return lag == null ? null : lag + (pendingBatch == null ? 0 : pendingBatch.recordCount());
+    }
+
+    boolean coversOffsets(Map<Integer, Long> endOffsets) {
+        return endOffsets.entrySet().stream().allMatch(end -> offsets.getOrDefault(end.getKey(), 0L) >= end.getValue());
     }
 
     TaskProgress withBatch(
@@ -103,7 +110,8 @@ public record TaskProgress(
                 null,
                 unreadSinceMillis,
                 layoutName,
-                stopReason);
+                stopReason,
+                needsStaleRowCheck);
     }
 
     TaskProgress withoutBatch(Map<Integer, OffsetAndMetadata> positions, @Nullable Long newLag) {
@@ -119,7 +127,8 @@ public record TaskProgress(
                 null,
                 unreadSinceMillis,
                 layoutName,
-                stopReason);
+                stopReason,
+                needsStaleRowCheck);
     }
 
     TaskProgress withError(String message) {
@@ -135,7 +144,8 @@ public record TaskProgress(
                 Ascii.truncate(message, MAX_ERROR_LENGTH, "..."),
                 unreadSinceMillis,
                 layoutName,
-                stopReason);
+                stopReason,
+                needsStaleRowCheck);
     }
 
     TaskProgress withStopReason(String reason) {
@@ -151,7 +161,8 @@ public record TaskProgress(
                 error,
                 unreadSinceMillis,
                 layoutName,
-                Ascii.truncate(reason, MAX_ERROR_LENGTH, "..."));
+                Ascii.truncate(reason, MAX_ERROR_LENGTH, "..."),
+                needsStaleRowCheck);
     }
 
     TaskProgress withUnreadSince(@Nullable Long millis) {
@@ -167,7 +178,8 @@ public record TaskProgress(
                 error,
                 millis,
                 layoutName,
-                stopReason);
+                stopReason,
+                needsStaleRowCheck);
     }
 
     TaskProgress withLayoutName(@Nullable String name) {
@@ -183,7 +195,25 @@ public record TaskProgress(
                 error,
                 unreadSinceMillis,
                 name,
-                stopReason);
+                stopReason,
+                needsStaleRowCheck);
+    }
+
+    TaskProgress withStaleRowCheck(boolean isNeeded) {
+        return new TaskProgress(
+                formatVersion,
+                sequence,
+                offsets,
+                leaderEpochs,
+                pendingBatch,
+                recordCount,
+                rejectedCount,
+                lag,
+                error,
+                unreadSinceMillis,
+                layoutName,
+                stopReason,
+                isNeeded);
     }
 
     /** Adds the partitions and counts of {@code other}. The pending batches of both must be in the log. */
@@ -202,7 +232,8 @@ public record TaskProgress(
                 null,
                 unreadSinceMillis,
                 layoutName,
-                stopReason);
+                stopReason,
+                needsStaleRowCheck);
     }
 
     Map<Integer, OffsetAndMetadata> getPositions() {

@@ -35,6 +35,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Decodes what Debezium itself emits for changes in a real PostgreSQL. */
 class DebeziumEventsTest {
@@ -213,6 +214,37 @@ class DebeziumEventsTest {
     }
 
     @Test
+    void aDefaultThatMayStandForNullIsRejected() throws Exception {
+        DecodedBatch batch = decodeRecords(captureRecords(
+                "replaced",
+                REQUIRED_SETTINGS + "converter.replace.null.with.default=true",
+                "ALTER TABLE replaced ALTER note SET DEFAULT 'none', ALTER zoned SET DEFAULT now(), ALTER weight SET DEFAULT 0.1",
+                5,
+                "INSERT INTO replaced (id, note, weight) VALUES (2, NULL, 1), (3, 'other', 1)",
+                "UPDATE replaced SET zoned = NULL WHERE id = 3",
+                "UPDATE replaced SET zoned = now(), weight = NULL WHERE id = 3"));
+
+        assertThat(applyChanges(batch)).extracting(List::getFirst).containsExactly(1L, 3L);
+        assertThat(String.join("\n", getReasons(batch)))
+                .hasLineCount(3)
+                .containsSubsequence("\"note\"", "replace.null.with.default=false", "\"zoned\"", "\"weight\"");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a snapshot's event does not show the converter's setting",
+            withExceptions = AssertionError.class)
+    void aSnapshotStoresNoDefaultInPlaceOfNull() throws Exception {
+        DecodedBatch batch = decodeRecords(captureRecords(
+                "snapshot_default",
+                REQUIRED_SETTINGS + "converter.replace.null.with.default=true",
+                "ALTER TABLE snapshot_default ALTER note SET DEFAULT 'none'",
+                1));
+
+        assertThat(applyChanges(batch)).allMatch(row -> row.getLast() == null);
+    }
+
+    @Test
     void aNegativeZeroKeepsItsSign() {
         DecodedBatch batch =
                 decodeRecords(List.of(createRecord(null, "{\"op\": \"c\", \"after\": {\"id\": 1, \"weight\": -0.0}}")));
@@ -250,9 +282,14 @@ class DebeziumEventsTest {
         return decodeRecords(captureRecords(table, settings, recordCount, statements));
     }
 
-    /** Returns the snapshot of a table with the one row 1, followed by the changes of {@code statements}. */
     private static List<ConsumerRecord<byte[], byte[]>> captureRecords(
             String table, String settings, int recordCount, String... statements) throws Exception {
+        return captureRecords(table, settings, "", recordCount, statements);
+    }
+
+    /** Returns the snapshot of a table with the one row 1 after {@code setupSql}, followed by the changes of {@code statements}. */
+    private static List<ConsumerRecord<byte[], byte[]>> captureRecords(
+            String table, String settings, String setupSql, int recordCount, String... statements) throws Exception {
         Properties properties = new Properties();
         properties.load(new StringReader("""
    name=%1$s
@@ -283,7 +320,7 @@ class DebeziumEventsTest {
             statement.execute("CREATE TABLE " + table
                     + " (id bigint PRIMARY KEY, total numeric(12,2), ratio numeric, day date, local_ms timestamp(3),"
                     + " local_us timestamp, zoned timestamptz, token uuid, data bytea, details jsonb, paid boolean,"
-                    + " weight float8, note text); INSERT INTO " + table + " VALUES (1)");
+                    + " weight float8, note text); INSERT INTO " + table + " VALUES (1);" + setupSql);
             Thread.ofPlatform().daemon().start(engine);
             await().atMost(Duration.ofMinutes(1)).until(() -> records.size() == 1);
             for (String sql : statements) {

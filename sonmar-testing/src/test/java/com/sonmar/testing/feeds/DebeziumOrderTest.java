@@ -2,6 +2,7 @@ package com.sonmar.testing.feeds;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Streams;
 import com.sonmar.testing.TestCluster;
 import java.nio.charset.StandardCharsets;
 import java.sql.DriverManager;
@@ -15,7 +16,9 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.internals.BuiltInPartitioner;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A Debezium source applies a key's changes in their database's order, and stops if the topic does not show them all or their order. */
 class DebeziumOrderTest extends KafkaFixture {
@@ -176,6 +179,89 @@ class DebeziumOrderTest extends KafkaFixture {
         createDebeziumSource("renewed", "");
 
         waitUntilTrue("SELECT max(lsn) = 3 FROM renewed");
+    }
+
+    /** Two changes of unknown order hold up the load until compaction removes one of them, and the tombstone behind it. */
+    @Test
+    void aTombstoneThatExpiresDuringTheFirstLoadStopsTheSource() throws Exception {
+        String name = "expiring";
+        int id = PARTITION_0_IDS.getFirst();
+        int otherId = PARTITION_0_IDS.getLast();
+        int millis = -3_600_000;
+        Duration retention = Duration.ofMinutes(30);
+        broker.getAdmin()
+                .createTopics(List.of(new NewTopic(name, 2, (short) 1)
+                        .configs(Map.of(
+                                "cleanup.policy",
+                                "compact",
+                                "delete.retention.ms",
+                                Long.toString(retention.toMillis())))))
+                .all()
+                .get();
+        cluster.execute("CREATE TABLE expiring (id bigint PRIMARY KEY, lsn bigint)");
+        String unordered = "{\"op\": \"u\", \"after\": {\"id\": " + otherId + "}}";
+        broker.sendRecords(Streams.concat(
+                Stream.of(createEvent(name, 1, millis, "c", id, 1)),
+                IntStream.range(0, 40_000).mapToObj(_ -> createEvent(name, 0, millis + 1, "u", otherId, 1)),
+                IntStream.range(0, 2)
+                        .mapToObj(partition ->
+                                new ProducerRecord<>(name, partition, START_MILLIS, formatKey(otherId), unordered)),
+                createDeletion(name, id)));
+        createDebeziumSource(name, "");
+        assertThat(waitForErrorOrEnd(name)).contains("order");
+        cluster.execute("ALTER KAFKA SOURCE expiring SET (paused = true)");
+        for (Duration nextRetention : List.of(Duration.ofMillis(1), retention)) {
+            broker.compactTopic(
+                    name, nextRetention, createEvent(name, 0, 0, "u", otherId, 3), record -> record.offset() <= 40_002);
+        }
+        cluster.execute("ALTER KAFKA SOURCE expiring SET (paused = false)");
+
+        waitUntilTrue("SELECT error LIKE '%former partition%' FROM sonmar.kafka_tasks WHERE source_name = 'expiring'");
+    }
+
+    /** The clock has stepped back between the row's event and its tombstone, or between the tombstone and the row's next event. */
+    @ParameterizedTest
+    @CsvSource({"deleted_later, 1000, 1, 5", "deleted_earlier, -1000, 9, 5"})
+    void positionsThatContradictTheTimeOfATombstoneStopTheSource(
+            String name, int rowMillis, int rowLsn, int neighborLsn) throws Exception {
+        loadTombstoneWithoutEvent(name, rowMillis, rowLsn, neighborLsn);
+
+        assertThat(waitForErrorOrEnd(name)).contains("order of the changes");
+    }
+
+    @Test
+    void aRowThatFollowsATombstoneWithoutItsEventStays() throws Exception {
+        loadTombstoneWithoutEvent("created_again", 1000, 9, 5);
+
+        waitUntilTrue("SELECT max(lsn) = 9 AND count(*) = 3 FROM created_again");
+    }
+
+    /** The delete had LSN 10. The same records remain if it had LSN 8 and the clock was right. */
+    @Test
+    @ExpectedToFail(value = "only the timestamp orders the tombstone", withExceptions = AssertionError.class)
+    void aTombstoneWithoutItsEventDeletesAMovedRowAfterAClockStep() throws Exception {
+        loadTombstoneWithoutEvent("undetected", 1000, 9, 5);
+
+        assertThat(waitForErrorOrEnd("undetected") + queryText("SELECT count(*) FROM undetected WHERE lsn = 9"))
+                .doesNotEndWith("null1");
+    }
+
+    /** Loads a row from partition 1, and from partition 0 its tombstone between two events of other keys. */
+    private static void loadTombstoneWithoutEvent(String name, int rowMillis, int rowLsn, int neighborLsn)
+            throws Exception {
+        int id = PARTITION_0_IDS.getFirst();
+        createTableAndTopic(name, 2);
+        broker.sendRecords(Streams.concat(
+                Stream.of(
+                        createEvent(name, 1, rowMillis, "c", id, rowLsn),
+                        createEvent(name, 0, 0, "c", 100, neighborLsn)),
+                createDeletion(name, id)));
+        broker.compactTopic(
+                name,
+                Duration.ofDays(1),
+                createEvent(name, 0, 0, "u", 101, neighborLsn),
+                record -> record.offset() == 1);
+        createDebeziumSource(name, "");
     }
 
     private static String waitForErrorOrEnd(String source) throws Exception {
