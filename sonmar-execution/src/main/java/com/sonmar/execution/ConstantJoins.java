@@ -31,10 +31,17 @@ final class ConstantJoins {
                 .or(() -> findTimeBounds(join.left(), context)
                         .map(row -> new PlanNode.Project(
                                 join.right(), Lists.concatenate(row, Plans.getColumns(join.right())))))
-                .<PlanNode>map(pairs -> join.condition().equals(Expressions.TRUE)
-                        ? pairs
-                        : new PlanNode.Filter(pairs, join.condition()))
+                .map(pairs -> applyCondition(pairs, join.condition(), context))
                 .orElse(join);
+    }
+
+    /** A part of {@code condition} that fails for the constants raises its error only if a row reaches it, as in the join. */
+    private static PlanNode applyCondition(PlanNode.Project pairs, Expression condition, EvaluationContext context) {
+        Expression predicate = ConstantFolder.foldDeferringErrors(
+                Plans.checkExpressionSize(Expressions.substituteColumns(condition, pairs.expressions())), context);
+        return predicate.equals(Expressions.TRUE)
+                ? pairs
+                : new PlanNode.Project(new PlanNode.Filter(pairs.input(), predicate), pairs.expressions());
     }
 
     private static Optional<List<Expression>> findTimeBounds(PlanNode plan, EvaluationContext context) {

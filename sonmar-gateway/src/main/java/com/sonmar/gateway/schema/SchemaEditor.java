@@ -200,28 +200,47 @@ record SchemaEditor(CatalogDraft draft, Supplier<List<Long>> endPositions, Consu
         }
     }
 
-    /** Returns the views that read the column, or that name it and no longer bind with {@code altered}. */
+    /**
+     * Returns the views that read the column, or whose text means another query with {@code altered}. A text may name the column without
+     * reading it, or count it in the position of another column.
+     */
     private List<View> findViewsUsingColumn(TableDefinition table, int index, TableDefinition altered) {
         CatalogLookup lookup = draft.getLookup();
         CatalogDraft trial = new CatalogDraft(lookup.catalog(), lookup.systemTables());
         trial.replaceDefinition(altered);
         return draft.findDependentViews(table.id()).stream()
-                .filter(view -> Plans.containsNode(
-                                Views.planView(view, lookup),
-                                node -> node instanceof PlanNode.Scan scan
-                                        && scan.table().id() == table.id()
-                                        && scan.columns().contains(index))
-                        || !canBindView(view, trial))
+                .filter(view -> {
+                    PlanNode plan = Views.planView(view, lookup);
+                    return Plans.listScans(plan).stream()
+                                    .anyMatch(scan -> scan.table().id() == table.id()
+                                            && scan.columns().contains(index))
+                            || !hasPlan(view, trial, table, plan);
+                })
                 .toList();
     }
 
-    private static boolean canBindView(View view, CatalogDraft trial) {
+    private static boolean hasPlan(View view, CatalogDraft trial, TableDefinition table, PlanNode expectedPlan) {
         try {
-            Views.planView(view, trial.getLookup());
-            return true;
+            return mapScans(Views.planView(view, trial.getLookup()), table).equals(mapScans(expectedPlan, table));
         } catch (SonmarException e) {
             return false;
         }
+    }
+
+    /** Makes the scans of any version of {@code table} refer to the columns of this version. */
+    private static PlanNode mapScans(PlanNode plan, TableDefinition table) {
+        if (!(plan instanceof PlanNode.Scan scan) || scan.table().id() != table.id()) {
+            return Plans.rewriteInputs(plan, input -> mapScans(input, table));
+        }
+        List<Integer> columnIds = table.columns().stream().map(Column::id).toList();
+        return new PlanNode.Scan(
+                table,
+                scan.columns().stream()
+                        .map(index -> index < 0
+                                ? index
+                                : columnIds.indexOf(
+                                        scan.table().columns().get(index).id()))
+                        .toList());
     }
 
     private void checkCascade(boolean cascade, String dropped, View view) {

@@ -125,6 +125,41 @@ class StoredDefinitionTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT r FROM (SELECT * FROM numbered) s (p, q, r)",
+                "WITH w (p, q, r) AS (TABLE numbered) SELECT sum(r) FROM w",
+                "SELECT c FROM (SELECT * FROM numbered ORDER BY 3 LIMIT 1) s",
+                "SELECT r FROM (numbered CROSS JOIN (SELECT 0) z) s (p, q, r)"
+            })
+    void viewDependsOnAColumnThatItCountsInAPosition(String query) throws SQLException {
+        cluster.execute(
+                "DROP TABLE IF EXISTS numbered CASCADE",
+                "CREATE TABLE numbered (a int, b text, c int, d int)",
+                "INSERT INTO numbered VALUES (1, 'x', 3, 9), (2, 'y', 4, 2)",
+                "CREATE VIEW by_position AS " + query,
+                "CREATE VIEW by_name AS SELECT c, _offset >= 0 FROM numbered JOIN (TABLE numbered) s USING (c) ORDER BY s.d");
+        try (SqlClient client = new SqlClient(cluster.openConnection())) {
+            client.assertFails("2BP01", "ALTER TABLE numbered DROP b");
+            client.execute("ALTER TABLE numbered DROP b CASCADE");
+            client.assertFails("42P01", "TABLE by_position");
+            assertThat(client.queryRows("TABLE by_name")).containsExactly(List.of("4", "t"), List.of("3", "t"));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"amount > 1 / divisor", "t > since - interval '1 day' / divisor"})
+    void caseGuardsTheConditionOfAJoinToConstantTimes(String condition) throws SQLException {
+        String query = """
+                WITH bounds (since, divisor) AS MATERIALIZED (VALUES (timestamptz '2024-01-01 00:00+00', 0))
+                SELECT count(*) FROM sales JOIN bounds ON t > since AND CASE WHEN amount > %d THEN %s ELSE true END""";
+        try (SqlClient client = new SqlClient(cluster.openConnection())) {
+            assertThat(client.queryValue(query.formatted(100, condition))).isEqualTo("2");
+            client.assertFails("22012", query.formatted(10, condition));
+        }
+    }
+
     @Test
     void filterGuardsTheCoefficientOfARepeatedJoin() throws SQLException {
         cluster.execute(
