@@ -12,6 +12,7 @@ import java.util.Set;
 record AccountParser(TokenStream tokens) {
     private static final Set<String> USER_VERBS = Keywords.toSet("create alter drop");
     private static final Set<String> ROW_PRIVILEGES = Keywords.toSet("insert update delete");
+    private static final Set<String> USER_KEYWORDS = Keywords.toSet("current_role current_user group session_user");
 
     boolean isAtStatement() {
         return tokens.isAt("grant")
@@ -30,9 +31,9 @@ record AccountParser(TokenStream tokens) {
         tokens.expect("user");
         if (verb.equals("drop")) {
             boolean ifExists = tokens.acceptSequence("if", "exists");
-            return new AccountStatement.DropUser(tokens.parseList(this::parseName), ifExists);
+            return new AccountStatement.DropUser(tokens.parseList(this::parseUserName), ifExists);
         }
-        String name = parseName();
+        String name = parseUserName();
         return verb.equals("create")
                 ? new AccountStatement.CreateUser(name, parseOptions())
                 : new AccountStatement.AlterUser(name, parseOptions());
@@ -75,8 +76,12 @@ record AccountParser(TokenStream tokens) {
             });
         }
         tokens.expect(preposition);
-        List<String> userNames = tokens.parseList(this::parseName);
+        List<String> userNames = tokens.parseList(this::parseUserName);
         tokens.refuse("with", "WITH GRANT OPTION");
+        tokens.refuse("granted", "GRANTED BY");
+        if (tokens.isAt("cascade") || tokens.isAt("restrict")) {
+            throw tokens.createUnsupportedError("CASCADE or RESTRICT for a privilege");
+        }
         return new Scope(privileges, tableNames, userNames);
     }
 
@@ -94,6 +99,13 @@ record AccountParser(TokenStream tokens) {
                 tokens.peek().isKeywordIn(ROW_PRIVILEGES)
                         ? "a separate privilege for INSERT, UPDATE or DELETE (WRITE covers all three)"
                         : "a privilege other than READ, SELECT, WRITE and ADMIN");
+    }
+
+    private String parseUserName() {
+        if (tokens.peek().isKeywordIn(USER_KEYWORDS)) {
+            throw tokens.createUnsupportedError("a keyword in place of a user's name");
+        }
+        return parseName();
     }
 
     private String parseName() {
