@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Recognizes plans that differ only in spelling: in projections, constant outputs, and the order of outputs, inner joins and
@@ -87,6 +88,7 @@ public final class PlanSignatures {
                 case PlanNode.Sort sort -> describeColumns(sort.input());
                 case PlanNode.Filter filter -> addConjuncts(filter.predicate(), describeColumns(filter.input()));
                 case PlanNode.Join join -> describeJoin(join, describeColumns(join.left()));
+                case PlanNode.Aggregate aggregate -> describeAggregate(aggregate, describeColumns(aggregate.input()));
                 case PlanNode.Apply apply -> {
                     List<Expression> left = describeColumns(apply.input());
                     apply.bindings()
@@ -110,10 +112,23 @@ public final class PlanSignatures {
                 return addConjuncts(join.condition(), columns);
             }
             // Without a left column, the join is that of a scalar subquery to a single row.
-            if (!left.isEmpty() || !join.condition().equals(Expressions.TRUE) || join.joinType() != JoinType.LEFT) {
+            if (!left.isEmpty()
+                    || !join.condition().equals(Expressions.TRUE)
+                    || (join.joinType() != JoinType.LEFT && join.joinType() != JoinType.SINGLE)) {
                 addTerm(List.of(join.joinType(), Set.copyOf(left), describeExpression(join.condition(), columns)));
             }
             return columns.subList(0, join.getOutputTypes().size());
+        }
+
+        private List<Expression> describeAggregate(PlanNode.Aggregate aggregate, List<Expression> input) {
+            List<Expression> keys = Plans.rewriteAll(aggregate.groupKeys(), key -> describeExpression(key, input));
+            Expression term = addTerm(List.of(Set.copyOf(input), Set.copyOf(keys)));
+            return Stream.concat(
+                            keys.stream().map(key -> toReference(List.of(term, key), key.type())),
+                            Plans.rewriteCalls(aggregate.aggregates(), argument -> describeExpression(argument, input))
+                                    .stream()
+                                    .map(call -> toReference(List.of(term, call), call.type())))
+                    .toList();
         }
 
         /** Identifies any operator by its own fields, with each input replaced by a row of that input's columns. */

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the cut hint of a UNION's first SELECT from covering an operand that repeats it, as a comparison of two cuts would. An
@@ -35,20 +36,36 @@ final class HintedUnions {
 
     /** {@code sourceRows} are those of FROM and WHERE, whose columns {@code scope} names. */
     void addSelect(QueryBody.Select select, Relation sourceRows, Scope scope, BoundQuery result) {
-        if (impliedHintRanges.isEmpty()
-                || relations.isInStoredView()
-                || select.items().isEmpty()) {
-            return;
+        if (isChecking() && !select.items().isEmpty()) {
+            List<Expression> sourceColumns =
+                    scope.getVisibleFields().stream().map(Scope.Field::value).toList();
+            addOperand(
+                    select,
+                    select.items().getFirst().expression().offset(),
+                    result,
+                    select.from().isEmpty()
+                            ? null
+                            : new PlanNode.Project(sourceRows.getUnoptimizedPlan(), sourceColumns));
         }
-        List<Expression> sourceColumns =
-                scope.getVisibleFields().stream().map(Scope.Field::value).toList();
-        PlanNode source = new PlanNode.Project(sourceRows.getUnoptimizedPlan(), sourceColumns);
+    }
+
+    void addValues(QueryBody.ValuesList values, BoundQuery result) {
+        if (isChecking()) {
+            addOperand(values, values.offset(), result, null);
+        }
+    }
+
+    private boolean isChecking() {
+        return !impliedHintRanges.isEmpty() && !relations.isInStoredView();
+    }
+
+    private void addOperand(QueryBody body, int offset, BoundQuery result, @Nullable PlanNode source) {
         PlanNode plan = new PlanNode.Project(result.input().getUnoptimizedPlan(), result.outputs());
-        List<PlanNode> plans = select.from().isEmpty() ? List.of(plan) : List.of(source, plan);
+        List<PlanNode> plans = source == null ? List.of(plan) : List.of(source, plan);
         operandsBySelect.put(
-                select,
+                body,
                 new Operand(
-                        select.items().getFirst().expression().offset(),
+                        offset,
                         plan,
                         Suppliers.memoize(() ->
                                 plans.stream().map(signatures::computeSignature).toList())));

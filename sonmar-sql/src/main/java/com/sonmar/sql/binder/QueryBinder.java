@@ -209,8 +209,9 @@ final class QueryBinder {
         List<String> names = IntStream.rangeClosed(1, rows.getFirst().size())
                 .mapToObj(number -> "column" + number)
                 .toList();
-
-        return BoundQuery.of(createRows(rows), names);
+        BoundQuery query = BoundQuery.of(createRows(rows), names);
+        context.getHintedUnions().addValues(values, query);
+        return query;
     }
 
     /** Returns the relation of {@code rows}, which have equal types. A row with a placeholder needs its own query. */
