@@ -1,9 +1,9 @@
-# Replacing a skipped copy deleted the rows of its original
+# A changed copy deleted the rows of its original, or doubled them
 
-- **Found by:** the tester who checked [the fix for renamed files](bug-import-renamed-file-loads-twice.md), which is a model. No release has the bug.
-- **How it showed:** An accidental copy was skipped, corrected and imported alone with `--changed-files=replace`. The unchanged original lost its rows.
-- **Cause:** A skipped path counted as a rename, unless the same import also listed the original.
-- **Fix:** It counts as a copy while another recorded path of the source still has the source's bytes. The corrected file is then new.
-- **What remains:** A copy whose original was deleted or moved since looks like a rename, so `replace` replaces those rows. For a ledger entry without an `origin`, any file at the original's path counts as unchanged.
-- **Cost:** Such an import reads the original once.
-- **Test:** `ImportIntegrityTest.replacingOnlyACopyKeepsTheRowsOfItsUnchangedOriginal`.
+- **Found by:** the testers who checked [the fix for renamed files](bug-import-renamed-file-loads-twice.md) and the first fix of this bug; both are models. No release deletes the rows.
+- **How it showed:** An accidental copy was skipped, corrected and imported alone with `--changed-files=replace`, and the original lost its rows. After the first fix, a dataset that was copied to its final directory and corrected there was loaded twice, with status 0.
+- **Cause:** The importer guessed whether the changed file corrects the original's rows. Both cases leave the same files.
+- **Fix:** When an import skips a file at a new path, it records whether another file still has that content. If none has, the file was renamed, and `replace` works as at its first path. Otherwise a change is refused until `replace-original` or `append` decides.
+- **Rejected:** Looking for the original only after the change, which was the first fix, takes the copy of a removed file for a rename.
+- **Cost:** The import that first skips a copy reads its original once.
+- **Test:** `ImportIntegrityTest.refusesAChangedCopyUnlessThePolicyDecidesOnItsOriginal`, `refusesToReplaceAnOriginalThroughALinkThatNamedItsCopy` and `replacesAFileThatWasRenamedAndThenChanged`.

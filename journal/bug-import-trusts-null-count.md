@@ -5,4 +5,4 @@
 - **Cause:** The decoder skipped the definition levels if the chunk's statistics stated no nulls, which that writer does wrongly.
 - **Fix:** The importer always decodes them. It uses no other statistic of a foreign file. The `NOT NULL` and duplicate-key checks read through the same decoder.
 - **Cost:** The levels of a nullable column without nulls are decoded, which is one run for each page. Not measured.
-- **Test:** `ImportIntegrityTest.readsTheNullsThatAStatisticDenies`.
+- **Test:** `ImportIntegrityTest.readsTheNullsThatAStatisticDenies` and `aFalseNullCountHidesNoNullFromAConstraint`.

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -18,16 +19,18 @@ import org.jspecify.annotations.Nullable;
  * The source files that have been imported into a table.
  *
  * @param copies the digest of the source that an import last skipped at each path, unless a file was imported from it since
+ * @param duplicatedDigests the digests of the sources that an import has found at two paths at once
  */
-public record ImportLedger(List<Source> sources, Map<String, String> copies) {
+public record ImportLedger(List<Source> sources, Map<String, String> copies, Set<String> duplicatedDigests) {
     public static final ImportLedger EMPTY = new ImportLedger(List.of());
 
     public ImportLedger {
         copies = Objects.requireNonNullElse(copies, Map.of());
+        duplicatedDigests = Objects.requireNonNullElse(duplicatedDigests, Set.of());
     }
 
     public ImportLedger(List<Source> sources) {
-        this(sources, Map.of());
+        this(sources, Map.of(), Set.of());
     }
 
     /**
@@ -58,8 +61,18 @@ public record ImportLedger(List<Source> sources, Map<String, String> copies) {
      * @param byteDigest the SHA-256 of its bytes alone, in hexadecimal
      * @param givenPath its absolute path, in which symbolic links are not resolved
      * @param directoryNames the names of the {@code name=value} directories of {@code givenPath} that supplied a column
+     * @param columnDigest identifies the IDs of the table columns that its own columns supplied; null if that was not recorded
      */
-    public record Origin(String byteDigest, String givenPath, List<String> directoryNames) {}
+    public record Origin(
+            String byteDigest,
+            String givenPath,
+            List<String> directoryNames,
+            @Nullable String columnDigest) {}
+
+    /** New entries of {@link ImportLedger#copies} and {@link ImportLedger#duplicatedDigests}. */
+    public record Copies(Map<String, String> digestsByPath, Set<String> duplicatedDigests) {
+        public static final Copies NONE = new Copies(Map.of(), Set.of());
+    }
 
     /** Returns the row identities that were assigned to {@code sources}. */
     public static RangeSet<Long> getRowIdentities(Collection<Source> sources) {
@@ -92,9 +105,15 @@ public record ImportLedger(List<Source> sources, Map<String, String> copies) {
             newCopies.remove(source.path());
             newCopies.remove(source.toGivenPath());
         }
-        newCopies.putAll(change.copies());
-        newCopies.values().retainAll(newSources.stream().map(Source::digest).collect(Collectors.toSet()));
-        return new ImportLedger(newSources, newCopies);
+        newCopies.putAll(change.copies().digestsByPath());
+        Set<String> digests = newSources.stream().map(Source::digest).collect(Collectors.toSet());
+        newCopies.values().retainAll(digests);
+        return new ImportLedger(
+                newSources,
+                newCopies,
+                Stream.concat(duplicatedDigests.stream(), change.copies().duplicatedDigests().stream())
+                        .filter(digests::contains)
+                        .collect(Collectors.toCollection(TreeSet::new)));
     }
 
     ImportLedger withoutSources(Set<Source> removedSources) {
@@ -102,6 +121,7 @@ public record ImportLedger(List<Source> sources, Map<String, String> copies) {
                 sources.stream()
                         .filter(source -> !removedSources.contains(source))
                         .toList(),
-                copies);
+                copies,
+                duplicatedDigests);
     }
 }

@@ -57,24 +57,20 @@ public sealed interface SnapshotChange {
     record Retention(List<ArchiveFile> removedFiles, List<WrittenFile> addedFiles, long firstRetainedTime)
             implements SnapshotChange {}
 
-    /**
-     * Adds the rows of {@code sources}, and replaces {@code removedFiles} with files that lack the rows of {@code replacedSources}.
-     *
-     * @param copies new entries of {@link ImportLedger#copies}
-     */
+    /** Adds the rows of {@code sources}, and replaces {@code removedFiles} with files that lack the rows of {@code replacedSources}. */
     record Import(
             List<ImportLedger.Source> sources,
             List<WrittenFile> addedFiles,
             Set<ImportLedger.Source> replacedSources,
             List<ArchiveFile> removedFiles,
-            Map<String, String> copies)
+            ImportLedger.Copies copies)
             implements SnapshotChange {
         public Import(
                 List<ImportLedger.Source> sources,
                 List<WrittenFile> addedFiles,
                 Set<ImportLedger.Source> replacedSources,
                 List<ArchiveFile> removedFiles) {
-            this(sources, addedFiles, replacedSources, removedFiles, Map.of());
+            this(sources, addedFiles, replacedSources, removedFiles, ImportLedger.Copies.NONE);
         }
 
         public Import(List<ImportLedger.Source> sources, List<WrittenFile> addedFiles) {

@@ -64,7 +64,7 @@ final class ImportCommand implements Runnable {
             names = "--changed-files",
             paramLabel = "POLICY",
             description =
-                    "For a file whose path was imported with other content: refuse (the default), replace its earlier rows, or append to them.")
+                    "For a file whose path was imported with other content: refuse (the default), replace its earlier rows, or append to them. With replace-original, a changed copy replaces the rows of its original.")
     ChangedFilePolicy changedFilePolicy = ChangedFilePolicy.REFUSE;
 
     @Parameters(

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Imports of files that were imported before, on a cluster whose bucket is not the default. */
@@ -167,6 +168,30 @@ class RepeatedImportTest {
             runImport(0, REFUSE);
             assertAges(100, 100);
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"region, false", "region, true", "age, true"})
+    void reloadIsRefusedWhileARenamedColumnWouldLoseItsValues(String column, boolean isNameReused) throws Exception {
+        createTable("");
+        cluster.execute("ALTER TABLE t ADD region bigint");
+        Files.createDirectory(directory.resolve("region=7"));
+        writeFile("region=7/a.parquet", 7, 100);
+        runImport(0, REFUSE);
+        cluster.execute(
+                "ALTER TABLE t SET (retention = '30 days')",
+                "CALL sonmar.expire('t')",
+                "ALTER TABLE t RESET (retention)",
+                "ALTER TABLE t RENAME " + column + " TO renamed");
+        if (isNameReused) {
+            cluster.execute("ALTER TABLE t ADD " + column + " bigint");
+        }
+
+        assertThat(runImport(1, REFUSE)).contains("cannot reload", "a.parquet");
+        assertThat(cluster.queryRows("SELECT renamed FROM t")).containsExactly(List.of("7"));
+        cluster.execute("ALTER TABLE t DROP IF EXISTS " + column, "ALTER TABLE t RENAME renamed TO " + column);
+        runImport(0, REFUSE);
+        assertThat(cluster.queryRows("SELECT sum(age), sum(region) FROM t")).containsExactly(List.of("107", "14"));
     }
 
     @Test

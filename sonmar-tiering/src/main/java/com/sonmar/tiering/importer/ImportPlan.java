@@ -2,7 +2,6 @@ package com.sonmar.tiering.importer;
 
 import com.sonmar.archive.ImportLedger;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 
 /**
@@ -11,13 +10,12 @@ import java.util.Set;
  * @param files the files to load
  * @param replacedSources the ledger entries whose remaining rows are removed
  * @param expiredFiles files that were imported before and lack rows, none of which the table's retention admits
- * @param copies new entries of {@link ImportLedger#copies}
  */
 record ImportPlan(
         List<SourceFile> files,
         Set<ImportLedger.Source> replacedSources,
         List<SourceFile> expiredFiles,
-        Map<String, String> copies) {
+        ImportLedger.Copies copies) {
     boolean changesTable() {
         return !files.isEmpty() || !replacedSources.isEmpty();
     }

@@ -41,8 +41,13 @@ final class ImportPlanner {
     /** A link in a given path may point to another directory by now. */
     private final ListMultimap<Path, ImportLedger.Source> sourcesByGivenPath;
 
-    private final ImportPlan plan =
-            new ImportPlan(new ArrayList<>(), new HashSet<>(), new ArrayList<>(), new HashMap<>());
+    private final ListMultimap<String, String> copyPathsByDigest;
+
+    private final ImportPlan plan = new ImportPlan(
+            new ArrayList<>(),
+            new HashSet<>(),
+            new ArrayList<>(),
+            new ImportLedger.Copies(new HashMap<>(), new HashSet<>()));
 
     /** The files whose content is in the ledger. */
     private final Map<ImportLedger.Source, SourceFile> knownFiles = new LinkedHashMap<>();
@@ -63,6 +68,8 @@ final class ImportPlanner {
         sourcesByPath =
                 Multimaps.index(ledger.sources(), source -> SourcePaths.toCanonicalPath(Path.of(source.path())));
         sourcesByGivenPath = Multimaps.index(ledger.sources(), source -> Path.of(source.toGivenPath()));
+        copyPathsByDigest = Multimaps.index(
+                ledger.copies().keySet(), path -> requireNonNull(ledger.copies().get(path)));
         planNewFiles(files);
         if (policy != ChangedFilePolicy.APPEND) {
             planChangedFiles(files, policy);
@@ -104,6 +111,11 @@ final class ImportPlanner {
                             source.rowCount(),
                             acceptsImports ? "removed by retention" : "updated, deleted or removed by retention"));
             if (acceptsImports && missingRowCount > expiredRowCount) {
+                if (!file.getIdentity().suppliesColumnsOf(source)) {
+                    throw SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.toException(
+                            "cannot reload the expired rows of %s, because its columns or directories no longer match the columns of table \"%s\" that they supplied; restore the names of those columns, or omit the file",
+                            file.getPath(), table.name());
+                }
                 file.getIdentity().adoptEntry(source);
                 plan.files().add(file);
                 plan.replacedSources().add(source);
@@ -121,7 +133,8 @@ final class ImportPlanner {
                         : source.origin().byteDigest());
         Map<String, String> pathsByDigest = new HashMap<>();
         for (SourceFile file : files) {
-            Optional<ImportLedger.Source> source = Optional.ofNullable(sourcesByDigest.get(file.getDigest()))
+            Optional<ImportLedger.Source> source = findUnchangedVersion(file)
+                    .or(() -> Optional.ofNullable(sourcesByDigest.get(file.getDigest())))
                     .or(() -> Stream.of(
                                     file.getIdentity().getOrigin().byteDigest(),
                                     toSizeKey(file.getRowCount(), file.getPath()))
@@ -133,8 +146,15 @@ final class ImportPlanner {
                     source.isPresent() ? source.get().path() : pathsByDigest.putIfAbsent(file.getDigest(), path);
             if (earlierPath == null) {
                 plan.files().add(file);
+                if (file.getRowCount() > 0 && !file.getRealPath().equals(file.getCanonicalPath())) {
+                    plan.copies().digestsByPath().put(file.getRealPath().toString(), file.getDigest());
+                }
             } else if (file.getRowCount() > 0) {
-                planCopy(file, source.map(ImportLedger.Source::digest).orElse(file.getDigest()));
+                String digest = source.map(ImportLedger.Source::digest).orElse(file.getDigest());
+                if (planCopy(file, digest)
+                        && source.map(known -> hasOtherFile(file, known)).orElse(true)) {
+                    plan.copies().duplicatedDigests().add(digest);
+                }
                 if (!earlierPath.equals(path)) {
                     progress.accept("Skipping %s, which has the same content as %s".formatted(path, earlierPath));
                 }
@@ -146,24 +166,52 @@ final class ImportPlanner {
         }
     }
 
-    /** Records where a skipped file is, so that a later change at that path is recognized. */
-    private void planCopy(SourceFile file, String digest) {
-        for (Path path : List.of(file.getCanonicalPath(), file.getGivenPath())) {
-            List<ImportLedger.Source> versions = listVersions(path, path);
-            if (versions.isEmpty() || !versions.getLast().digest().equals(digest)) {
-                plan.copies().put(path.toString(), digest);
-            }
-        }
+    /** After DROP COLUMN, the digest of an unchanged file may be that of another source. */
+    private Optional<ImportLedger.Source> findUnchangedVersion(SourceFile file) {
+        List<ImportLedger.Source> versions = listVersions(file).reversed();
+        return versions.stream()
+                .filter(source -> source.digest().equals(file.getDigest()))
+                .findFirst()
+                .or(() -> versions.stream()
+                        .filter(file.getIdentity()::matchesEarlierSchema)
+                        .findFirst());
     }
 
-    /** Returns the sources that imports have found at either path. The last one is the newest. */
-    private List<ImportLedger.Source> listVersions(Path canonicalPath, Path givenPath) {
+    /** Records where a skipped file is, so that a later change at that path is recognized. Returns whether the ledger lacks a path of it. */
+    private boolean planCopy(SourceFile file, String digest) {
+        boolean hasNewPath = false;
+        for (Path path : List.of(file.getRealPath(), file.getCanonicalPath(), file.getGivenPath())) {
+            List<ImportLedger.Source> versions = listVersions(List.of(path), path);
+            if (versions.isEmpty() || !versions.getLast().digest().equals(digest)) {
+                plan.copies().digestsByPath().put(path.toString(), digest);
+                hasNewPath = true;
+            }
+        }
+        return hasNewPath;
+    }
+
+    /** Distinguishes a copy from a rename: returns whether a file other than {@code file} has the content of {@code source} too. */
+    private boolean hasOtherFile(SourceFile file, ImportLedger.Source source) {
+        return knownFiles.containsKey(source)
+                || Stream.concat(Stream.of(source.path()), copyPathsByDigest.get(source.digest()).stream())
+                        .map(Path::of)
+                        .filter(Files::isRegularFile)
+                        .anyMatch(other ->
+                                !SourcePaths.toRealPath(other).equals(file.getRealPath()) && hasContent(other, file));
+    }
+
+    private List<ImportLedger.Source> listVersions(SourceFile file) {
+        return listVersions(List.of(file.getRealPath(), file.getCanonicalPath()), file.getGivenPath());
+    }
+
+    /** Returns the sources that imports have found at any of the paths. The last one is the newest. */
+    private List<ImportLedger.Source> listVersions(List<Path> resolvedPaths, Path givenPath) {
         return Stream.concat(
                         Stream.concat(
-                                        sourcesByPath.get(canonicalPath).stream(),
+                                        resolvedPaths.stream().flatMap(path -> sourcesByPath.get(path).stream()),
                                         sourcesByGivenPath.get(givenPath).stream())
                                 .sorted(Comparator.comparingLong(ImportLedger.Source::firstImportRow)),
-                        Stream.of(canonicalPath, givenPath)
+                        Stream.concat(resolvedPaths.stream(), Stream.of(givenPath))
                                 .flatMap(path ->
                                         Stream.ofNullable(ledger.copies().get(path.toString())))
                                 .map(digest -> requireNonNull(sourcesByDigest.get(digest))))
@@ -178,12 +226,19 @@ final class ImportPlanner {
     /** A source whose content this import has under another path was renamed, and not changed. */
     private void planChangedFiles(List<SourceFile> files, ChangedFilePolicy policy) {
         for (SourceFile file : files) {
-            List<ImportLedger.Source> versions = listVersions(file.getCanonicalPath(), file.getGivenPath());
+            List<ImportLedger.Source> versions = listVersions(file);
             if (versions.isEmpty()
                     || knownFiles.containsKey(versions.getLast())
-                    || versions.contains(sourcesByFile.get(file))
-                    || wasCopyOfUnchangedFile(file, versions.getLast())) {
+                    || versions.contains(sourcesByFile.get(file))) {
                 continue;
+            }
+            if (policy != ChangedFilePolicy.REPLACE_ORIGINAL && wasCopy(file, versions.getLast())) {
+                throw SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.toException(
+                        "%s has changed since it was skipped as a copy of %s, whose %d rows are in table \"%s\"; use --changed-files=replace-original to replace those rows, or --changed-files=append to keep them",
+                        file.getPath(),
+                        versions.getLast().path(),
+                        versions.getLast().rowCount(),
+                        table.name());
             }
             if (policy == ChangedFilePolicy.REFUSE) {
                 throw SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE.toException(
@@ -195,31 +250,20 @@ final class ImportPlanner {
         }
     }
 
-    /** Distinguishes a skipped copy from a rename, also if this import does not list the original. */
-    private boolean wasCopyOfUnchangedFile(SourceFile file, ImportLedger.Source source) {
-        Path path = file.getCanonicalPath();
-        return source.digest().equals(ledger.copies().get(path.toString()))
-                && !sourcesByGivenPath.containsEntry(file.getGivenPath(), source)
-                && Stream.concat(
-                                Stream.of(source.path()),
-                                Maps.filterValues(ledger.copies(), source.digest()::equals).keySet().stream())
-                        .map(Path::of)
-                        .filter(Files::isRegularFile)
-                        .anyMatch(other ->
-                                !SourcePaths.toCanonicalPath(other).equals(path) && mayHaveContent(other, source));
+    private boolean wasCopy(SourceFile file, ImportLedger.Source source) {
+        return ledger.duplicatedDigests().contains(source.digest())
+                && !sourcesByPath.containsEntry(file.getCanonicalPath(), source)
+                && !sourcesByGivenPath.containsEntry(file.getGivenPath(), source);
     }
 
-    /** A source without an origin has no digest of its bytes alone, so its rows are kept. */
-    private static boolean mayHaveContent(Path path, ImportLedger.Source source) {
-        ImportLedger.Origin origin = source.origin();
+    private static boolean hasContent(Path path, SourceFile file) {
         try {
-            return origin == null
-                    || MoreFiles.asByteSource(path)
-                            .hash(Hashing.sha256())
-                            .toString()
-                            .equals(origin.byteDigest());
+            return MoreFiles.asByteSource(path)
+                    .hash(Hashing.sha256())
+                    .toString()
+                    .equals(file.getIdentity().getOrigin().byteDigest());
         } catch (IOException e) {
-            throw SqlState.SYSTEM_ERROR.toException("cannot compare %s with its imported version: %s", path, e);
+            throw SourcePaths.toReadError(path, e);
         }
     }
 

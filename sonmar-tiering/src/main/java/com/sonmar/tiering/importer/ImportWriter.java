@@ -29,7 +29,6 @@ import com.sonmar.tiering.WriterPool;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -116,7 +115,7 @@ final class ImportWriter {
                     if (plan.replacedSources().isEmpty()
                             && !written.unit().completedSources().isEmpty()
                             && System.nanoTime() - lastCommitNanos >= COMMIT_INTERVAL.toNanos()) {
-                        commitPendingSources(Set.of(), Map.of(), pool);
+                        commitPendingSources(Set.of(), ImportLedger.Copies.NONE, pool);
                     }
                     if (System.nanoTime() - lastProgressNanos >= PROGRESS_INTERVAL.toNanos()) {
                         lastProgressNanos = System.nanoTime();
@@ -126,7 +125,7 @@ final class ImportWriter {
                 });
         if (!pendingSources.isEmpty()
                 || !plan.replacedSources().isEmpty()
-                || !plan.copies().isEmpty()) {
+                || !plan.copies().equals(ImportLedger.Copies.NONE)) {
             commitPendingSources(plan.replacedSources(), plan.copies(), pool);
         }
         return totalRowCount;
@@ -139,7 +138,7 @@ final class ImportWriter {
     }
 
     private void commitPendingSources(
-            Set<ImportLedger.Source> replacedSources, Map<String, String> copies, WriterPool pool) {
+            Set<ImportLedger.Source> replacedSources, ImportLedger.Copies copies, WriterPool pool) {
         Catalog catalog = commitChange(replacedSources, copies, pool);
         Futures.getResult(log.writeBarrier(catalog.getContentVersion()));
         committedSourceCount += pendingSources.size();
@@ -150,7 +149,7 @@ final class ImportWriter {
 
     /** Compaction or retention may rewrite a file with replaced rows first. The change is then derived from the new head. */
     private Catalog commitChange(
-            Set<ImportLedger.Source> replacedSources, Map<String, String> copies, WriterPool pool) {
+            Set<ImportLedger.Source> replacedSources, ImportLedger.Copies copies, WriterPool pool) {
         for (int attempt = 1; ; attempt++) {
             try (Pin pin = LatestPins.pinLatestVersion(metadata)) {
                 TableEntry head =

@@ -1,13 +1,10 @@
 package com.sonmar.tiering.importer;
 
-import com.google.common.base.Strings;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.functions.time.Dates;
-import java.time.DateTimeException;
 import java.time.LocalDate;
-import java.time.ZoneId;
+import java.time.LocalDateTime;
 import java.time.ZoneOffset;
-import java.time.ZonedDateTime;
 import java.util.Calendar;
 import java.util.GregorianCalendar;
 import java.util.Locale;
@@ -27,11 +24,11 @@ final class LegacyCalendar {
     private static final String SPARK_VERSION_KEY = "org.apache.spark.version";
     private static final String SPARK_DATE_TIME_KEY = "org.apache.spark.legacyDateTime";
     private static final String SPARK_INT96_KEY = "org.apache.spark.legacyINT96";
-    private static final String SPARK_TIME_ZONE_KEY = "org.apache.spark.timeZone";
+    static final String SPARK_TIME_ZONE_KEY = "org.apache.spark.timeZone";
     private static final String HIVE_PROLEPTIC_KEY = "writer.date.proleptic";
     private static final long FIRST_GREGORIAN_DAY = LocalDate.of(1582, 10, 15).toEpochDay();
 
-    /** Before 1900, {@link TimeZone} and {@link ZoneId} also differ in their offsets. */
+    /** Before 1900, the two calendars also differ in their UTC offsets. */
     private static final long FIRST_COMMON_MICROS = LocalDate.of(1900, 1, 1).toEpochDay() * Dates.MICROS_PER_DAY;
 
     private static final long MICROS_PER_SECOND = TimeUnit.SECONDS.toMicros(1);
@@ -42,7 +39,6 @@ final class LegacyCalendar {
     static LongUnaryOperator createConversion(SchemaElement column, Map<String, String> properties) {
         boolean hasLegacyDateTime = isSparkLegacy(properties, SPARK_DATE_TIME_KEY, "3.0.0");
         LogicalType logicalType = column.getLogicalType();
-        String zoneName = properties.get(SPARK_TIME_ZONE_KEY);
         SourceType.Kind kind = SourceType.fromSchema(column).kind();
         boolean isLegacy = switch (kind) {
             case DATE -> hasLegacyDateTime || "false".equals(properties.get(HIVE_PROLEPTIC_KEY));
@@ -55,7 +51,14 @@ final class LegacyCalendar {
         if (!isLegacy) {
             return LongUnaryOperator.identity();
         }
-        return kind == SourceType.Kind.DATE ? LegacyCalendar::convertDay : micros -> convertMicros(micros, zoneName);
+        if (kind == SourceType.Kind.DATE) {
+            return LegacyCalendar::convertDay;
+        }
+        SparkTimeZone zone = SparkTimeZone.findZone(
+                        properties.getOrDefault(SPARK_TIME_ZONE_KEY, ""),
+                        properties.getOrDefault(SPARK_VERSION_KEY, ""))
+                .orElse(null);
+        return micros -> convertMicros(micros, zone, properties);
     }
 
     /** Spark had only the hybrid calendar before {@code firstKeyVersion}, which introduced {@code key}. */
@@ -67,43 +70,37 @@ final class LegacyCalendar {
     private static long convertDay(long day) {
         return day >= FIRST_GREGORIAN_DAY
                 ? day
-                : convertSecond(TimeUnit.DAYS.toSeconds(day), ZoneOffset.UTC)
-                        .toLocalDate()
-                        .toEpochDay();
+                : convertLocalSecond(TimeUnit.DAYS.toSeconds(day)).toLocalDate().toEpochDay();
     }
 
-    private static long convertMicros(long micros, @Nullable String zoneName) {
+    private static long convertMicros(long micros, @Nullable SparkTimeZone zone, Map<String, String> properties) {
         if (micros >= FIRST_COMMON_MICROS) {
             return micros;
         }
-        return convertSecond(Math.floorDiv(micros, MICROS_PER_SECOND), parseZone(zoneName))
-                                .toEpochSecond()
+        long second = Math.floorDiv(micros, MICROS_PER_SECOND);
+        if (zone == null || !(zone.prolepticOffsets().floorEntry(second) instanceof Map.Entry<Long, Integer> offset)) {
+            throw SqlState.FEATURE_NOT_SUPPORTED.toException(
+                    "a time before 1900 in Spark's legacy calendar depends on the writer's UTC offset, which is unknown for %s=%s and %s=%s; rewrite the file with the rebase mode CORRECTED",
+                    SPARK_TIME_ZONE_KEY,
+                    properties.getOrDefault(SPARK_TIME_ZONE_KEY, "(missing)"),
+                    SPARK_VERSION_KEY,
+                    properties.getOrDefault(SPARK_VERSION_KEY, "(missing)"));
+        }
+        return (convertLocalSecond(second + zone.hybridOffset()).toEpochSecond(ZoneOffset.UTC) - offset.getValue())
                         * MICROS_PER_SECOND
                 + Math.floorMod(micros, MICROS_PER_SECOND);
     }
 
-    private static ZoneId parseZone(@Nullable String zoneName) {
-        try {
-            return ZoneId.of(Strings.nullToEmpty(zoneName), ZoneId.SHORT_IDS);
-        } catch (DateTimeException e) {
-            throw SqlState.FEATURE_NOT_SUPPORTED.toException(
-                    "a time before 1900 in Spark's legacy calendar depends on the writer's time zone, but the footer key %s is %s; rewrite the file with Spark 3.3 or later",
-                    SPARK_TIME_ZONE_KEY, zoneName == null ? "missing" : "the unknown zone \"" + zoneName + "\"");
-        }
-    }
-
     /** February 29 of a year that is a leap year only in the Julian calendar becomes March 1, as in Spark. */
-    private static ZonedDateTime convertSecond(long epochSecond, ZoneId zone) {
-        Calendar hybrid = new GregorianCalendar(TimeZone.getTimeZone(zone), Locale.ROOT);
-        hybrid.setTimeInMillis(TimeUnit.SECONDS.toMillis(epochSecond));
+    private static LocalDateTime convertLocalSecond(long localSecond) {
+        Calendar hybrid = new GregorianCalendar(TimeZone.getTimeZone(ZoneOffset.UTC), Locale.ROOT);
+        hybrid.setTimeInMillis(TimeUnit.SECONDS.toMillis(localSecond));
         int yearOfEra = hybrid.get(Calendar.YEAR);
         return LocalDate.of(
                         hybrid.get(Calendar.ERA) == GregorianCalendar.AD ? yearOfEra : 1 - yearOfEra,
                         hybrid.get(Calendar.MONTH) + 1,
                         1)
                 .plusDays(hybrid.get(Calendar.DAY_OF_MONTH) - 1L)
-                .atTime(hybrid.get(Calendar.HOUR_OF_DAY), hybrid.get(Calendar.MINUTE), hybrid.get(Calendar.SECOND))
-                .atZone(zone)
-                .withLaterOffsetAtOverlap();
+                .atTime(hybrid.get(Calendar.HOUR_OF_DAY), hybrid.get(Calendar.MINUTE), hybrid.get(Calendar.SECOND));
     }
 }

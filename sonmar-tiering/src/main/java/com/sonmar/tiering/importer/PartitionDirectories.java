@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Splitter;
 import com.google.common.primitives.Bytes;
+import com.sonmar.archive.parquet.ParquetFooter;
 import com.sonmar.common.batch.VectorBuilder;
 import com.sonmar.common.error.SonmarException;
 import com.sonmar.common.error.SqlState;
@@ -72,10 +73,9 @@ final class PartitionDirectories {
 
     /**
      * Returns the value of {@code column} in the directory of {@code file} that has {@code name}.
-     *
-     * @param createdBy the writer that the file's footer names
      */
-    static Value parseValue(Path file, String createdBy, Column column, String name) {
+    static Value parseValue(Path file, ParquetFooter footer, Column column, String name) {
+        String createdBy = footer.createdBy();
         String encodedText = requireNonNull(listDirectories(file).get(name));
         boolean isAmbiguousNull = encodedText.equals(AMBIGUOUS_NULL);
         if (encodedText.equals(HIVE_NULL)
@@ -98,6 +98,14 @@ final class PartitionDirectories {
             if (!isLossless(text, value)) {
                 throw SqlState.NUMERIC_VALUE_OUT_OF_RANGE.toException(
                         "it cannot be converted to %s without loss", column.type());
+            }
+            String writerZone = footer.properties().get(LegacyCalendar.SPARK_TIME_ZONE_KEY);
+            if (column.type().kind() == TypeKind.TIMESTAMPTZ
+                    && writerZone != null
+                    && !value.equals(new TextFormat(writerZone).parse(column.type(), decodeText(encodedText)))) {
+                throw SqlState.INVALID_DATETIME_FORMAT.toException(
+                        "Spark wrote it in time zone %s, and not in UTC; add its UTC offset to the name, or use a timestamp column",
+                        writerZone);
             }
             return value;
         } catch (SonmarException | NumberFormatException e) {

@@ -3,7 +3,6 @@ package com.sonmar.tiering.importer;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ascii;
-import com.google.common.collect.ContiguousSet;
 import com.sonmar.archive.parquet.ColumnChunkReader;
 import com.sonmar.archive.parquet.ParquetFooter;
 import com.sonmar.archive.parquet.ParquetFooter.ChunkMetadata;
@@ -20,6 +19,7 @@ import com.sonmar.functions.format.TextFormat;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,9 +27,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.SortedMap;
-import java.util.SortedSet;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
 import org.apache.parquet.format.SchemaElement;
@@ -42,6 +40,7 @@ final class SourceFile {
     private static final int MAX_VALUE_TEXT_LENGTH = 100;
 
     private final Path path;
+    private final Path realPath;
     private final TableDefinition table;
     private final ParquetFooter footer;
     private final StableFile file;
@@ -59,6 +58,7 @@ final class SourceFile {
     /** Reads the footer, checks the columns and computes the digest. */
     SourceFile(Path path, TableDefinition table) {
         this.path = path;
+        realPath = SourcePaths.toRealPath(path);
         this.table = table;
         try {
             file = new StableFile(path);
@@ -77,6 +77,10 @@ final class SourceFile {
     /** Returns the path that the import ledger records. */
     Path getCanonicalPath() {
         return SourcePaths.toCanonicalPath(path);
+    }
+
+    Path getRealPath() {
+        return realPath;
     }
 
     String getDigest() {
@@ -143,18 +147,11 @@ final class SourceFile {
                 textsByColumnId.put(table.columns().get(column).id(), text);
             }
         });
-        SortedSet<Integer> absentColumnIds = new TreeSet<>(ContiguousSet.closed(1, table.lastColumnId()));
-        mappingsByTableColumn
-                .keySet()
-                .forEach(column ->
-                        absentColumnIds.remove(table.columns().get(column).id()));
-        return new SourceIdentity(
-                file,
-                getGivenPath(),
-                List.copyOf(directoryNames),
-                textsByColumnId,
-                table,
-                List.copyOf(absentColumnIds));
+        List<Integer> columnIds = mappingsByTableColumn.entrySet().stream()
+                .sorted(Comparator.comparingInt(entry -> entry.getValue().fileColumn()))
+                .map(entry -> table.columns().get(entry.getKey()).id())
+                .toList();
+        return new SourceIdentity(file, getGivenPath(), List.copyOf(directoryNames), textsByColumnId, table, columnIds);
     }
 
     private void matchColumns() {
@@ -191,7 +188,7 @@ final class SourceFile {
                     getGivenPath(), name -> findTableColumn(name).equals(expectedColumn));
             directoryName.ifPresent(directoryNames::add);
             Value value = directoryName
-                    .map(name -> PartitionDirectories.parseValue(getGivenPath(), footer.createdBy(), column, name))
+                    .map(name -> PartitionDirectories.parseValue(getGivenPath(), footer, column, name))
                     .orElse(Value.ofNull(column.type()));
             constantsByTableColumn.put(index, value);
             if (!column.nullable() && value.object() == null) {

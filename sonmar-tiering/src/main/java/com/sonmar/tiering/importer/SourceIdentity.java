@@ -2,7 +2,9 @@ package com.sonmar.tiering.importer;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ContiguousSet;
 import com.google.common.collect.Sets;
+import com.google.common.hash.Hashing;
 import com.google.common.io.ByteStreams;
 import com.sonmar.archive.ImportLedger;
 import com.sonmar.common.error.SonmarException;
@@ -38,12 +40,20 @@ final class SourceIdentity {
     private volatile ImportLedger.Origin origin;
     private final Map<String, String> directories;
     private final TableDefinition table;
+    private final Map<Integer, String> textsByColumnId;
+
+    /** The IDs of the table's present and dropped columns that the file lacks, in ascending order. */
     private final List<Integer> absentColumnIds;
+
+    private interface TextCandidates {
+        /** Returns the values that the directory {@code name} may have given the column. */
+        Stream<String> listTexts(String name, int columnId);
+    }
 
     /**
      * @param directoryNames the directories that supply a column
      * @param textsByColumnId the values that they supply, except nulls
-     * @param absentColumnIds the IDs of the table's present and dropped columns that the file lacks, in ascending order
+     * @param columnIds the ID of the table column that each of the file's own columns supplies
      */
     SourceIdentity(
             StableFile file,
@@ -51,10 +61,12 @@ final class SourceIdentity {
             List<String> directoryNames,
             SortedMap<Integer, String> textsByColumnId,
             TableDefinition table,
-            List<Integer> absentColumnIds)
+            List<Integer> columnIds)
             throws IOException {
         this.table = table;
-        this.absentColumnIds = absentColumnIds;
+        this.textsByColumnId = textsByColumnId;
+        absentColumnIds =
+                List.copyOf(Sets.difference(ContiguousSet.closed(1, table.lastColumnId()), Set.copyOf(columnIds)));
         try {
             byteHash = MessageDigest.getInstance("SHA-256");
         } catch (NoSuchAlgorithmException e) {
@@ -66,7 +78,13 @@ final class SourceIdentity {
             hash = appendValue(hash, entry.getKey(), entry.getValue());
         }
         digest = formatDigest(hash);
-        origin = new ImportLedger.Origin(formatDigest(byteHash), givenPath.toString(), directoryNames);
+        origin = new ImportLedger.Origin(
+                formatDigest(byteHash),
+                givenPath.toString(),
+                directoryNames,
+                Hashing.farmHashFingerprint64()
+                        .hashString(columnIds.toString(), StandardCharsets.UTF_8)
+                        .toString());
         directories = PartitionDirectories.listDirectories(givenPath);
     }
 
@@ -87,8 +105,26 @@ final class SourceIdentity {
                     origin.givenPath(),
                     Stream.concat(earlier.directoryNames().stream(), origin.directoryNames().stream())
                             .distinct()
-                            .toList());
+                            .toList(),
+                    origin.columnDigest());
         }
+    }
+
+    /** Returns whether this file, of which {@code source} is the entry, still gives each existing column the values that it gave then. */
+    boolean suppliesColumnsOf(ImportLedger.Source source) {
+        ImportLedger.Origin earlier = source.origin();
+        if (earlier != null
+                && earlier.columnDigest() != null
+                && !earlier.columnDigest().equals(origin.columnDigest())) {
+            return false;
+        }
+        return digest.equals(source.digest())
+                || hasDigest(
+                        source,
+                        directories.keySet(),
+                        (name, columnId) -> table.columns().stream().anyMatch(column -> column.id() == columnId)
+                                ? Stream.ofNullable(textsByColumnId.get(columnId))
+                                : listTexts(name, columnId));
     }
 
     /** Returns whether {@code source}, whose digest differs, is this file as it was imported before an ALTER TABLE. */
@@ -105,7 +141,11 @@ final class SourceIdentity {
         }
         Set<String> commonNames = new HashSet<>(directories.keySet());
         commonNames.removeIf(name -> !hasSameValues(earlierDirectories, List.of(name)));
-        return searchDigest(byteHash, commonNames, absentColumnIds)
+        return hasDigest(source, commonNames, this::listTexts);
+    }
+
+    private boolean hasDigest(ImportLedger.Source source, Set<String> names, TextCandidates candidates) {
+        return searchDigest(byteHash, names, absentColumnIds, candidates)
                 .limit(MAX_CANDIDATE_COUNT)
                 .anyMatch(source.digest()::equals);
     }
@@ -115,15 +155,18 @@ final class SourceIdentity {
     }
 
     /** Returns the digest for each way in which some of the directories {@code names} could have supplied {@code columnIds}. */
-    private Stream<String> searchDigest(MessageDigest hash, Set<String> names, List<Integer> columnIds) {
+    private Stream<String> searchDigest(
+            MessageDigest hash, Set<String> names, List<Integer> columnIds, TextCandidates candidates) {
         Stream<String> longerDigests = IntStream.range(0, columnIds.size())
                 .boxed()
                 .flatMap(index -> names.stream()
-                        .flatMap(name -> listTexts(name, columnIds.get(index))
+                        .flatMap(name -> candidates
+                                .listTexts(name, columnIds.get(index))
                                 .flatMap(text -> searchDigest(
                                         appendValue(hash, columnIds.get(index), text),
                                         Sets.difference(names, Set.of(name)),
-                                        columnIds.subList(index + 1, columnIds.size())))));
+                                        columnIds.subList(index + 1, columnIds.size()),
+                                        candidates))));
         return Stream.concat(Stream.of(formatDigest(hash)), longerDigests);
     }
 

@@ -30,7 +30,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An import stores exactly the values of one version of each file, once, or fails. */
 class ImportIntegrityTest {
@@ -101,6 +103,32 @@ class ImportIntegrityTest {
         Files.delete(lossyFile);
         writeIds("v=" + exactText + "/a.parquet", 1);
         assertThat(importDirectory(table).rowCount()).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"America/Denver, '', false", "+08:00, '', false", "America/Denver, -07, true", "Etc/UTC, '', true"})
+    void refusesADirectoryTimeThatSparkWroteInAnotherZone(String zone, String offset, boolean isAccepted)
+            throws IOException {
+        TableDefinition table = createTable(DataType.TIMESTAMPTZ);
+        ParquetFiles.writeFile(
+                directory.resolve("v=2024-01-01 10%3A00%3A00" + offset + "/a.parquet"),
+                "required int64 id;",
+                List.of(List.of(1L)),
+                writer -> writer.withExtraMetaData(Map.of("org.apache.spark.timeZone", zone)));
+        if (isAccepted) {
+            assertThat(importDirectory(table).rowCount()).isEqualTo(1);
+        } else {
+            assertThatThrownBy(() -> importDirectory(table)).hasMessageContainingAll("column \"v\"", zone);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFalseNullCountHidesNoNullFromAConstraint(boolean isKey) throws IOException {
+        TableDefinition table = fixture.createTable(
+                List.of(ID, new Column(2, "v", DataType.TEXT, false)), isKey ? List.of(0, 1) : List.of(), null);
+        copyResource("pyarrow-5.parquet");
+        assertThatThrownBy(() -> importDirectory(table)).hasMessageContainingAll("column \"v\"", "not-null");
     }
 
     static Stream<Arguments> listLossyValues() {
@@ -236,13 +264,98 @@ class ImportIntegrityTest {
     }
 
     @Test
-    void replacingOnlyACopyKeepsTheRowsOfItsUnchangedOriginal() throws IOException {
+    void replacesAFileThatWasRenamedAndThenChanged() throws IOException {
         TableDefinition table = fixture.createTable(List.of(ID), List.of(), null);
-        writeIds("a.parquet", 1);
-        writeIds("b.parquet", 1);
+        Path file = writeIds("a.parquet", 1);
         importDirectory(table);
-        createImporter(_ -> {}).importFiles(table.name(), List.of(writeIds("b.parquet", 2)), ChangedFilePolicy.REPLACE);
-        assertThat(readRows(table, 0)).containsExactlyInAnyOrder(List.of(1L), List.of(2L));
+        for (String name : List.of("b.parquet", "c.parquet")) {
+            file = Files.move(file, directory.resolve(name));
+            importDirectory(table);
+        }
+        createImporter(_ -> {}).importFiles(table.name(), List.of(writeIds("c.parquet", 2)), ChangedFilePolicy.REPLACE);
+        assertThat(readRows(table, 0)).containsExactly(List.of(2L));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void replacesAFileThatALinkAndItsRealPathBothName(boolean isLinkFirst) throws IOException {
+        TableDefinition table = fixture.createTable(List.of(ID), List.of(), null);
+        Path file = writeIds("a.parquet", 1);
+        Path link = Files.createSymbolicLink(directory.resolve("link.parquet"), file);
+        createImporter(_ -> {}).importFiles(table.name(), List.of(isLinkFirst ? link : file), ChangedFilePolicy.REFUSE);
+        for (long id = 2; id <= 3; id++) {
+            writeIds("a.parquet", id);
+            createImporter(_ -> {})
+                    .importFiles(
+                            table.name(), List.of(isLinkFirst == (id == 2) ? file : link), ChangedFilePolicy.REPLACE);
+            assertThat(readRows(table, 0)).containsExactly(List.of(id));
+        }
+    }
+
+    @Test
+    void skipsAnUnchangedFileThatEqualsALaterOneAfterDropColumn() throws IOException {
+        TableDefinition table = fixture.createTable(List.of(ID, MONTH), List.of(), null);
+        writeIds("month=1/a.parquet", 1);
+        writeIds("month=2/a.parquet", 1);
+        importDirectory(table);
+        alterTable(table, definition -> definition.withColumns(List.of(ID)));
+        writeIds("month=3/a.parquet", 1);
+        importDirectory(table);
+
+        assertThat(importDirectory(table)).isEqualTo(new ImportResult(0, 0, 3));
+        createImporter(_ -> {}).importFiles(table.name(), List.of(directory), ChangedFilePolicy.REPLACE);
+        assertThat(readRows(table, 0)).hasSize(3);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "true, false, APPEND, 1 2",
+        "true, true, REPLACE_ORIGINAL, 2",
+        "false, true, APPEND, 1 2",
+        "false, false, REPLACE_ORIGINAL, 2"
+    })
+    void refusesAChangedCopyUnlessThePolicyDecidesOnItsOriginal(
+            boolean isOriginalRemoved, boolean isOriginalFirst, ChangedFilePolicy policy, String expectedIds)
+            throws IOException {
+        TableDefinition table = fixture.createTable(List.of(ID), List.of(), null);
+        Path original = writeIds("a.parquet", 1);
+        if (isOriginalFirst) {
+            importDirectory(table);
+        }
+        Path copy = writeIds("b.parquet", 1);
+        createImporter(_ -> {})
+                .importFiles(table.name(), List.of(isOriginalFirst ? copy : directory), ChangedFilePolicy.REFUSE);
+        if (isOriginalRemoved) {
+            Files.delete(original);
+        }
+        List<Path> paths = List.of(writeIds("b.parquet", 2));
+
+        for (ChangedFilePolicy refusing : List.of(ChangedFilePolicy.REFUSE, ChangedFilePolicy.REPLACE)) {
+            assertThatThrownBy(() -> createImporter(_ -> {}).importFiles(table.name(), paths, refusing))
+                    .hasMessageContainingAll("a.parquet", "b.parquet", "replace-original", "append");
+        }
+        assertThat(readRows(table, 0)).containsExactly(List.of(1L));
+        createImporter(_ -> {}).importFiles(table.name(), paths, policy);
+        assertThat(readRows(table, 0))
+                .map(row -> row.getFirst().toString())
+                .containsExactlyInAnyOrder(expectedIds.split(" ", -1));
+    }
+
+    @Test
+    void refusesToReplaceAnOriginalThroughALinkThatNamedItsCopy() throws IOException {
+        TableDefinition table = fixture.createTable(List.of(ID), List.of(), null);
+        Path original = writeIds("original/a.parquet", 1);
+        Path link = Files.createSymbolicLink(
+                directory.resolve("latest"), writeIds("copy/a.parquet", 1).getParent());
+        Importer importer = createImporter(_ -> {});
+        importer.importFiles(table.name(), List.of(original), ChangedFilePolicy.REFUSE);
+        importer.importFiles(table.name(), List.of(link), ChangedFilePolicy.REFUSE);
+        Files.delete(link);
+        Files.createSymbolicLink(link, writeIds("corrected/a.parquet", 2).getParent());
+
+        assertThatThrownBy(() -> importer.importFiles(table.name(), List.of(link), ChangedFilePolicy.REPLACE))
+                .hasMessageContaining("replace-original");
+        assertThat(readRows(table, 0)).containsExactly(List.of(1L));
     }
 
     @Test

@@ -360,6 +360,12 @@ class ImporterTest {
             DATE   | writer.date.proleptic=false                         | 1001-01-01T00:00:00Z
             MICROS | version=3.5.0 legacyDateTime= timeZone=UTC          | 1001-01-01T00:00:00Z
             MICROS | version=3.5.0 legacyDateTime= timeZone=Europe/Paris | 1001-01-01T00:50:39Z
+            MICROS | version=3.5.0 legacyDateTime= timeZone=Asia/Manila  | 1001-01-01T23:56:00Z
+            MICROS | version=3.5.0 legacyDateTime= timeZone=Asia/Almaty  | 1001-01-01T00:52:12Z
+            MICROS | version=3.5.0 legacyDateTime= timeZone=Europe/Oslo  | 1001-01-01T00:06:32Z
+            MICROS | version=3.2.1 legacyDateTime= timeZone=Europe/Oslo  |
+            MICROS | version=3.5.0 legacyDateTime= timeZone=+08:00       | 1001-01-01T00:00:00Z
+            MICROS | version=3.5.0 legacyDateTime= timeZone=PST          |
             LOCAL  | version=3.5.0 legacyDateTime= timeZone=UTC          | 1001-01-07T00:00:00Z
             INT96  | version=3.5.0 legacyINT96= timeZone=UTC             | 1001-01-01T00:00:00Z
             INT96  | version=3.5.0 legacyDateTime= timeZone=UTC          | 1001-01-07T00:00:00Z
