@@ -7,3 +7,5 @@
 - **Fix:** It is a `numeric(19, 6)`, whose vector wraps the same longs. The floor of its quotient is still computed on longs where that is exact, and row by row otherwise.
 - **Cost:** Other arithmetic on an epoch uses wide decimals; not measured by itself. `CREATE TABLE AS` gives such a column one more digit.
 - **Test:** `PostgresCompatibilityTest`, whose sample timestamps include the years 56971 and 290000. `ExpressionCompilerTest` no longer requires the epoch itself to be a long.
+- **A bug of the fix:** After an upgrade, `CREATE OR REPLACE VIEW` with a stored view's own query failed, because the view had recorded the narrower type.
+  The new columns may now also equal those that the stored query has today. The developer, which is a model, found it; `SchemaEditorTest` shows it.

@@ -14,7 +14,6 @@ The developer, which is a model, compared each recorded problem that has no `bug
 | ADBC, Npgsql, Power BI and DBeaver fail on their catalog queries | They are not among the supported clients, and the errors are explicit. | [Clients](../docs/clients.md) |
 | No login limit, revocation, audit log or encryption at rest; table names are visible to all; running statements outlast `REVOKE` | Each is a missing feature. | [Security](../docs/security.md) |
 | Loads for views do not count towards `query.user-max-scan-size` | They are shared between users. | [Dashboards](../docs/dashboards.md) |
-| `time_bucket` reads a time zone as a bad timestamp | Its third argument is an origin. | [Functions](../docs/functions.md) |
 | A thread dump can crash a busy node | The fault is in the JDK. | [Operations](../docs/operations.md) |
 
 ## They need many machines

@@ -46,8 +46,17 @@ public final class Views {
 
     /** Returns a plan that scans the columns on which a view depends. As in PostgreSQL, a whole row depends on none. */
     public static PlanNode planView(View view, TableLookup tables) {
-        return StatementBinder.planWithoutWholeRows(
-                SqlParser.parseViewQuery("TABLE public.\"" + view.name().replace("\"", "\"\"") + "\""), tables);
+        return StatementBinder.planWithoutWholeRows(SqlParser.parseViewQuery(formatTableQuery(view)), tables);
+    }
+
+    /** Returns the columns that a query of {@code view} has. An earlier release may have stored other types for them. */
+    public static List<Column> deriveColumns(View view, TableLookup tables) {
+        return defineView(view.name(), List.of(), formatTableQuery(view), null, tables)
+                .columns();
+    }
+
+    private static String formatTableQuery(View view) {
+        return "TABLE public.\"" + view.name().replace("\"", "\"\"") + "\"";
     }
 
     private static BoundStatement.Query planQuery(String sql, TableLookup tables) {

@@ -85,8 +85,11 @@ record SchemaEditor(CatalogDraft draft, Supplier<List<Long>> endPositions, Consu
         long id = draft.getNextVersion();
         if (create.orReplace() && draft.getCatalog().hasRelation(create.name())) {
             NamedRelation old = getRelation(create.name(), RelationKind.VIEW);
-            if (!old.columns()
-                    .equals(view.columns().stream().limit(old.columns().size()).toList())) {
+            List<Column> keptColumns =
+                    view.columns().stream().limit(old.columns().size()).toList();
+            View oldView = draft.getCatalog().findView(old.id()).orElseThrow();
+            if (!keptColumns.equals(old.columns())
+                    && !keptColumns.equals(Views.deriveColumns(oldView, draft.getLookup()))) {
                 throw SqlState.INVALID_TABLE_DEFINITION.toException(
                         "cannot drop, rename or change the type of a column of view \"%s\"; new columns must come last",
                         create.name());
