@@ -78,7 +78,7 @@ final class InsertOnConflict implements KeyedStatement {
         RowValidator validator = new RowValidator(table);
         cut.runPlan(source, batch -> {
             validator.validate(new InputRows(batch, null));
-            memory.reserve(batch.getSizeInBytes() + 2 * RowKey.ESTIMATED_BYTES * batch.rowCount());
+            memory.reserve(batch.getSizeInBytes() + 2 * RowKey.estimateBytes(table, batch));
             for (int row = 0; row < batch.rowCount(); row++) {
                 proposedRows
                         .computeIfAbsent(RowKey.of(table, batch, row), _ -> new ArrayList<>(1))

@@ -7,6 +7,7 @@ import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.sonmar.common.error.SqlState;
 import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.log.entry.RowChanges;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -163,9 +164,9 @@ final class KeyCoverage {
                 unindexedWrites.stream()
                         .flatMap(write -> write.getParts().stream())
                         .forEach(part -> {
-                            memory.reserve(RowKey.ESTIMATED_BYTES * part.getRowCount());
-                            KeyChange.forEachChange(
-                                    retry.getTable(), part.getChanges(), (key, _) -> changedKeys.add(key));
+                            RowChanges changes = part.getChanges();
+                            memory.reserve(RowKey.estimateBytes(retry.getTable(), changes.rows()));
+                            KeyChange.forEachChange(retry.getTable(), changes, (key, _) -> changedKeys.add(key));
                         });
                 unindexedWrites.clear();
                 if (retry.writesAnyKey(changedKeys)) {

@@ -3,7 +3,9 @@ package com.sonmar.ingest;
 import static java.util.Objects.requireNonNull;
 
 import com.sonmar.common.batch.Batch;
+import com.sonmar.common.batch.BinaryVector;
 import com.sonmar.common.schema.TableDefinition;
+import com.sonmar.common.type.ByteString;
 import com.sonmar.common.type.DataType;
 import com.sonmar.common.type.Value;
 import com.sonmar.execution.plan.PlanNode;
@@ -16,8 +18,23 @@ import java.util.List;
 
 /** The boxed values of a primary key. */
 record RowKey(List<Object> values) {
-    /** The memory of one key in a hash table, for accounting. */
+    /** The memory of one key in a hash table, beside the bytes of its strings. */
     static final long ESTIMATED_BYTES = 160;
+
+    /** Returns the memory of the keys of {@code rows} in a hash table. {@code rows} has every column of the table. */
+    static long estimateBytes(TableDefinition table, Batch rows) {
+        return ESTIMATED_BYTES * rows.rowCount()
+                + table.primaryKey().stream()
+                        .map(rows::getColumn)
+                        .mapToLong(column -> column instanceof BinaryVector ? column.getFlatSizeInBytes() : 0)
+                        .sum();
+    }
+
+    long getStringBytes() {
+        return values.stream()
+                .mapToLong(value -> value instanceof ByteString string ? string.bytes().length : 0)
+                .sum();
+    }
 
     /** Returns the key of a row of {@code rows}, which has every column of the table. */
     static RowKey of(TableDefinition table, Batch rows, int row) {

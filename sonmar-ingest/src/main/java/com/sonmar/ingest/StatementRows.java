@@ -109,10 +109,11 @@ final class StatementRows {
         TableDefinition table = insert.table();
         RowValidator validator = new RowValidator(table);
         Set<RowKey> updatedKeys = new HashSet<>();
+        WriteMemoryPool.Reservation keyMemory = memory.createChild();
         cut.runPlan(insert.source(), batch -> {
             InputRows rows = validator.validate(new InputRows(batch, null));
             if (insert.onConflict() instanceof ConflictAction.DoUpdate) {
-                memory.reserve(RowKey.ESTIMATED_BYTES * batch.rowCount());
+                keyMemory.reserve(RowKey.estimateBytes(table, batch));
                 for (int row = 0; row < batch.rowCount(); row++) {
                     if (!updatedKeys.add(RowKey.of(table, batch, row))) {
                         throw InsertOnConflict.toRepeatedKeyError(table, new RowReference(batch, row));
@@ -121,7 +122,7 @@ final class StatementRows {
             }
             output.accept(rows);
         });
-        memory.release(RowKey.ESTIMATED_BYTES * updatedKeys.size());
+        keyMemory.releaseAll();
         return validator.getRowCount();
     }
 }

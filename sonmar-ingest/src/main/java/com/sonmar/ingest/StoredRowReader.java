@@ -80,7 +80,13 @@ final class StoredRowReader {
     /** {@code keyColumns} has the index of each primary key column in {@code columns}. */
     private void scanKeys(
             List<RowKey> keys, List<Integer> columns, List<Integer> keyColumns, Consumer<Batch> consumer) {
-        for (List<RowKey> readKeys : Lists.partition(keys, ConditionalAppender.MAX_KEYS_PER_READ)) {
+        List<List<RowKey>> keyBatches = new ArrayList<>();
+        SizePartitioner.partitionElements(
+                keys,
+                SizePartitioner.MAX_BATCH_BYTES,
+                RowKey::getStringBytes,
+                batch -> keyBatches.addAll(Lists.partition(batch, ConditionalAppender.MAX_KEYS_PER_READ)));
+        for (List<RowKey> readKeys : keyBatches) {
             Set<RowKey> requestedKeys = new HashSet<>(readKeys);
             cut.runPlan(RowKey.restrictPlan(new PlanNode.Scan(table, columns), keyColumns, readKeys), batch -> {
                 Batch rows = RowReference.filterRows(

@@ -142,6 +142,7 @@ final class UpdateOrDelete implements KeyedStatement {
                         || node instanceof PlanNode.Apply
                         || node instanceof PlanNode.Expansion);
         Set<RowKey> seenKeys = new HashSet<>();
+        WriteMemoryPool.Reservation keyMemory = memory.createChild();
         cut.runPlan(plan, batch -> {
             Batch all = deletes ? expandKeys(batch) : batch;
             Batch rows = keyFilter == null && !mayRepeatKeys
@@ -150,10 +151,10 @@ final class UpdateOrDelete implements KeyedStatement {
                         RowKey key = RowKey.of(table, all, row);
                         return (keyFilter == null || keyFilter.test(key)) && (!mayRepeatKeys || seenKeys.add(key));
                     });
-            memory.reserve(mayRepeatKeys ? RowKey.ESTIMATED_BYTES * rows.rowCount() : 0);
+            keyMemory.reserve(mayRepeatKeys ? RowKey.estimateBytes(table, rows) : 0);
             output.accept(toChanges(rows));
         });
-        memory.release(RowKey.ESTIMATED_BYTES * seenKeys.size());
+        keyMemory.releaseAll();
     }
 
     private InputRows toChanges(Batch rows) {

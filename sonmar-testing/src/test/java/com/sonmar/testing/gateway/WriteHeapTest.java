@@ -93,6 +93,20 @@ class WriteHeapTest {
         assertTotals("grown", 0);
     }
 
+    /** The rows fit in a request, but not with the copies of their keys. */
+    @Test
+    void countsTheBytesOfLongKeys() throws SQLException {
+        client.execute("CREATE TABLE long_keys (body text PRIMARY KEY, n bigint)");
+        String upsert = "INSERT INTO long_keys SELECT " + BODY
+                + ", 1 FROM generate_series(1, %d) id ON CONFLICT (body) DO UPDATE SET n = long_keys.n + 1";
+
+        client.assertFails("54000", upsert.formatted(1700));
+        client.execute(upsert.formatted(200));
+        client.execute(upsert.formatted(200));
+
+        assertThat(client.queryValue("SELECT sum(n) FROM long_keys")).isEqualTo("400");
+    }
+
     @Test
     void insertsValuesThatExpand() throws SQLException {
         client.execute("CREATE TABLE expanded (id bigint, n bigint, body text)");
