@@ -1,9 +1,7 @@
 package com.sonmar.log;
 
-import com.sonmar.common.concurrent.Futures;
 import com.sonmar.common.error.SqlState;
 import java.time.Duration;
-import java.util.concurrent.Future;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 
@@ -14,9 +12,11 @@ public record TableLogReader(LogReader log, long tableId, int shard) {
     /** A cut's positions are committed, so a reader waits only for a replica to learn that. */
     private static final Duration COMMIT_WAIT = Duration.ofSeconds(10);
 
-    /** Returns what is committed from {@code position} on, up to one reply's size. */
-    public ReadResult readCommitted(long position) {
-        return Futures.getResult(startRead(position, Duration.ZERO));
+    /** Passes on what is committed from {@code position} on, up to one reply's size. */
+    public void readCommitted(long position, Consumer<ReadResult> consumer) {
+        try (ReservedRead read = startRead(position, Duration.ZERO)) {
+            consumer.accept(read.getResult());
+        }
     }
 
     /**
@@ -26,27 +26,38 @@ public record TableLogReader(LogReader log, long tableId, int shard) {
     public long readRange(long startPosition, long endPosition, long maxRowCount, Consumer<ReadResult> consumer) {
         long position = startPosition;
         long rowCount = 0;
-        Future<ReadResult> nextRead = position < endPosition ? startRead(position, COMMIT_WAIT) : null;
-        while (nextRead != null) {
-            ReadResult result = Futures.getResult(nextRead);
-            if (result.nextPosition() == position) {
-                throw SqlState.SYSTEM_ERROR.toException(
-                        "shard %d has no committed entry at position %d, before the required end %d",
-                        shard, position, endPosition);
+        ReservedRead nextRead = position < endPosition ? startRead(position, COMMIT_WAIT) : null;
+        try {
+            while (nextRead != null) {
+                try (ReservedRead read = nextRead) {
+                    ReadResult result = read.getResult();
+                    if (result.nextPosition() == position) {
+                        throw SqlState.SYSTEM_ERROR.toException(
+                                "shard %d has no committed entry at position %d, before the required end %d",
+                                shard, position, endPosition);
+                    }
+                    position = result.nextPosition();
+                    rowCount += result.entries().stream()
+                            .mapToLong(DataEntry::rowCount)
+                            .sum();
+                    nextRead =
+                            position < endPosition && rowCount < maxRowCount ? startRead(position, COMMIT_WAIT) : null;
+                    consumer.accept(result);
+                }
+                if (nextRead != null && nextRead.isDone()) {
+                    // A virtual thread that never blocks would keep its carrier from all queries until the range ends.
+                    LockSupport.parkNanos(1);
+                }
             }
-            position = result.nextPosition();
-            rowCount += result.entries().stream().mapToLong(DataEntry::rowCount).sum();
-            nextRead = position < endPosition && rowCount < maxRowCount ? startRead(position, COMMIT_WAIT) : null;
-            consumer.accept(result);
-            if (nextRead != null && nextRead.isDone()) {
-                // A virtual thread that never blocks would keep its carrier from all queries until the range ends.
-                LockSupport.parkNanos(1);
+        } finally {
+            if (nextRead != null) {
+                nextRead.close();
             }
         }
         return position;
     }
 
-    private Future<ReadResult> startRead(long position, Duration maxWait) {
-        return log.read(new ReadRequest(shard, position, tableId, MAX_READ_BYTES, maxWait));
+    private ReservedRead startRead(long position, Duration maxWait) {
+        return new ReservedRead(log, new ReadRequest(shard, position, tableId, MAX_READ_BYTES, maxWait));
     }
 }

@@ -5,6 +5,7 @@ import com.sonmar.common.error.SqlState;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Admits work by the heap that it is estimated to take, in order of arrival. Thread-safe. */
 public final class HeapLimiter {
@@ -32,8 +33,7 @@ public final class HeapLimiter {
 
     /** Waits for room, and throws SQLSTATE 53200 after the timeout. The caller holds no other reservation of this limiter. */
     public Reservation reserveBytes(long byteCount) {
-        int permitCount =
-                Math.toIntExact(Math.min(byteCount, (long) (MAX_RESERVATION_FRACTION * capacityBytes)) / PERMIT_BYTES);
+        int permitCount = toPermitCount(byteCount);
         try {
             if (permitCount > 0 && !permits.tryAcquire(permitCount, timeout.toNanos(), TimeUnit.NANOSECONDS)) {
                 throw SqlState.OUT_OF_MEMORY.toException(
@@ -44,6 +44,20 @@ public final class HeapLimiter {
             throw Futures.toCancellation(e);
         }
         return () -> permits.release(permitCount);
+    }
+
+    /** Returns null if there is no room now, or if other work waits for it. */
+    public @Nullable Reservation tryReserveBytes(long byteCount) {
+        int permitCount = toPermitCount(byteCount);
+        return !hasWaiters() && permits.tryAcquire(permitCount) ? () -> permits.release(permitCount) : null;
+    }
+
+    public boolean hasWaiters() {
+        return permits.hasQueuedThreads();
+    }
+
+    private int toPermitCount(long byteCount) {
+        return Math.toIntExact(Math.min(byteCount, (long) (MAX_RESERVATION_FRACTION * capacityBytes)) / PERMIT_BYTES);
     }
 
     /** Is closed exactly once. */

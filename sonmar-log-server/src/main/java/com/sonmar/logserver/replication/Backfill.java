@@ -77,8 +77,11 @@ final class Backfill {
             return;
         }
         failureCount = 0;
-        gap.log().storeEntries(gap.fromPosition(), entries);
-        context.meters().counter("sonmar.log.copied.entries").increment(entries.size());
+        // All shards may have started a fetch while the queue had room.
+        if (!context.wal().isQueueFull()) {
+            gap.log().storeEntries(gap.fromPosition(), entries);
+            context.meters().counter("sonmar.log.copied.entries").increment(entries.size());
+        }
         context.wal().runAfterSync(this::fetchNextGap);
     }
 

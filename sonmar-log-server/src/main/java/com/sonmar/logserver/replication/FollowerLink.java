@@ -13,6 +13,10 @@ import java.util.function.BooleanSupplier;
 final class FollowerLink {
     private static final int MAX_IN_FLIGHT_COUNT = 4;
     private static final int MAX_REQUEST_BYTES = 512 << 10;
+
+    /** A request has at least one entry, of any size. */
+    private static final long MAX_IN_FLIGHT_BYTES = 4 << 20;
+
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration PROBE_DELAY = Duration.ofMillis(20);
 
@@ -29,12 +33,16 @@ final class FollowerLink {
     private long reportedLeaderEnd;
 
     private int inFlightCount;
+    private long inFlightBytes;
     /** Rises at each failure, so that the outcomes of earlier requests are ignored. */
     private int generation;
 
     private boolean isReading;
     private boolean isProbing;
     private boolean isStopped;
+
+    /** What the reply's handler needs of a request, whose entries can thus be collected. */
+    private record SentRequest(int generation, long endPosition, long leaderDurableEnd, long byteCount) {}
 
     FollowerLink(
             ReplicationContext context,
@@ -63,7 +71,11 @@ final class FollowerLink {
 
     void sendEntries() {
         nextPosition = Math.max(nextPosition, log.getFirstPosition());
-        if (isStopped || isProbing || isReading || inFlightCount >= MAX_IN_FLIGHT_COUNT) {
+        if (isStopped
+                || isProbing
+                || isReading
+                || inFlightCount >= MAX_IN_FLIGHT_COUNT
+                || inFlightBytes >= MAX_IN_FLIGHT_BYTES) {
             return;
         }
         boolean isSyncedFirst = mustSyncFirst.getAsBoolean();
@@ -93,36 +105,41 @@ final class FollowerLink {
     private void sendRequest(long firstPosition, List<byte[]> entries) {
         var request = new PeerProtocol.Replicate(
                 log.getKind(), shard, log.getEpoch(), firstPosition, entries, log.getDurableEnd());
-        int requestGeneration = generation;
         nextPosition = firstPosition + entries.size();
+        SentRequest sent = new SentRequest(
+                generation,
+                nextPosition,
+                request.leaderDurableEnd(),
+                entries.stream().mapToLong(entry -> entry.length).sum());
         inFlightCount++;
+        inFlightBytes += sent.byteCount();
         context.loop()
                 .handleResult(
                         context.rpc().call(follower.address(), PeerProtocol.REPLICATE, request, REQUEST_TIMEOUT),
-                        reply -> onReply(request, requestGeneration, reply),
+                        reply -> onReply(sent, reply),
                         _ -> {
-                            if (requestGeneration == generation) {
+                            if (sent.generation() == generation) {
                                 scheduleProbe();
                             }
                         });
     }
 
-    private void onReply(PeerProtocol.Replicate request, int requestGeneration, PeerProtocol.ReplicateReply reply) {
+    private void onReply(SentRequest request, PeerProtocol.ReplicateReply reply) {
         if (isStopped) {
             return;
         }
         durableEnd = Math.max(durableEnd, reply.durableEnd());
         reportedLeaderEnd = Math.max(reportedLeaderEnd, request.leaderDurableEnd());
         onProgress.run();
-        if (requestGeneration != generation) {
+        if (request.generation() != generation) {
             return;
         }
         inFlightCount--;
+        inFlightBytes -= request.byteCount();
         if (isProbing) {
             isProbing = false;
             nextPosition = reply.acceptedEnd();
-        } else if (reply.acceptedEnd()
-                < request.firstPosition() + request.entries().size()) {
+        } else if (reply.acceptedEnd() < request.endPosition()) {
             scheduleProbe();
         }
         sendEntries();
@@ -131,6 +148,7 @@ final class FollowerLink {
     private void scheduleProbe() {
         generation++;
         inFlightCount = 0;
+        inFlightBytes = 0;
         isProbing = true;
         context.loop().schedule(PROBE_DELAY, () -> {
             if (!isStopped) {

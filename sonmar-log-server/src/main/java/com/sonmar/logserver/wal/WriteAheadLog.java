@@ -64,6 +64,7 @@ public final class WriteAheadLog {
     private final SegmentVerifier verifier;
     private final SegmentPool pool;
     private final SegmentWriter writer;
+    private final ReadQueue readQueue;
     private final Map<Integer, Segment> segments = new TreeMap<>();
     /** The frames that are not durable yet, including the batch being written. */
     private final Deque<Frame> queue = new ArrayDeque<>();
@@ -103,6 +104,7 @@ public final class WriteAheadLog {
         verifier = new SegmentVerifier(loop, disk, readExecutor);
         pool = new SegmentPool(loop, writeExecutor, disk, options);
         writer = new SegmentWriter(disk, options.segmentBytes());
+        readQueue = new ReadQueue(options.maxQueuedBytes() / 4);
     }
 
     /** Opens the segments, blocking, before any other call. Appends never continue a replayed segment. */
@@ -300,6 +302,8 @@ public final class WriteAheadLog {
         if (pendingReadCount++ == 0) {
             lastReadProgressNanos = loop.getNanos();
         }
+        long byteCount =
+                locations.values().stream().mapToLong(EntryLocation::entryBytes).sum();
         CompletableFuture<Map<EntryKey, byte[]>> result = CompletableFuture.supplyAsync(
                 () -> {
                     Map<EntryKey, byte[]> entries = new HashMap<>();
@@ -311,12 +315,13 @@ public final class WriteAheadLog {
                     });
                     return entries;
                 },
-                readExecutor);
-        loop.handleResult(result, _ -> finishRead(), _ -> finishRead());
+                read -> readQueue.submitRead(byteCount, () -> readExecutor.execute(read)));
+        loop.handleResult(result, _ -> finishRead(byteCount), _ -> finishRead(byteCount));
         return result;
     }
 
-    private void finishRead() {
+    private void finishRead(long byteCount) {
+        readQueue.finishRead(byteCount);
         pendingReadCount--;
         lastReadProgressNanos = loop.getNanos();
     }

@@ -97,7 +97,7 @@ public final class ShardTail {
                 log.getShardCount(),
                 () -> runLocked(lockedWriter -> {
                     long rowCount = lockedWriter.getRowCount();
-                    applyEntries(lockedWriter, reader.readCommitted(published.getEndPosition()));
+                    reader.readCommitted(published.getEndPosition(), result -> applyEntries(lockedWriter, result));
                     hasChanges.set(lockedWriter.getRowCount() > rowCount);
                 }));
         return hasChanges.get();
